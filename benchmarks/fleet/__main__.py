@@ -12,7 +12,7 @@ from typing import Annotated
 import typer
 from typer import Option
 
-from benchmarks.fleet import report
+from benchmarks.fleet import compare, report
 from benchmarks.fleet.cores import Cores, plan_cores
 from benchmarks.fleet.faults import FAULTS, Fault
 from benchmarks.fleet.profiles import PROFILES, Profile
@@ -35,6 +35,7 @@ def main(
     link_mbit: Annotated[float | None, Option(min=0.1, help="NICs scale with it.")] = None,
     rest: Annotated[float | None, Option(min=0.1, help="Seconds between versions.")] = None,
     faults: Annotated[bool, Option("--faults", help="Then a version for each fault.")] = False,
+    beside: Annotated[str | None, Option("--compare", help=compare.HELP)] = None,
     results: Annotated[Path, Option(help="The nodes' disks are here too.")] = Path("results"),
 ) -> None:
     """Measures time-to-fleet, and writes RESULTS/fleet-PROFILE[-faults].json."""
@@ -44,6 +45,7 @@ def main(
         raise BadConfig("replayed files have their own size and changes: drop --size and --changed")
     profile, machine = PROFILES[name], report.machine()
     planned = FAULTS if faults else []
+    compare.choose(beside := beside or ("none" if faults else "all"))
     seed = secrets.randbits(32) if seed is None else seed
     cores = plan_cores(profile, sorted(os.sched_getaffinity(0)))
     source: Replay | Synthetic
@@ -78,9 +80,11 @@ def main(
         "machine": machine,
     }
     output.write_text(json.dumps(result, indent=2) + "\n")
-    print(f"wrote {output}", report.summary(result), sep="\n")
+    del source
+    result = compare.add(output, beside)
+    print(f"wrote {output}", *compare.summary(result), report.summary(result), sep="\n")
     # A slow machine may miss a limit. Wrong bytes have no excuse.
-    raise typer.Exit(0 if result["all_exact"] else 1)
+    raise typer.Exit(0 if result["all_exact"] and compare.peers_are_exact(result) else 1)
 
 
 def _override(profile: Profile, **values: float | None) -> Profile:

@@ -48,7 +48,7 @@ def test_each_process_has_its_own_core_or_the_result_says_otherwise() -> None:
 
 
 def test_a_small_fleet_is_measured_from_start_to_finish(tmp_path: Path) -> None:
-    options = "--profile slice --size 20MB --link-mbit 200 --versions 2 --rest 1"
+    options = "--profile slice --size 20MB --link-mbit 200 --versions 2 --rest 1 --compare none"
     command = [sys.executable, "-m", "benchmarks.fleet", *options.split(), f"--results={tmp_path}"]
     printed = subprocess.check_output(command, cwd=REPOSITORY, text=True)
     result = json.loads((tmp_path / "fleet-slice.json").read_text())

@@ -1,0 +1,219 @@
+"""Encode, link and apply, each timed alone. No pipeline of them can beat the slowest.
+
+They are what the system can't do without, and nothing else: no HTTP, TLS, disk or log. So they
+call the codec as the publisher and the worker do, but not those roles' own code.
+"""
+
+import math
+import mmap
+import os
+import socket
+import time
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from statistics import median
+from typing import TypeVar
+
+import numpy as np
+
+from benchmarks.fleet.conditions import Conditions, Skipped
+from benchmarks.fleet.report import Figures
+from benchmarks.fleet.weights import SharedWeights
+from weightrelay.codec.chunk import Capture, capture_chunks, decode_chunks
+from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
+from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.local.namespaces import Namespaces
+from weightrelay.local.network import Network
+from weightrelay.weights.hashing import hash_chunk, hash_weights
+from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout
+
+T = TypeVar("T")
+
+STAGES = ("encode", "link", "apply")
+FULL_SIZE_BYTES = 140_000_000_000
+PROJECTED_THREADS = 16
+WINDOW_BYTES = 1 << 20  # asked of each connection: well within any kernel's usual buffers
+LINK_TRIES = 3  # The first meets TCP's slow start, which is not the link's fault.
+SOCKET_TIMEOUT_S = 120.0
+
+
+def measure(conditions: Conditions) -> Figures:
+    cores = conditions.cores.of_host
+    worker = next(host.name for host in conditions.hosts if host.role == "worker")
+    rows, deltas = _time_codec(conditions, cores["trainer"], cores[worker])
+    with _links(conditions) as links:
+        for row, delta in zip(rows, deltas, strict=True):
+            row["link_s"] = min(links.cross(delta) for _ in range(LINK_TRIES))
+    figures: Figures = {f"{stage}_s": median(row[f"{stage}_s"] for row in rows) for stage in STAGES}
+    figures["slowest"] = max(STAGES, key=lambda stage: figures[f"{stage}_s"])
+    figures["threads"] = {"encode": len(cores["trainer"]), "apply": len(cores[worker])}
+    if not conditions.profile.links_scale:
+        figures["at_140_gb"] = _project(conditions)
+    return figures | {"versions": rows}
+
+
+def _project(conditions: Conditions) -> Figures:
+    """The codec's work is the same for every chunk, so its time grows with the size."""
+    cpus = conditions.all_cores[:PROJECTED_THREADS]
+    rows, _ = _time_codec(conditions, cpus, cpus)
+    scale = FULL_SIZE_BYTES / conditions.profile.size_bytes
+    times = {key: scale * median(row[key] for row in rows) for key in ("encode_s", "apply_s")}
+    return times | {"threads": len(cpus), "versions": rows}
+
+
+def _time_codec(
+    conditions: Conditions, trainer_cpus: Collection[int], worker_cpus: Collection[int]
+) -> tuple[list[Figures], list[bytes]]:
+    """Returns the figures and the bytes of each delta."""
+    rows, deltas = [], []
+    with conditions.versions() as versions:
+        weights = next(versions)
+        layout, encoder, applier = weights.layout, Encoder(weights), Applier(weights.layout)
+        keyframe, _ = _timed(trainer_cpus, encoder.encode, plan_spans(layout))
+        _timed(worker_cpus, applier.apply, keyframe)
+        del keyframe
+        for expected, _ in zip(conditions.hashes[1:], versions, strict=True):
+            if weights.layout != layout:
+                raise Skipped("the layout changes between versions")
+            applier.swap()
+            pieces, encode_s = _timed(trainer_cpus, encoder.encode, plan_spans(layout))
+            hashes, apply_s = _timed(worker_cpus, applier.apply, pieces)
+            if hash_weights(layout, b"".join(hashes)) != expected:
+                raise Corrupt("the codec, timed alone, gave wrong bits")
+            deltas.append(b"".join(pieces))
+            rows.append(
+                {
+                    "size_bytes": len(deltas[-1]),
+                    "encode_s": encode_s,
+                    "apply_s": apply_s,
+                    "load": os.getloadavg()[0],
+                }
+            )
+    return rows, deltas
+
+
+def _timed(
+    cpus: Collection[int], work: Callable[[T], bytes], items: Sequence[T]
+) -> tuple[list[bytes], float]:
+    with ThreadPoolExecutor(len(cpus), "stage", os.sched_setaffinity, (0, cpus)) as pool:
+        started_at = time.monotonic()
+        return list(pool.map(work, items)), time.monotonic() - started_at
+
+
+class Encoder:
+    """Copies, codes and hashes each chunk. The copy becomes the base, and the base a spare."""
+
+    def __init__(self, weights: SharedWeights) -> None:
+        self._weights = weights
+        self._bases: dict[int, tuple[memoryview, int]] = {}  # with their checksums
+        self._spares: list[memoryview] = []
+
+    def encode(self, span: range) -> bytes:
+        jobs = [self._capture(self._weights.layout.chunks[index]) for index in span]
+        results = capture_chunks(jobs)
+        for index, job, (_, checksum) in zip(span, jobs, results, strict=True):
+            hash_chunk(job.copy)
+            self._bases[index] = job.copy, checksum
+            if job.base is not None and len(job.base) == CHUNK_BYTES:
+                self._spares.append(job.base)
+        name = PieceName(Attempt(1, 1, 1), span.start)
+        return encode_piece(name, span.start, [coded for coded, _ in results])
+
+    def _capture(self, chunk: Chunk) -> Capture:
+        source = self._weights.data[chunk.in_data].data
+        base, checksum = self._bases.get(chunk.index, (None, 0))
+        return Capture(source, self._blank(chunk), base, checksum, chunk.tensor.dtype)
+
+    def _blank(self, chunk: Chunk) -> memoryview:
+        if chunk.size_bytes == CHUNK_BYTES:
+            with suppress(IndexError):
+                return self._spares.pop()
+        return np.empty(chunk.size_bytes, np.uint8).data
+
+
+class Applier:
+    """Decodes from the active buffer into the standby one, and hashes what it made."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._layout = layout
+        self._active, self._standby = (_used_shared_memory(layout.size_bytes) for _ in range(2))
+
+    def apply(self, data: bytes) -> bytes:
+        """Returns the hashes of the piece's chunks."""
+        piece = decode_piece(data)
+        chunks = self._layout.chunks[piece.span.start : piece.span.stop]
+        jobs = [
+            (coded, self._active[chunk.in_data], self._standby[chunk.in_data], chunk.tensor.dtype)
+            for chunk, coded in zip(chunks, piece.coded, strict=True)
+        ]
+        decode_chunks(jobs)
+        return b"".join(hash_chunk(out) for _, _, out, _ in jobs)
+
+    def swap(self) -> None:
+        self._active, self._standby = self._standby, self._active
+
+
+def _used_shared_memory(size_bytes: int) -> memoryview:
+    memory = memoryview(mmap.mmap(-1, size_bytes))
+    np.asarray(memory).fill(0)
+    return memory
+
+
+class Links:
+    """Plain TCP connections from a store to a relay of each region."""
+
+    def __init__(self, ends: Mapping[str, list[tuple[socket.socket, socket.socket]]]) -> None:
+        self._ends = ends
+
+    def cross(self, data: bytes) -> float:
+        """From the first byte sent until the last has arrived, in every region."""
+        with ThreadPoolExecutor(2 * sum(map(len, self._ends.values()))) as pool:
+            started_at, transfers = time.monotonic(), []
+            for ends in self._ends.values():
+                shares = np.array_split(np.frombuffer(data, np.uint8), len(ends))
+                for (sender, receiver), share in zip(ends, shares, strict=True):
+                    transfers.append(pool.submit(sender.sendall, share.data))
+                    transfers.append(pool.submit(_receive, receiver, len(share)))
+            for transfer in transfers:
+                transfer.result()
+            return time.monotonic() - started_at
+
+
+def _receive(receiver: socket.socket, size_bytes: int) -> None:
+    buffer = bytearray(256 << 10)
+    while size_bytes:
+        if not (count := receiver.recv_into(buffer)):
+            raise Unavailable("a connection over the link closed early")
+        size_bytes -= count
+
+
+@contextmanager
+def _links(conditions: Conditions) -> Iterator[Links]:
+    profile, network = conditions.profile, conditions.network()
+    hosts = [host for host in conditions.hosts if host.role in ("store", "relay")]
+    with network.open("stages", hosts) as placements, ExitStack() as stack:
+        ip = placements["store-1"].ip
+        with _on(network, "store-1"):
+            listener = stack.enter_context(socket.create_server((ip, 0)))
+        listener.settimeout(SOCKET_TIMEOUT_S)
+
+        def connect(region: str, address: str) -> tuple[socket.socket, socket.socket]:
+            host, port = address.split(":")
+            with _on(network, f"{region}-relay-1"):
+                receiver = socket.create_connection((host, int(port)), SOCKET_TIMEOUT_S)
+            sender, _ = listener.accept()
+            sender.settimeout(SOCKET_TIMEOUT_S)
+            sender.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            return stack.enter_context(sender), stack.enter_context(receiver)
+
+        ends = {}
+        for region, round_trip_s in zip(conditions.regions, profile.round_trips_s, strict=True):
+            address = network.route(region, f"{ip}:{listener.getsockname()[1]}")
+            count = math.ceil(profile.link_bits_per_s / 8 * round_trip_s / WINDOW_BYTES)
+            ends[region] = [connect(region, address) for _ in range(count)]
+        yield Links(ends)
+
+
+def _on(network: Network, host: str) -> AbstractContextManager[None]:
+    return network.inside(host).entered() if isinstance(network, Namespaces) else nullcontext()
