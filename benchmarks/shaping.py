@@ -16,7 +16,7 @@ from weightrelay.local.network import Host, Placement
 
 REGIONS = ("near", "middle", "far")
 BLOCK = bytes(1 << 20)
-WARM_UP_S = 3.0
+WARM_UP_S = 4.0
 
 
 def connect(
@@ -76,8 +76,12 @@ def measure(
     )
 
 
-def main(mbit: float = 200, streams: int = 4, seconds: float = 10, workers: int = 0) -> None:
-    """Floods three links at once. WORKERS more hosts in each region show the cost of setting up."""
+def main(
+    mbit: float = 200, streams: int = 4, seconds: float = 10, workers: int = 0, only: str = ""
+) -> None:
+    """Floods three links at once, or ONLY one. WORKERS more hosts in each region show the cost of
+    setting up."""
+    flooded = [only] if only else REGIONS
     hosts = [Host("store", "store"), *(Host(region, "relay", region) for region in REGIONS)]
     hosts += [Host(f"{r}{n}", "worker", r) for r in REGIONS for n in range(workers)]
     rate = mbit * 1e6
@@ -86,7 +90,7 @@ def main(mbit: float = 200, streams: int = 4, seconds: float = 10, workers: int 
     start = time.monotonic()
     with network.open("shaping", hosts) as places, ThreadPoolExecutor() as pool:
         print(f"{len(hosts)} hosts in {time.monotonic() - start:.1f} s; netem: {has_netem()}")
-        for line in pool.map(lambda r: measure(network, places, r, streams, seconds), REGIONS):
+        for line in pool.map(lambda r: measure(network, places, r, streams, seconds), flooded):
             print(line)
         before = os.times()
     after = os.times()

@@ -10,6 +10,7 @@ there, so its probes cost no link or NIC anything, and get through any partition
 All addresses are in 127.0.0.0/8, so one that is used outside by mistake never leaves the machine.
 """
 
+import math
 import os
 import resource
 import shutil
@@ -35,6 +36,16 @@ MIN_QUEUE_FRAMES = 64
 # Below this rate a link carries single packets, and is acknowledged as a slow wire would be.
 # Above it the delay line could not keep up, so trains of packets stay whole, as in a fast NIC.
 SINGLE_PACKETS_BITS_PER_S = 500e6
+# One delay line carries about this much, so a faster link gets several, each with some of the flows.
+DELAY_LINE_BITS_PER_S = 2.5e9
+MOST_DELAY_LINES = 4
+# What docs/configuration.md asks of stores and relays on a fast link. Slower links go without.
+FAST_LINK_BITS_PER_S = 1e9
+FAST_LINK_SYSCTLS = {
+    "net.ipv4.tcp_wmem": "4096 16384 134217728",
+    "net.ipv4.tcp_rmem": "4096 131072 134217728",
+    "net.ipv4.tcp_slow_start_after_idle": "0",
+}
 MAX_SITE_HOSTS = 1000  # A bridge has 1023 ports.
 OBSERVER_IP = "127.255.0.1"
 # Both ends of a cable have one address and ask nobody for it, so no first packet waits for ARP.
@@ -97,7 +108,7 @@ class _Wire:
 
     source: _Site
     target: _Site
-    delay_control: IO[bytes] | None = None  # None where netem does the delaying
+    delay_controls: Sequence[IO[bytes]] = ()  # none where netem does the delaying
 
     @property
     def device(self) -> str:
@@ -108,11 +119,12 @@ class _Wire:
         # A router's usual queue: one round trip's worth.
         shaper = _shaper(rate_bits_per_s, max(round_trip_s, NIC_QUEUE_S))
         replace = f"qdisc replace dev {self.device}"
-        if self.delay_control is None:
+        if not self.delay_controls:
             delay = f"netem delay {delay_s * 1e6:.0f}us limit 1000000"
             namespace.tc(f"{replace} root handle 1: {delay}", f"{replace} parent 1:1 {shaper}")
         else:
-            self.delay_control.write(f"{delay_s}\n".encode())
+            for control in self.delay_controls:
+                control.write(f"{delay_s}\n".encode())
             namespace.tc(f"{replace} root {shaper}")
         segments = 1 if rate_bits_per_s < SINGLE_PACKETS_BITS_PER_S else 64
         namespace.ip(f"link set {self.device} gso_max_segs {segments}")
@@ -153,7 +165,8 @@ class Namespaces:
             observer.ip(f"address add {OBSERVER_IP}/32 dev lo")
             regions = list(dict.fromkeys(host.region for host in hosts if host.region))
             sites = {region: _new_site(stack, n) for n, region in enumerate([None, *regions], 1)}
-            self._links = {r: _new_link(stack, sites[None], sites[r]) for r in regions}
+            lines = min(MOST_DELAY_LINES, math.ceil(self.rate_bits_per_s / DELAY_LINE_BITS_PER_S))
+            self._links = {r: _new_link(stack, sites[None], sites[r], lines) for r in regions}
             for region, round_trip_s in zip(regions, cycle(self.round_trips_s)):
                 self.shape_link(region, self.rate_bits_per_s, round_trip_s)
                 self.heal(region)
@@ -229,6 +242,9 @@ class Namespaces:
             f"route add default via {machine.site.ip(0)} src {ip}",
             f"route add {OBSERVER_IP} dev observer src {ip}",
         )
+        if host.role in ("store", "relay") and self.rate_bits_per_s >= FAST_LINK_BITS_PER_S:
+            for name, value in FAST_LINK_SYSCTLS.items():
+                machine.namespace.sysctl(name, value)
         if host.role in self.nics_bits_per_s:
             self.shape_nic(host.name, self.nics_bits_per_s[host.role])
 
@@ -258,20 +274,24 @@ def _new_site(stack: ExitStack, number: int) -> _Site:
     return site
 
 
-def _new_link(stack: ExitStack, trainer: _Site, region: _Site) -> tuple[_Wire, _Wire]:
+def _new_link(stack: ExitStack, trainer: _Site, region: _Site, lines: int) -> tuple[_Wire, _Wire]:
     down, up = _Wire(trainer, region), _Wire(region, trainer)
     if has_netem():
         peer = f"peer name {up.device} netns {region.namespace.path}"
         trainer.namespace.ip(f"link add {down.device} type veth {peer}")
     else:
-        taps = [wire.source.namespace.open_tap(wire.device) for wire in (down, up)]
-        for tap in taps:
-            stack.callback(os.close, tap)
-        down.delay_control = _start_delay_line(stack, taps[0], taps[1])
-        up.delay_control = _start_delay_line(stack, taps[1], taps[0])
+        taps = [(_open_tap(stack, down), _open_tap(stack, up)) for _ in range(lines)]
+        down.delay_controls = [_start_delay_line(stack, near, far) for near, far in taps]
+        up.delay_controls = [_start_delay_line(stack, far, near) for near, far in taps]
     for wire in (down, up):
         wire.source.namespace.ip(f"link set {wire.device} {CABLE} txqueuelen 10000 up")
     return down, up
+
+
+def _open_tap(stack: ExitStack, wire: _Wire) -> int:
+    tap = wire.source.namespace.open_tap(wire.device)
+    stack.callback(os.close, tap)
+    return tap
 
 
 def _start_delay_line(stack: ExitStack, source: int, sink: int) -> IO[bytes]:

@@ -19,7 +19,7 @@ from weightrelay.errors import BadConfig
 
 CLONE_NEWNET = 0x40000000
 TUNSETIFF, TUNSETOFFLOAD = 0x400454CA, 0x400454D0
-TAP_FLAGS = 0x0002 | 0x1000 | 0x4000  # IFF_TAP, IFF_NO_PI, IFF_VNET_HDR
+TAP_FLAGS = 0x0002 | 0x0100 | 0x1000 | 0x4000  # IFF_TAP, IFF_MULTI_QUEUE, IFF_NO_PI, IFF_VNET_HDR
 TAP_OFFLOADS = 0x01 | 0x02 | 0x08  # TUN_F_CSUM, TUN_F_TSO4, TUN_F_TSO_ECN
 THIS_THREAD = "/proc/thread-self/ns/net"
 
@@ -50,7 +50,7 @@ class Namespace:
     def tc(self, *commands: str) -> None:
         self._run(["tc", "-batch", "-"], commands)
 
-    def sysctl(self, name: str, value: int) -> None:
+    def sysctl(self, name: str, value: int | str) -> None:
         """Does nothing if this kernel lacks the setting."""
         path = Path("/proc/sys", *name.split("."))
         with self.entered():
@@ -58,7 +58,10 @@ class Namespace:
                 path.write_text(str(value))
 
     def open_tap(self, device: str) -> int:
-        """Makes a device whose frames are read from, and written to, the returned descriptor."""
+        """Makes a device whose frames are read from, and written to, the returned descriptor.
+
+        Each further call adds a queue to it. The kernel keeps each flow to one queue.
+        """
         with self.entered():
             fd = os.open("/dev/net/tun", os.O_RDWR)
         fcntl.ioctl(fd, TUNSETIFF, struct.pack("16sH22x", device.encode(), TAP_FLAGS))
