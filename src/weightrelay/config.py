@@ -9,10 +9,9 @@ import msgspec
 import tomli_w
 
 from weightrelay.errors import BadConfig
+from weightrelay.protocol.fanout import Address
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
-_HOST = r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?|\[[0-9A-Fa-f:.]+\]"
-Address = Annotated[str, msgspec.Meta(pattern=rf"^({_HOST}):[0-9]{{1,5}}\Z")]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=86_400)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
 Folder = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+\Z")]

@@ -33,6 +33,10 @@ class Unavailable(WeightRelayError):
     """Too few nodes answered in time. Trying again may work."""
 
 
+class Declined(Unavailable):
+    """A node has answered, and can't do it just now."""
+
+
 class BadLog(WeightRelayError):
     """The version log is another cluster's, or has gone backwards."""
 

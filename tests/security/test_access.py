@@ -30,12 +30,13 @@ CALLERS = IDENTITIES | STRANGERS
 
 ATTEMPT = "9-9-0000000000000009"
 READS = [f"GET /manifests/{ATTEMPT}", f"GET /pieces/{ATTEMPT}/p0", f"GET /chunks/{ATTEMPT}/0"]
+OFFERS = [f"GET /offers/manifests/{ATTEMPT}", f"GET /offers/pieces/{ATTEMPT}/p0"]
 HEALTH = ["GET /healthz", "GET /readyz"]
 WATCH = ["GET /status", "GET /metrics"]
-WRITES = [f"PUT /manifests/{ATTEMPT}", f"PUT /pieces/{ATTEMPT}/p0", "GET /inventory"]
+WRITES = [f"PUT /manifests/{ATTEMPT}", f"PUT /pieces/{ATTEMPT}/p0", "GET /inventory", "PUT /draft"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
-    *(*READS, *HEALTH, *WATCH, *WRITES, *DELETES),
+    *(*READS, *OFFERS, *HEALTH, *WATCH, *WRITES, *DELETES),
     *("POST /head", "GET /news/0", "POST /secure", "POST /rollout"),
 ]
 
@@ -54,9 +55,11 @@ GRANTED = {
     | grant([*READS, "POST /head", "GET /news/0"], "trainer", "store", "relay", "operator")
     | grant(["POST /secure"], "trainer", "store")
     | grant(WRITES, "trainer"),
-    "us-relay-1": grant(HEALTH + WATCH, *ROLES) | grant([*READS, "POST /head"], "relay", "worker"),
+    "us-relay-1": grant(HEALTH + WATCH, *ROLES)
+    | grant([*READS, *OFFERS, "POST /head"], "relay", "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
+    | grant([*READS[:2], *OFFERS], "worker")
     | grant(["POST /rollout"], "api key"),
 }
 

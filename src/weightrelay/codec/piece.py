@@ -66,6 +66,14 @@ class PieceName:
         return cls(Attempt.parse(attempt), int(match[2]), match[1] == "k")
 
 
+# A piece, or the manifest of an attempt.
+Item = PieceName | Attempt
+
+
+def attempt_of(item: Item) -> Attempt:
+    return item if isinstance(item, Attempt) else item.attempt
+
+
 @dataclass(frozen=True, slots=True)
 class Piece:
     name: PieceName

@@ -16,15 +16,12 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.tasks import logger
 from weightrelay.protocol.catchup import Step
 
 _BLOCK_BYTES = 512 << 10
-
-# A piece, or the manifest of an attempt.
-Item = PieceName | Attempt
 
 
 class Archive:

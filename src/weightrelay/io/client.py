@@ -15,6 +15,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import (
     BadLog,
     Corrupt,
+    Declined,
     Forbidden,
     Missing,
     NoSpace,
@@ -27,7 +28,7 @@ from weightrelay.protocol.patience import Paces
 
 T = TypeVar("T")
 
-# How errors cross HTTP. Any other status that isn't a success means Unavailable.
+# How errors cross HTTP. Any other status that isn't a success means Declined.
 STATUS_OF: dict[type[WeightRelayError], int] = {
     Corrupt: 400,
     Forbidden: 403,
@@ -54,7 +55,6 @@ class Client:
     def __init__(self, cluster: Cluster, keys: Keyring) -> None:
         self.keys = keys
         self._roles = {
-            **{node.address: Role.WORKER for node in cluster.workers},
             **{node.address: Role.RELAY for node in cluster.relays},
             **{node.address: Role.STORE for node in cluster.stores},
             **dict.fromkeys(cluster.etcd, Role.ETCD),
@@ -90,7 +90,7 @@ class Client:
         timeout_s: float,
         limit_bytes: int = _SMALL_REPLY_BYTES,
     ) -> bytearray:
-        peer = self._roles[address]
+        peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
         tls = self.keys.client_context(peer)
         try:
             async with (
@@ -107,7 +107,7 @@ class Client:
             ):
                 if response.status != 200:
                     reason = _reason(await response.content.read(2048), response.status)
-                    raise _ERROR_OF.get(response.status, Unavailable)(f"{address}: {reason}")
+                    raise _ERROR_OF.get(response.status, Declined)(f"{address}: {reason}")
                 return await self._read(address, response, limit_bytes)
         except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
             self._suspects.add(address)
@@ -201,13 +201,17 @@ class Sources:
         self._paces = Paces(addresses)
         self._second_opinion = asyncio.Lock()
 
+    def prefer(self, address: str) -> None:
+        self.addresses = rotated(self.addresses, self.addresses.index(address))
+
     async def race(self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float) -> T:
         """For small questions. Asks one more node after each failure and each `hedge_s` of silence.
 
         The first to answer is asked first the next time. One that fails is asked again for as long
         as another is silent, since a broken connection is quicker to mend than a frozen node.
         """
-        unasked = list(self.addresses)
+        order = self.addresses
+        unasked = list(order)
         first_asks: list[asyncio.Future[T]] = []
         asked: dict[asyncio.Future[T], str] = {}
         errors: list[WeightRelayError] = []
@@ -235,7 +239,8 @@ class Sources:
                         if isinstance(error, Unavailable):
                             asked[asyncio.ensure_future(ask_again(address))] = address
                         continue
-                    self.addresses = rotated(self.addresses, self.addresses.index(address))
+                    if self.addresses is order and address != order[0]:
+                        self.prefer(address)
                     return answer
         finally:
             await cancel(asked)

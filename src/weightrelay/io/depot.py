@@ -14,17 +14,16 @@ from functools import partial
 from typing import Protocol, TypeVar
 
 from aiohttp import web
-from prometheus_client import Counter
 
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import (
     Attempt,
+    Item,
     Piece,
-    PieceName,
     encode_piece,
 )
 from weightrelay.errors import Corrupt, Missing, NoSpace
-from weightrelay.io.archive import Archive, Item
+from weightrelay.io.archive import Archive
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.rebuild import (
     Rebuilder,
@@ -34,7 +33,17 @@ from weightrelay.io.rebuild import (
     manifests_after,
     named_manifest,
 )
-from weightrelay.io.remote import open_manifest, open_piece, prove_piece
+from weightrelay.io.remote import (
+    ITEM_PATHS,
+    SENT_BYTES,
+    item_of,
+    open_manifest,
+    open_piece,
+    open_signed_piece,
+    prove_piece,
+    send_bytes,
+)
+from weightrelay.io.server import Handler
 from weightrelay.io.tasks import SingleFlight, background_pool, core_count, in_thread, now_s
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe
 from weightrelay.protocol.log import LogState
@@ -42,8 +51,6 @@ from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.retention import is_garbage
 
 T = TypeVar("T")
-
-SENT_BYTES = Counter("weightrelay_sent_bytes", "Bytes of pieces and manifests served.")
 
 FOLD_THREADS = min(4, core_count())
 _SPILL_BYTES = 64 << 20
@@ -84,10 +91,16 @@ class Depot:
         state: Callable[[], LogState],
         *,
         may_fold: Callable[[LogState, int], bool],
+        draft_piece_bytes: Callable[[], int],
     ) -> None:
-        """`may_fold` says whether a version's keyframe may be made here rather than fetched."""
+        """`may_fold` says whether a version's keyframe may be made here rather than fetched.
+
+        `draft_piece_bytes` guesses the size of a piece that no manifest names yet.
+        """
         self.archive = archive
         self._open_manifest = partial(open_manifest, keys)
+        self._open_signed_piece = partial(open_signed_piece, keys)
+        self._draft_piece_bytes = draft_piece_bytes
         self._upstream = upstream
         self._state = state
         self._may_fold = may_fold
@@ -101,10 +114,9 @@ class Depot:
         self._mender = Rebuilder(self, ThreadPoolExecutor(FOLD_THREADS))
         self._mending = asyncio.Semaphore(FOLD_THREADS)
 
-    def routes(self) -> list[web.RouteDef]:
+    def routes(self, get_item: Handler | None = None) -> list[web.RouteDef]:
         return [
-            web.get("/manifests/{attempt}", self._get_manifest),
-            web.get("/pieces/{attempt}/{leaf}", self._get_piece),
+            *(web.get(path, get_item or self.get_item) for path in ITEM_PATHS),
             web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
         ]
 
@@ -132,6 +144,12 @@ class Depot:
         """Sees that it is held. However many ask at once, it is fetched or folded once."""
         if not self._holds(item):
             await self._flights.join(item, lambda: self._acquire(item))
+
+    def is_at_hand(self, item: Item) -> bool:
+        """If not, it is sent for."""
+        if not (held := self._holds(item)):
+            self._flights.start(item, lambda: self._acquire(item))
+        return held
 
     # Upkeep.
 
@@ -198,6 +216,8 @@ class Depot:
         check: Callable[[bytearray], object]
         if isinstance(item, Attempt):
             size_bytes, check = 0, partial(self._open_manifest, item)
+        elif item.attempt.version > self._state().version and not item.folded:
+            size_bytes, check = self._draft_piece_bytes(), partial(self._open_signed_piece, item)
         else:
             step = Step(await self.manifest(item.attempt), item.folded)
             if item.index >= len(step.manifest.pieces):
@@ -248,18 +268,14 @@ class Depot:
 
     # Routes.
 
-    async def _get_manifest(self, request: web.Request) -> web.StreamResponse:
-        attempt = Attempt.parse(request.match_info["attempt"])
-        if "held" not in request.query:
-            SENT_BYTES.inc(len(encoded := (await self.manifest(attempt)).encoded))
-            return web.Response(body=encoded)
-        return await self._send(request, attempt)
-
-    async def _get_piece(self, request: web.Request) -> web.StreamResponse:
-        name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
-        if "held" not in request.query or self._upstream.fetches_alone(name):
-            await self.obtain(name)
-        return await self._send(request, name)
+    async def get_item(self, request: web.Request) -> web.StreamResponse:
+        item, only_if_held = item_of(request), "held" in request.query
+        if isinstance(item, Attempt):
+            if not only_if_held:
+                return await send_bytes(request, (await self.manifest(item)).encoded)
+        elif not only_if_held or self._upstream.fetches_alone(item):
+            await self.obtain(item)
+        return await self._send(request, item)
 
     async def _get_chunk(self, request: web.Request) -> web.Response:
         manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
@@ -276,7 +292,7 @@ class Depot:
     async def _send(self, request: web.Request, item: Item) -> web.StreamResponse:
         """A block at a time, so that a slow reader holds little memory and delays nobody."""
         if spilled := self._spilled(item):
-            return web.Response(body=spilled)
+            return await send_bytes(request, spilled)
         with contextlib.closing(self.archive.blocks(item)) as blocks:
             block = await in_thread(None, next, blocks)
             response = web.StreamResponse()

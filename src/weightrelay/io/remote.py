@@ -1,13 +1,16 @@
 """Manifests, pieces and chunks from other nodes. Nothing is returned before it is checked."""
 
+import contextlib
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
 
+from aiohttp import web
+from prometheus_client import Counter
+
 from weightrelay.codec.chunk import decode_chunk
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Piece, decode_piece
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, Piece, PieceName, decode_piece
 from weightrelay.errors import Corrupt
-from weightrelay.io.archive import Item
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.tasks import in_thread
@@ -18,9 +21,17 @@ from weightrelay.weights.layout import CHUNK_BYTES
 
 T = TypeVar("T")
 
+SENT_BYTES = Counter("weightrelay_sent_bytes", "Bytes of pieces and manifests served.")
+
+ITEM_PATHS = ("/manifests/{attempt}", "/pieces/{attempt}/{leaf}")
+# Would the node send this at once, if it were asked?
+OFFER_PATHS = tuple(f"/offers{path}" for path in ITEM_PATHS)
+
+_BLOCK_BYTES = 256 << 10
+
 
 class Remote:
-    """What workers, the publisher and `export` rebuild versions from."""
+    """What the publisher and `export` rebuild versions from, and workers mend them from."""
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
@@ -51,8 +62,7 @@ async def get_item(
 ) -> T:
     """With `held`, the node answers with what it has or is getting anyway, and asks no peer."""
     path = path_of(item) + ("?held" if held else "")
-    limit_bytes = MAX_MANIFEST_BYTES if isinstance(item, Attempt) else MAX_PIECE_BYTES
-    data = await client.transfer(address, "GET", path, limit_bytes=limit_bytes)
+    data = await client.transfer(address, "GET", path, limit_bytes=limit_of(item))
     try:
         return await in_thread(None, check, data)
     except Corrupt as error:
@@ -63,6 +73,32 @@ def path_of(item: Item) -> str:
     return f"/manifests/{item}" if isinstance(item, Attempt) else f"/pieces/{item}"
 
 
+def offer_path(item: Item) -> str:
+    return f"/offers{path_of(item)}"
+
+
+def item_of(request: web.Request) -> Item:
+    attempt, leaf = request.match_info["attempt"], request.match_info.get("leaf")
+    return Attempt.parse(attempt) if leaf is None else PieceName.parse(attempt, leaf)
+
+
+def limit_of(item: Item) -> int:
+    return MAX_MANIFEST_BYTES if isinstance(item, Attempt) else MAX_PIECE_BYTES
+
+
+async def send_bytes(request: web.Request, data: bytes | bytearray) -> web.StreamResponse:
+    """TLS encrypts all that it is given at once, so much is given a block at a time."""
+    SENT_BYTES.inc(len(data))
+    if len(data) <= _BLOCK_BYTES:
+        return web.Response(body=data)
+    response = web.StreamResponse()
+    await response.prepare(request)
+    with contextlib.suppress(OSError):
+        for start in range(0, len(data), _BLOCK_BYTES):
+            await response.write(memoryview(data)[start : start + _BLOCK_BYTES])
+    return response
+
+
 def open_manifest(keys: Keyring, attempt: Attempt, data: bytes | bytearray) -> Manifest:
     manifest = Manifest(bytes(data), keys.verify_trainer)
     if manifest.attempt != attempt:
@@ -70,16 +106,29 @@ def open_manifest(keys: Keyring, attempt: Attempt, data: bytes | bytearray) -> M
     return manifest
 
 
-def open_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
-    """A folded piece isn't named by the manifest: only what it decodes to can vouch for it."""
-    piece, manifest = decode_piece(memoryview(data)), step.manifest
-    named = step.folded or piece.sealed.checksum == manifest.pieces[index].checksum
-    if not named or piece.name != step.piece(index) or piece.span != manifest.spans[index]:
-        raise Corrupt(f"another piece came in place of {step.piece(index)}")
+def open_signed_piece(keys: Keyring, name: PieceName, data: bytes | bytearray) -> Piece:
+    """The trainer's signature vouches for a piece before there is a manifest to name it."""
+    piece = decode_piece(memoryview(data))
+    keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
+    if name.folded or piece.name != name:
+        raise Corrupt(f"that is not the trainer's piece {name}")
     return piece
 
 
-def prove_piece(step: Step, index: int, data: bytes | bytearray) -> None:
+def open_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
+    check_piece(step, index, piece := decode_piece(memoryview(data)))
+    return piece
+
+
+def check_piece(step: Step, index: int, piece: Piece) -> None:
+    """A folded piece isn't named by the manifest: only what it decodes to can vouch for it."""
+    manifest = step.manifest
+    named = step.folded or piece.sealed.checksum == manifest.pieces[index].checksum
+    if not named or piece.name != step.piece(index) or piece.span != manifest.spans[index]:
+        raise Corrupt(f"another piece came in place of {step.piece(index)}")
+
+
+def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
     """The full check, for a node that will keep the piece and pass it on."""
     piece = open_piece(step, index, data)
     if step.folded:
@@ -87,6 +136,7 @@ def prove_piece(step: Step, index: int, data: bytes | bytearray) -> None:
         for chunk in step.manifest.layout.chunks[piece.span.start : piece.span.stop]:
             out = scratch[: chunk.size_bytes]
             _open_chunk(step.manifest, chunk.index, piece.chunk(chunk.index), out)
+    return piece
 
 
 def _open_chunk(

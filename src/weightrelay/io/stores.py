@@ -6,14 +6,16 @@ import secrets
 from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import reduce
+from typing import Any
 
+from weightrelay.codec.piece import Item
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Forbidden, Missing, NoSpace, Unavailable, WeightRelayError
-from weightrelay.io.archive import Item
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.remote import Remote, path_of
 from weightrelay.io.tasks import cancel, now_s, retry
 from weightrelay.protocol import messages
+from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, unvouched
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Progress, Secure
@@ -30,9 +32,17 @@ class Stores:
         self._client = client
         self._machines = {store.address: store.failure_domain for store in cluster.stores}
         self._timeout_s = cluster.settings.publish_timeout_s
-        self._stragglers: deque[tuple[asyncio.Future[None], int]] = deque()
+        self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
         self._sources = Sources(client, list(self._machines))
         self.supply = Remote(self._sources)
+
+    def announce(self, draft: Draft) -> None:
+        """Only a hint, so nobody waits for it."""
+        for address in self._machines:
+            told = self._client.request(
+                address, "PUT", "/draft", messages.encode(draft), timeout_s=_READ_TIMEOUT_S
+            )
+            self._let_straggle(asyncio.ensure_future(told), 0)
 
     async def put(self, item: Item, data: bytes) -> None:
         async def write(address: str) -> None:
@@ -120,7 +130,7 @@ class Stores:
         for task in pending:
             self._let_straggle(task, max(size_bytes, _STRAGGLER_MIN_BYTES))
 
-    def _let_straggle(self, task: asyncio.Future[None], size_bytes: int) -> None:
+    def _let_straggle(self, task: asyncio.Future[Any], size_bytes: int) -> None:
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
         self._stragglers = deque(pair for pair in self._stragglers if not pair[0].done())
         self._stragglers.append((task, size_bytes))

@@ -56,6 +56,18 @@ async def together(*coroutines: Awaitable[object]) -> None:
         await cancel(tasks)
 
 
+async def first_of(*coroutines: Awaitable[object]) -> None:
+    """Runs them until one ends, and cancels the rest."""
+    tasks = [asyncio.ensure_future(coroutine) for coroutine in coroutines]
+    try:
+        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        await cancel(tasks)
+    for task in tasks:
+        if task in done:
+            task.result()
+
+
 async def each(items: Iterable[T], work: Callable[[T], Awaitable[object]], *, width: int) -> None:
     """Works through `items` in order, `width` at a time."""
     remaining = iter(items)
@@ -149,6 +161,9 @@ class SingleFlight(Generic[K, T]):
 
     def __init__(self) -> None:
         self._flights: dict[K, asyncio.Task[T]] = {}
+
+    def __len__(self) -> int:
+        return len(self._flights)
 
     def start(self, key: K, work: Callable[[], Coroutine[Any, Any, T]]) -> asyncio.Task[T]:
         flight = self._flights.get(key)

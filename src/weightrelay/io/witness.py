@@ -28,12 +28,15 @@ class Witness:
         """Makes a read of the log, and returns it only if it follows from what has been seen."""
         # Reads overtake each other, so each answers only to what was known when it was issued.
         before = self.seen
-        state = await read()
+        self.accept(state := await read(), before)
+        return state
+
+    def accept(self, state: LogState, before: LogState) -> None:
+        """`before` is what had been seen when this read was issued."""
         check_follows(state, before)
         if state.is_after(self.seen):
             self.seen = state
             self.changes.announce()
-        return state
 
     async def save(self) -> None:
         """A disk that can't be written costs this safeguard, but doesn't stop the node."""

@@ -13,8 +13,11 @@ import msgspec
 from blake3 import blake3
 
 from weightrelay.codec.envelope import Sign, Verify
+from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
+from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.fanout import Address, Guide
 from weightrelay.protocol.log import LogState
 
 NONCE_BYTES = 32
@@ -28,6 +31,10 @@ class HeadQuery(msgspec.Struct, frozen=True, array_like=True):
     # The relay may hold the query until its next read, unless the head is already beyond this.
     known_version: int
     urgent: bool
+    # The rest is for the fan-out. Without an address, the worker is given no seat.
+    address: Address | None = None
+    active_version: int = 0
+    known_draft: Attempt | None = None
 
 
 class SignedHead(msgspec.Struct, frozen=True, array_like=True):
@@ -41,6 +48,9 @@ class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):
     # The way from the asker's nonce up to the root: its place, and its neighbour at each level.
     index: Annotated[int, msgspec.Meta(ge=0)]
     path: Annotated[list[Nonce], msgspec.Meta(max_length=32)]
+    # The relay's own advice, which no signature covers.
+    guide: Guide = Guide()
+    draft: Draft | None = None
 
 
 class Batch:

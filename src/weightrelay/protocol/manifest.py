@@ -113,6 +113,9 @@ class Manifest:
     def chunk_hash(self, index: int) -> bytes:
         return self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES]
 
+    def span_hashes(self, span: range) -> bytes:
+        return self.chunk_hashes[span.start * HASH_BYTES : span.stop * HASH_BYTES]
+
     def hash_at(self, key: ChunkKey) -> bytes | None:
         """The hash of the chunk with this key, if this version has one."""
         chunk = self.layout.find(key)

@@ -22,6 +22,7 @@ from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import each, in_thread, logger, now_s, retry
 from weightrelay.protocol import log as changes
+from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
@@ -186,6 +187,8 @@ class Session:
         spans = plan_spans(layout)
         hashes = [b""] * layout.chunk_count
         pieces: dict[int, PieceInfo] = {}
+        alike = head.attempt if head and head.layout == layout else None
+        self._stores.announce(Draft(attempt, alike, list(range(len(spans)))))
 
         async def send(index: int) -> None:
             span, coded = spans[index], dict.fromkeys(spans[index], b"")

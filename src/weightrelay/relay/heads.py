@@ -8,7 +8,7 @@ from weightrelay.config import Cluster, RegionNode
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.stores import ask_head
-from weightrelay.io.tasks import Changes, now_s
+from weightrelay.io.tasks import Changes, first_of, now_s
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.heads import NONCE_BYTES, Batch, HeadAnswer, HeadQuery, SignedHead
@@ -36,7 +36,7 @@ class Heads:
         answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
         self._waiting[answer] = query.nonce
         if query.urgent or query.known_version < self.state.version:
-            self._hurry()
+            self.hurry()
         try:
             return await answer
         finally:
@@ -75,19 +75,26 @@ class Heads:
     async def await_news(self) -> None:
         """Has a store say when the head moves, so that the next read needn't wait its turn."""
         known = self.state.version
-        reply = await self._client.request(
-            self._stores.addresses[0], "GET", f"/news/{known}", timeout_s=_NEWS_TIMEOUT_S
-        )
-        if messages.decode(reply, int) > known and self.state.version == known:
-            self._hurry()
+        reply = await self.listen(f"/news/{known}")
+        if reply and messages.decode(reply, int) > known and self.state.version == known:
+            self.hurry()
             await self.changes.until(lambda: self.state.version > known, self._period_s)
+
+    async def listen(self, path: str) -> bytearray | None:
+        """Leaves a question with the store that answers reads. None if another takes its place."""
+        store = self._stores.addresses[0]
+        reply = asyncio.ensure_future(
+            self._client.request(store, "GET", path, timeout_s=_NEWS_TIMEOUT_S)
+        )
+        await first_of(reply, self.changes.until(lambda: self._stores.addresses[0] != store))
+        return None if reply.cancelled() else reply.result()
 
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
         head, state = await ask_head(self._client, store, root, self._timeout_s)
         check_follows(state, self.state)
         return head, state
 
-    def _hurry(self) -> None:
+    def hurry(self) -> None:
         if not self._hurried:
             self._hurried = True
             self.changes.announce()

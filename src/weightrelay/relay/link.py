@@ -16,10 +16,9 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from prometheus_client import Counter
 
-from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, RegionNode
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.archive import Item
 from weightrelay.io.client import Client, Sources, rotated
 from weightrelay.io.remote import get_item
 from weightrelay.io.tasks import Budget, Changes, cancel, logger, now_s

@@ -4,10 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Missing, WeightRelayError
-from weightrelay.io.archive import Item
 from weightrelay.io.client import Client
 from weightrelay.io.depot import FOLD_THREADS, Depot
 from weightrelay.io.etcd import Log

@@ -8,15 +8,15 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName, decode_piece
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, find_node
 from weightrelay.errors import Corrupt, NoSpace
-from weightrelay.io.archive import Archive, Item
+from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot
 from weightrelay.io.etcd import Log
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import get_item, open_manifest
+from weightrelay.io.remote import get_item, open_manifest, open_signed_piece
 from weightrelay.io.server import Routes, own_folder, read_body, serving
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import Budget, forever, in_thread, together
@@ -25,6 +25,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, sign_head, unvouched
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
+from weightrelay.store.drafts import Drafts
 from weightrelay.store.keeper import Keeper
 from weightrelay.store.reader import Reader
 
@@ -74,7 +75,9 @@ class Store:
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than folding.
             may_fold=lambda state, version: version > state.keyframes[-1].version,
+            draft_piece_bytes=lambda: MAX_PIECE_BYTES,
         )
+        self._drafts = Drafts(self._witness)
         self._keeper = Keeper(cluster, client, self._depot, self._log, self._reader.read)
 
     async def run(self) -> None:
@@ -113,10 +116,12 @@ class Store:
                 *self._depot.routes(),
                 web.post("/head", self._head),
                 web.get(r"/news/{version:[0-9]{1,19}}", self._news),
+                web.get("/draft/{mark}", self._drafts.get),
             ],
             (Role.TRAINER, Role.STORE): [web.post("/secure", self._secure)],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
+                web.put("/draft", self._drafts.put),
                 web.put("/pieces/{attempt}/{leaf}", self._put_piece),
                 web.put("/manifests/{attempt}", self._put_manifest),
             ],
@@ -146,15 +151,13 @@ class Store:
     async def _put_piece(self, request: web.Request) -> web.Response:
         name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
         data = await read_body(request, MAX_PIECE_BYTES)
-        piece = await in_thread(None, decode_piece, data)
-        self._keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
-        if name.folded or piece.name != name:
-            raise Corrupt(f"that is not the trainer's piece {name}")
+        await in_thread(None, open_signed_piece, self._keys, name, data)
         try:
             await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
         except NoSpace:  # What a trainer left when it died may not have been collected yet.
             await self._keeper.collect(await self._reader.read())
             await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
+        self._drafts.note(name, len(data))
         return web.Response()
 
     async def _put_manifest(self, request: web.Request) -> web.Response:
@@ -162,6 +165,7 @@ class Store:
         data = await read_body(request, MAX_MANIFEST_BYTES)
         await in_thread(None, open_manifest, self._keys, attempt, data)
         await in_thread(None, self._depot.archive.put, attempt, data)
+        self._drafts.note(attempt, 0)
         return web.Response()
 
     async def _secure(self, request: web.Request) -> web.Response:

@@ -16,10 +16,10 @@ import numpy as np
 
 from weightrelay.config import Settings
 from weightrelay.errors import NoSpace
-from weightrelay.io.tasks import Changes, in_thread
+from weightrelay.io.tasks import Changes, in_thread, now_s
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.header import encode_header
-from weightrelay.weights.layout import ChunkKey, Layout
+from weightrelay.weights.layout import Chunk, ChunkKey, Layout
 
 
 class Buffer:
@@ -32,6 +32,7 @@ class Buffer:
         self._file = memoryview(_allocate(self.path, len(self.header) + layout.size_bytes))
         self.data = self._file[len(self.header) :]
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
+        self.hashed_at_s: dict[range, float] = {}  # the spans written since it was last active
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # or hashed by its activation, which is as good
         self.pins: set[Pin] = set()
@@ -42,6 +43,22 @@ class Buffer:
 
     def header_is_intact(self) -> bool:
         return self._file[: len(self.header)] == self.header
+
+    def chunks(self, span: range) -> tuple[Chunk, ...]:
+        return self.layout.chunks[span.start : span.stop]
+
+    def open(self, span: range) -> None:
+        """Before a span is written."""
+        self.holds[span.start : span.stop] = [None] * len(span)
+
+    def close(self, span: range, hashes: list[bytes | None]) -> None:
+        """After it has been written, and hashed where it lies."""
+        self.holds[span.start : span.stop] = hashes
+        self.hashed_at_s[span] = now_s()
+
+    def has(self, manifest: Manifest, span: range) -> bool:
+        held = b"".join(filter(None, self.holds[span.start : span.stop]))
+        return held == manifest.span_hashes(span) and self.layout == manifest.layout
 
     def held(self, key: ChunkKey) -> dict[bytes, memoryview]:
         chunk = self.layout.find(key)
@@ -80,6 +97,18 @@ class Buffers:
         self.manifest: Manifest | None = None  # of the active buffer
         self.damaged = False
 
+    @property
+    def version(self) -> int:
+        return self.manifest.version if self.manifest else 0
+
+    @property
+    def size_bytes(self) -> int:
+        return self.active.layout.size_bytes if self.active else 0
+
+    def holding(self, manifest: Manifest, span: range) -> Buffer | None:
+        both = filter(None, (self.active, self._standby))
+        return next((buffer for buffer in both if buffer.has(manifest, span)), None)
+
     def pin(self) -> Pin:
         assert self.active is not None and self.manifest is not None and not self.damaged
         return Pin(self.active, self.manifest, self._changes.announce)
@@ -93,6 +122,14 @@ class Buffers:
             pins = self._standby.pins
             await self._changes.until(lambda: not pins, self._settings.drain_s)
             self._revoke(self._standby)
+
+    async def claim_idle_standby(self) -> Buffer | None:
+        """Once its pins have gone of their own accord, and only if it is like the active one."""
+        standby, active = self._standby, self.active
+        if not (standby and active and standby.layout == active.layout):
+            return None
+        await self._changes.until(lambda: not standby.pins)
+        return await self.claim_standby(active.layout)
 
     async def claim_standby(self, layout: Layout) -> Buffer:
         """A buffer of this layout, once it has been drained."""
@@ -114,6 +151,8 @@ class Buffers:
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
         self._standby.manifest = manifest
+        self._standby.scrubbed_at_s = min(self._standby.hashed_at_s.values(), default=now_s())
+        self._standby.hashed_at_s = {}
         self.active, self._standby = self._standby, self.active
         self.manifest, self.damaged = manifest, False
         if self._pin_timer:

@@ -1,102 +1,194 @@
-"""Builds the head in the standby buffer and swaps to it."""
+"""Builds the head in the standby buffer and swaps to it.
 
+Most of that is done before the commit. A draft's pieces are decoded as they come, and each chunk's
+hash is noted. That is only a guess at the next version: the swap waits for a manifest that the log
+names, and whatever doesn't match its hashes is built again.
+"""
+
+import asyncio
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 
+from msgspec.structs import replace
+
+from weightrelay.codec.chunk import Decoding
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Settings
-from weightrelay.errors import BadConfig, NoSpace, WeightRelayError, WrongBase
-from weightrelay.io.rebuild import Rebuilder, Slot, Supply, find_route, named_manifest
-from weightrelay.io.tasks import core_count, each, logger, now_s
+from weightrelay.errors import BadConfig, Corrupt, NoSpace, WeightRelayError, WrongBase
+from weightrelay.io.rebuild import Rebuilder, Slot, find_route, make_chunks, named_manifest
+from weightrelay.io.tasks import core_count, each, first_of, in_thread, logger, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
+from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.heads import Heads
+from weightrelay.worker.joiner import Joiner
 from weightrelay.worker.scrubber import Scrubber
+from weightrelay.worker.swarm import Swarm
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
-_FETCH_AHEAD = 4
+_WIDTH = _THREADS + 7  # pieces at once: the rest are being fetched
+_STAGE_AGAIN_S = 0.25
+_BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
 
 
 class Builder:
     def __init__(
-        self, settings: Settings, supply: Supply, heads: Heads, witness: Witness, buffers: Buffers
+        self, settings: Settings, swarm: Swarm, heads: Heads, witness: Witness, buffers: Buffers
     ) -> None:
         self._scrub_pause_s = settings.scrub_pause_s
-        self._supply = supply
+        self._swarm = swarm
         self._heads = heads
         self._witness = witness
         self._buffers = buffers
-        self._rebuilder = Rebuilder(supply, ThreadPoolExecutor(_THREADS))
+        self._pool = ThreadPoolExecutor(_THREADS)
+        self._rebuilder = Rebuilder(swarm, self._pool)
+        self._joiner = Joiner(swarm, heads, buffers, self._build)
+        self._draft: Draft | None = None
+        self._unstaged: dict[int, None] = {}  # its pieces, in order
         self.scrubber = Scrubber(buffers, settings.scrub_pause_s, heads.changes.announce)
         self.trouble: str | None = None
         self.swap_pause_s = 0.0
 
     async def work_once(self) -> None:
-        await self._heads.changes.until(self._is_needed)
+        changes = self._heads.changes
+        await changes.until(lambda: self._is_needed() or self._draft_to_stage())
+        if not self._is_needed() and (draft := self._draft_to_stage()):
+            ended = changes.until(lambda: self._is_needed() or self._heads.draft != draft)
+            await first_of(self._stage(draft), ended)
+            return
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
-        assert self._heads.state is not None
         try:
-            await self._activate(self._heads.state)
+            await self._activate()
             self.trouble = None
         except WeightRelayError as error:
             self.trouble = str(error)
+            if isinstance(error, Corrupt):  # What was cached is signed, and may still be the cause.
+                self._swarm.forget(up_to_version=self._heads.version)
             if isinstance(error, NoSpace) and self._buffers.manifest is None:
                 raise BadConfig(str(error)) from None
             raise
 
     def _is_needed(self) -> bool:
-        state, active = self._heads.state, self._buffers.manifest
-        behind = state is not None and state.version > (active.version if active else 0)
-        return behind or self._buffers.damaged
+        return self._heads.version > self._buffers.version or self._buffers.damaged
 
-    async def _activate(self, state: LogState) -> None:
+    # Before the commit.
+
+    def _draft_to_stage(self) -> Draft | None:
+        draft, active = self._heads.draft, self._buffers.manifest
+        fits = draft and active and draft.base == active.attempt
+        return draft if fits and (draft != self._draft or self._unstaged) else None
+
+    async def _stage(self, draft: Draft) -> None:
+        """A draft may come to nothing, so it revokes no pin, and its failure is no trouble."""
+        if draft != self._draft:
+            self._draft, self._unstaged = draft, dict.fromkeys(draft.order)
+        active, standby = self._buffers.active, await self._buffers.claim_idle_standby()
+        if active is None or standby is None:
+            self._unstaged.clear()
+            return
+        stage = partial(self._stage_piece, draft.attempt, active, standby)
+
+        async def take(item: Item) -> None:
+            await (stage(item.index) if isinstance(item, PieceName) else self._swarm.manifest(item))
+
+        try:
+            await each(replace(draft, order=list(self._unstaged)).items, take, width=_WIDTH)
+        except WeightRelayError:
+            await asyncio.sleep(_STAGE_AGAIN_S)
+
+    async def _stage_piece(
+        self, attempt: Attempt, active: Buffer, standby: Buffer, index: int
+    ) -> None:
+        piece = await self._swarm.signed_piece(PieceName(attempt, index))
+        span = piece.span
+        if span.stop > standby.layout.chunk_count:
+            raise Corrupt(f"{piece.name} does not fit the layout of its base")
+
+        def apply() -> None:
+            standby.open(span)
+            chains: Iterator[list[Decoding]] = (
+                [(coded, active.data[c.in_data], standby.data[c.in_data], c.tensor.dtype)]
+                for c, coded in zip(standby.chunks(span), piece.coded, strict=True)
+            )
+            standby.close(span, list(make_chunks(chains)))
+
+        await in_thread(self._pool, apply)
+        self._unstaged.pop(index, None)
+
+    # After it.
+
+    async def _activate(self) -> None:
+        began_s, held, gathered = now_s(), self._buffers.manifest, None
+        assert self._heads.state is not None
+        if choose_keyframe(self._heads.state, held.entry if held else None):
+            gathered = await self._joiner.gather(_WIDTH)
+        state = self._heads.state
         assert state.head is not None
-        began_s = now_s()
-        target = await named_manifest(self._supply, state.head)
-        route = await self._choose_route(state, target)
+        target = await named_manifest(self._swarm, state.head)
+        if gathered and gathered.layout == target.layout:
+            held = gathered
+        route = await self._choose_route(state, held, target)
         standby = await self._buffers.claim_standby(target.layout)
 
-        hashed_at_s: dict[range, float] = {}
-
-        async def build(span: range) -> None:
-            chunks = target.layout.chunks[span.start : span.stop]
-            slots = [self._slot(standby, chunk) for chunk in chunks]
-            standby.holds[span.start : span.stop] = [None] * len(span)
-            mended = await self._rebuilder.fill(route, target, slots)
-            standby.holds[span.start : span.stop] = map(target.chunk_hash, span)
-            hashed_at_s[span] = now_s()
-            # Their base may have rotted, and rollouts are reading it.
-            if mended and (active := self._buffers.active):
-                await self.scrubber.check(active, (slot.chunk.key for slot in mended))
+        async def build_all_but_fresh() -> int:
+            # Nothing scrubs the standby buffer, so what was made long ago is hashed again.
+            due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
+            spans = [
+                span
+                for span in target.spans
+                if not (standby.has(target, span) and standby.hashed_at_s.get(span, due_s) > due_s)
+            ]
+            build = partial(self._build, standby, route, target)
+            await each(spans, build, width=min(len(spans), _WIDTH))
+            return len(spans)
 
         # Every chunk is hashed where it will be served, changed or not. The version's hash is
         # that of these hashes, and `named_manifest` has matched it with the log's.
-        await each(target.spans, build, width=_THREADS + _FETCH_AHEAD)
+        built = await build_all_but_fresh()
         await self._witness.save()
-        # Nothing scrubs the standby buffer, so what a long build made early is hashed again.
-        due_s = now_s() - self._scrub_pause_s
-        overdue = [span for span in target.spans if hashed_at_s[span] < due_s]
-        await each(overdue, build, width=_THREADS)
-        standby.scrubbed_at_s = min(hashed_at_s.values(), default=now_s())
+        await build_all_but_fresh()
         swapped_s = now_s()
         self._buffers.swap(target)
         self.swap_pause_s = now_s() - swapped_s
-        way = "a chain" if route.origin else "a keyframe and chain"
+        self._joiner.forget()
+        self._swarm.forget(up_to_version=target.version - MAX_BEHIND)
+        way = (
+            "peers and a chain"
+            if gathered
+            else "a chain"
+            if route.origin
+            else "a keyframe and chain"
+        )
         logger.info(
-            "serving version %d, by %s of %d, after %.2f s",
+            "serving version %d, by %s of %d, after %.2f s (%d of %d pieces were built ahead)",
             *(target.version, way, len(route.steps), now_s() - began_s),
+            *(len(target.spans) - built, len(target.spans)),
         )
 
-    async def _choose_route(self, state: LogState, target: Manifest) -> Route:
-        active = self._buffers.manifest
-        start = choose_keyframe(state, active.entry if active else None) or active
+    async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
+        slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
+        standby.open(span)
+        mended = await self._rebuilder.fill(route, target, slots)
+        standby.close(span, list(map(target.chunk_hash, span)))
+        # Their base may have rotted, and rollouts are reading it.
+        if mended and (active := self._buffers.active):
+            await self.scrubber.check(active, (slot.chunk.key for slot in mended))
+
+    async def _choose_route(
+        self, state: LogState, held: Manifest | None, target: Manifest
+    ) -> Route:
+        start = choose_keyframe(state, held.entry if held else None) or held
         assert start is not None
         try:
-            return await find_route(self._supply, start, target)
+            return await find_route(self._swarm, start, target)
         except WrongBase:  # A restore may go on from a version other than the one held here.
-            return await find_route(self._supply, newest_keyframe(state, target.version), target)
+            return await find_route(self._swarm, newest_keyframe(state, target.version), target)
 
     def _slot(self, standby: Buffer, chunk: Chunk) -> Slot:
         slot = Slot(chunk, standby.data[chunk.in_data])

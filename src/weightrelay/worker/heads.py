@@ -1,6 +1,8 @@
 """What the worker knows of the head, and since when."""
 
+import contextlib
 import secrets
+from collections.abc import Callable
 
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
@@ -8,13 +10,26 @@ from weightrelay.io.client import Sources
 from weightrelay.io.tasks import Changes, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
-from weightrelay.protocol.freshness import Read, read_period_s
+from weightrelay.protocol.drafts import Draft, may_commit
+from weightrelay.protocol.fanout import Guide
+from weightrelay.protocol.freshness import MAX_BEHIND, Read, read_period_s
 from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
 
+_SEED_TIMEOUT_S = 1.0
+
 
 class Heads:
-    def __init__(self, cluster: Cluster, relays: Sources, witness: Witness) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        address: str,
+        relays: Sources,
+        witness: Witness,
+        active_version: Callable[[], int],
+    ) -> None:
+        self._address = address
+        self._active_version = active_version
         self._relays = relays
         self._witness = witness
         self._cutoff_s = cluster.settings.cutoff_s
@@ -26,6 +41,18 @@ class Heads:
         self.state: LogState | None = None
         self.trouble = "no relay has answered yet"
         self.changes = Changes()
+        # The latest advice from a relay.
+        self.guide = Guide()
+        self._draft: Draft | None = None
+
+    @property
+    def version(self) -> int:
+        return self.state.version if self.state else 0
+
+    @property
+    def draft(self) -> Draft | None:
+        live = self._draft and self.state and may_commit(self._draft.attempt, self.state)
+        return self._draft if live else None
 
     async def read_in_turn(self) -> None:
         """The relay answers with its next read: at once if the head moves."""
@@ -46,18 +73,39 @@ class Heads:
         self.changes.announce()
         await self.changes.until(lambda: self.read and self.read.asked_at_s > after_s, timeout_s)
 
+    async def find_seed(self) -> None:
+        """A joiner moves to another relay, if that one has current workers and its own has none."""
+        if self.guide.seeded or self._active_version() >= max(1, self.version - MAX_BEHIND):
+            return
+        for relay in self._relays.addresses[1:]:
+            query = HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent=True)
+            with contextlib.suppress(WeightRelayError):
+                if (await self._ask(relay, query, _SEED_TIMEOUT_S)).guide.seeded:
+                    self._relays.prefer(relay)
+                    await self._read(urgent=True)
+                    return
+
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
 
-        async def ask(address: str) -> tuple[LogState, float]:
-            known = self.read.version if self.read else 0
-            asked_at_s = now_s()
-            query = HeadQuery(secrets.token_bytes(NONCE_BYTES), known, urgent or address != first)
-            return await self._witness.check(lambda: self._ask(address, query)), asked_at_s
+        async def ask(relay: str) -> tuple[LogState, float, str, HeadAnswer]:
+            before, asked_at_s = self._witness.seen, now_s()
+            query = HeadQuery(
+                secrets.token_bytes(NONCE_BYTES),
+                self.read.version if self.read else 0,
+                urgent or relay != first,
+                self._address,
+                self._active_version(),
+                self._draft.attempt if self._draft else None,
+            )
+            answer = await self._ask(relay, query, self._timeout_s)
+            state = open_answer(answer, query.nonce, self._relays.client.keys.verify_store)
+            self._witness.accept(state, before)
+            return state, asked_at_s, relay, answer
 
         hedge_s = max(0.3, self._period_s / 2) if urgent else self._period_s * 1.5 + 0.3
         try:
-            state, asked_at_s = await self._relays.race(ask, hedge_s=hedge_s)
+            state, asked_at_s, relay, answer = await self._relays.race(ask, hedge_s=hedge_s)
         except WeightRelayError as error:
             self.trouble = str(error)
             raise
@@ -65,12 +113,13 @@ class Heads:
         self.read = self.read.merged(read) if self.read else read
         if self.state is None or state.is_after(self.state):
             self.state = state
+        if relay == self._relays.addresses[0]:
+            self.guide, self._draft = answer.guide, answer.draft
         self.trouble = "no relay is answering"
         self.changes.announce()
 
-    async def _ask(self, address: str, query: HeadQuery) -> LogState:
+    async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:
         reply = await self._relays.client.request(
-            address, "POST", "/head", messages.encode(query), timeout_s=self._timeout_s
+            relay, "POST", "/head", messages.encode(query), timeout_s=timeout_s
         )
-        answer = messages.decode(reply, HeadAnswer)
-        return open_answer(answer, query.nonce, self._relays.client.keys.verify_store)
+        return messages.decode(reply, HeadAnswer)

@@ -14,7 +14,6 @@ from weightrelay.config import Cluster, RegionNode, find_node
 from weightrelay.errors import BadConfig
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import Remote
 from weightrelay.io.server import API_KEY, Routes, own_folder, serving
 from weightrelay.io.tasks import forever, together
 from weightrelay.io.witness import Witness
@@ -24,6 +23,7 @@ from weightrelay.worker.builder import Builder
 from weightrelay.worker.heads import Heads
 from weightrelay.worker.readers import serving_readers
 from weightrelay.worker.rollouts import Rollouts
+from weightrelay.worker.swarm import Swarm
 
 ACTIVE_VERSION = Gauge("weightrelay_active_version", "The version in the active buffer.")
 
@@ -62,15 +62,16 @@ class Worker:
         addresses = [relay.address for relay in cluster.relays_of(node.region)]
         relays = Sources(client, addresses, first=zlib.adler32(node.name.encode()))
         witness = Witness(cluster.cluster, cluster.data_dir(node))
-        self._heads = Heads(cluster, relays, witness)
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
-        self._builder = Builder(settings, Remote(relays), self._heads, witness, self._buffers)
+        self._heads = Heads(cluster, node.address, relays, witness, lambda: self._version)
+        self._swarm = Swarm(relays, self._heads, self._buffers)
+        self._builder = Builder(settings, self._swarm, self._heads, witness, self._buffers)
         self.admission = Admission(self._heads, self._buffers, self._builder)
         ACTIVE_VERSION.set_function(lambda: self._version)
 
     @property
     def _version(self) -> int:
-        return self._buffers.manifest.version if self._buffers.manifest else 0
+        return self._buffers.version
 
     async def run(self) -> None:
         await together(
@@ -78,6 +79,7 @@ class Worker:
             forever("confirm the head", self._heads.read_when_wanted),
             forever("build the head", self._builder.work_once),
             forever("scrub", self._builder.scrubber.work_once),
+            self._swarm.run(),
         )
 
     def status(self, ready: bool) -> dict[str, object]:
@@ -97,5 +99,6 @@ class Worker:
 
     def routes(self) -> Routes:
         return {
-            (API_KEY,): [web.post("/rollout", Rollouts(self._node.name, self.admission).handle)]
+            (API_KEY,): [web.post("/rollout", Rollouts(self._node.name, self.admission).handle)],
+            (Role.WORKER,): self._swarm.routes(),
         }

@@ -1,0 +1,142 @@
+"""Who takes pieces from whom inside a region. See journal/fanout.md.
+
+A relay seats the workers that ask it for the head in rows, and the rows form a tree. Pieces are
+dealt into as many stripes as a row has seats. Each seat brings one stripe into its row, from the
+same seat of the row above, and hands it to the rest of its row. So the relay sends a copy for each
+top row, however many workers there are, and no worker sends much more than one.
+
+A worker waits only for those above it, or for the one in its row who brings that stripe in, so
+waits can't form a ring. Joiners sit beneath all who are current, where they can hold up nobody.
+
+All of this is advice. A worker checks what it is sent, and leaves a feeder that lets it down.
+"""
+
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from weightrelay.codec.piece import Attempt, Item
+
+STRIPES = 4
+TOP_ROWS = 2
+ROWS_BELOW = 3  # each row
+SPARES = 2
+MAX_SEATS = 20_000
+
+_HOST = r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?|\[[0-9A-Fa-f:.]+\]"
+Address = Annotated[str, msgspec.Meta(max_length=260, pattern=rf"^({_HOST}):[0-9]{{1,5}}\Z")]
+_Feeders = Annotated[list[Address], msgspec.Meta(max_length=8)]
+
+
+class Guide(msgspec.Struct, frozen=True, array_like=True):
+    """What a relay tells one worker."""
+
+    # For each stripe, the worker to ask and then the spares. After them come the relays.
+    feeders: Annotated[list[_Feeders], msgspec.Meta(max_length=16)] = []
+    # It is a joiner, and above it sit workers that can give it the head out of their buffers.
+    seeded: bool = False
+
+    def feeders_of(self, stripe: int) -> list[str]:
+        return self.feeders[stripe] if stripe < len(self.feeders) else []
+
+
+def stripe_of(item: Item) -> int:
+    return (item.version if isinstance(item, Attempt) else item.index) % STRIPES
+
+
+class _Bench:
+    """Seats without gaps. One who leaves is replaced by the last, so nobody else has to move."""
+
+    def __init__(self) -> None:
+        self._workers: list[str] = []
+        self.seats: dict[str, int] = {}
+
+    @property
+    def row_count(self) -> int:
+        return -(-len(self._workers) // STRIPES)
+
+    def add(self, worker: str) -> None:
+        if worker not in self.seats:
+            self.seats[worker] = len(self._workers)
+            self._workers.append(worker)
+
+    def remove(self, worker: str) -> None:
+        if (seat := self.seats.pop(worker, None)) is not None:
+            last = self._workers.pop()
+            if last != worker:
+                self._workers[seat], self.seats[last] = last, seat
+
+    def bringer(self, row: int, stripe: int) -> str:
+        """In a row that isn't full, some bring in more than one stripe."""
+        width = min(STRIPES, len(self._workers) - row * STRIPES)
+        return self._workers[row * STRIPES + stripe % width]
+
+
+class _Row(NamedTuple):
+    bench: _Bench
+    number: int
+
+    def bringer(self, stripe: int) -> str:
+        return self.bench.bringer(self.number, stripe)
+
+
+class Seating:
+    def __init__(self) -> None:
+        self._current, self._joiners = _Bench(), _Bench()
+        self._seen_at_s: dict[str, float] = {}  # longest ago first
+
+    @property
+    def has_current(self) -> bool:
+        return bool(self._current.seats)
+
+    def attend(self, worker: str, now_s: float, *, current: bool) -> None:
+        if self._seen_at_s.pop(worker, None) is None and len(self._seen_at_s) >= MAX_SEATS:
+            return
+        self._seen_at_s[worker] = now_s
+        (self._joiners if current else self._current).remove(worker)
+        (self._current if current else self._joiners).add(worker)
+
+    def unseat_absent(self, since_s: float) -> None:
+        while self._seen_at_s:
+            worker, seen_at_s = next(iter(self._seen_at_s.items()))
+            if seen_at_s >= since_s:
+                return
+            del self._seen_at_s[worker]
+            self._current.remove(worker)
+            self._joiners.remove(worker)
+
+    def guide(self, worker: str) -> Guide:
+        bench = self._joiners if worker in self._joiners.seats else self._current
+        if (seat := bench.seats.get(worker)) is None:
+            return Guide()
+        row = _Row(bench, seat // STRIPES)
+        above = self._above(row)
+        # Spares are as near to the relay as the feeder, and so don't depend on it.
+        own = [row, *self._beside(row, seat), *filter(None, [above])][: 1 + SPARES]
+        outer = [above, *self._beside(above, seat)] if above else []
+        feeders = [
+            [feeder.bringer(stripe) for feeder in (outer if row.bringer(stripe) == worker else own)]
+            for stripe in range(STRIPES)
+        ]
+        return Guide(feeders, seeded=bench is self._joiners and self.has_current)
+
+    def _top_rows(self, bench: _Bench) -> int:
+        """A row of joiners hangs from each current row. With none, they hang from the relay."""
+        return (bench is self._joiners and self._current.row_count) or TOP_ROWS
+
+    def _above(self, row: _Row) -> _Row | None:
+        top_rows = self._top_rows(row.bench)
+        if row.number >= top_rows:
+            return _Row(row.bench, (row.number - top_rows) // ROWS_BELOW)
+        if row.bench is self._joiners and self.has_current:
+            return _Row(self._current, top_rows - 1 - row.number)  # The last have least to do.
+        return None
+
+    def _beside(self, row: _Row, turn: int) -> list[_Row]:
+        """Other rows at the same depth. Each `turn` gets different ones, to spread the load."""
+        first, count = 0, self._top_rows(row.bench)
+        while row.number >= first + count:
+            first, count = first + count, count * ROWS_BELOW
+        others = min(count, row.bench.row_count - first) - 1
+        steps = (1 + (turn + spare) % others for spare in range(min(SPARES, others)))
+        return [_Row(row.bench, first + (row.number - first + s) % (others + 1)) for s in steps]

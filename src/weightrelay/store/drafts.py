@@ -1,0 +1,51 @@
+"""Tells relays which pieces of the newest attempt have arrived, while the rest are being coded."""
+
+from aiohttp import web
+
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.io.tasks import Changes
+from weightrelay.io.witness import Witness
+from weightrelay.protocol import messages
+from weightrelay.protocol.drafts import Arrivals, Draft, may_commit
+
+_HOLD_S = 20.0
+_MOST_EARLY = 64
+
+
+class Drafts:
+    def __init__(self, witness: Witness) -> None:
+        self._witness = witness
+        self._arrivals: Arrivals | None = None
+        self._early: dict[Item, int] = {}  # the last few to arrive, which may have outrun a draft
+        self._changes = Changes()
+
+    def note(self, item: Item, size_bytes: int) -> None:
+        if self._arrivals:
+            self._arrivals.add(item, size_bytes)
+            self._changes.announce()
+        self._early[item] = size_bytes
+        if len(self._early) > _MOST_EARLY:
+            del self._early[next(iter(self._early))]
+
+    async def put(self, request: web.Request) -> web.Response:
+        draft = messages.decode(await request.read(), Draft)
+        if not (live := self._live()) or _seniority(draft.attempt) > _seniority(live.draft.attempt):
+            self._arrivals = Arrivals(draft)
+            for item, size_bytes in self._early.items():
+                self._arrivals.add(item, size_bytes)
+            self._changes.announce()
+        return web.Response()
+
+    async def get(self, request: web.Request) -> web.Response:
+        """Answers once there is something that the asker doesn't know."""
+        known = request.match_info["mark"]
+        await self._changes.until(lambda: (live := self._live()) and live.mark != known, _HOLD_S)
+        return web.Response(body=messages.encode(self._live()))
+
+    def _live(self) -> Arrivals | None:
+        live = self._arrivals and may_commit(self._arrivals.draft.attempt, self._witness.seen)
+        return self._arrivals if live else None
+
+
+def _seniority(attempt: Attempt) -> tuple[int, int]:
+    return attempt.fence, attempt.version

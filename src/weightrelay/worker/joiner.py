@@ -1,0 +1,60 @@
+"""Fills the standby buffer of a worker that has nothing, or is far behind, from its peers' buffers.
+
+Each span is taken at the head of its moment, so nothing comes twice, however many steps the whole
+takes. Deltas then bring it all level, as they would for any worker that is a few versions behind.
+"""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from weightrelay.errors import WeightRelayError
+from weightrelay.io.rebuild import Supply, named_manifest
+from weightrelay.io.tasks import each, logger
+from weightrelay.protocol.catchup import Route, Step
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.heads import Heads
+
+Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
+
+
+class Joiner:
+    def __init__(self, supply: Supply, heads: Heads, buffers: Buffers, build: Build) -> None:
+        self._supply = supply
+        self._heads = heads
+        self._buffers = buffers
+        self._build = build
+        self._standby: Buffer | None = None
+        self._oldest: Manifest | None = None
+        self._gathered: set[int] = set()  # chunks
+
+    async def gather(self, width: int) -> Manifest | None:
+        """Returns the oldest version that went into it, or None if the peers can't give it all."""
+        await self._heads.find_seed()
+        while self._heads.guide.seeded:
+            assert self._heads.state and self._heads.state.head
+            target = await named_manifest(self._supply, self._heads.state.head)
+            standby = await self._buffers.claim_standby(target.layout)
+            if standby is not self._standby:
+                self._standby, self._oldest, self._gathered = standby, target, set()
+            if not (spans := [span for span in target.spans if self._lacks(standby, span)]):
+                return self._oldest
+            try:
+                await each(spans, partial(self._take, standby, target, spans[0]), width=width)
+            except WeightRelayError as error:
+                if self._heads.version == target.version:
+                    logger.warning("joining from a keyframe, as peers didn't deliver: %s", error)
+                    break
+        return None
+
+    def forget(self) -> None:
+        self._standby, self._oldest, self._gathered = None, None, set()
+
+    def _lacks(self, standby: Buffer, span: range) -> bool:
+        return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))
+
+    async def _take(self, standby: Buffer, target: Manifest, first: range, span: range) -> None:
+        """The first is taken even if the head has moved, so that every round gains something."""
+        if self._heads.version == target.version or span == first:
+            await self._build(standby, Route(None, (Step(target, folded=True),)), target, span)
+            self._gathered.update(span)

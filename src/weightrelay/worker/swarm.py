@@ -1,0 +1,198 @@
+"""A worker's part in the fan-out: it takes pieces from its feeders, and passes them on.
+
+It fetches what a peer asks for whether or not it wants that itself. So a worker that is behind,
+or whose standby buffer is pinned, keeps nobody beneath it waiting.
+"""
+
+import math
+from functools import partial
+from typing import NamedTuple
+
+from aiohttp import web
+
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of, decode_piece
+from weightrelay.errors import Corrupt, Missing, Unavailable
+from weightrelay.io.client import Sources
+from weightrelay.io.remote import (
+    ITEM_PATHS,
+    OFFER_PATHS,
+    Remote,
+    check_piece,
+    item_of,
+    limit_of,
+    open_manifest,
+    open_signed_piece,
+    path_of,
+    prove_piece,
+    send_bytes,
+)
+from weightrelay.io.tasks import SingleFlight, forever, in_thread, now_s, together
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.fanout import STRIPES, stripe_of
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.donor import Donor
+from weightrelay.worker.heads import Heads
+from weightrelay.worker.stripe import Stripe, Want
+
+# Room for two or three usual deltas. Peers ask within moments, and what is gone is fetched again.
+_CACHE_BYTES, _CACHE_SHARE = 48 << 20, 0.025
+_MOST_FLIGHTS = 256
+_RESTED_S = 0.5  # Only what has been here this long is offered: a near thing is no reason to move.
+_TIMEOUT_S, _GIFT_TIMEOUT_S = 300.0, 60.0
+_INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
+
+
+class _Held(NamedTuple):
+    data: bytes | bytearray
+    opened: Piece | Manifest
+    since_s: float
+
+
+class Swarm:
+    def __init__(self, relays: Sources, heads: Heads, buffers: Buffers) -> None:
+        self._client = relays.client
+        self._heads = heads
+        self._buffers = buffers
+        self._donor = Donor(buffers, lambda: self._delta_at_s)
+        self._stripes = [
+            Stripe(relays, partial(lambda stripe: heads.guide.feeders_of(stripe), stripe))
+            for stripe in range(STRIPES)
+        ]
+        self._flights = SingleFlight[Item, _Held]()
+        self._cache: dict[Item, _Held] = {}  # oldest first
+        self._cache_bytes = 0
+        self._delta_at_s = -math.inf
+        self._remote = Remote(relays)
+
+    async def run(self) -> None:
+        await together(*(forever("watch feeders", stripe.watch) for stripe in self._stripes))
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            *(web.get(path, self._get_item) for path in ITEM_PATHS),
+            *(web.get(path, self._get_offer) for path in OFFER_PATHS),
+        ]
+
+    # What it supplies to the worker's own builds.
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        manifest = (await self._obtain(attempt)).opened
+        assert isinstance(manifest, Manifest)
+        return manifest
+
+    async def signed_piece(self, name: PieceName) -> Piece:
+        piece = (await self._obtain(name)).opened
+        assert isinstance(piece, Piece)
+        return piece
+
+    async def piece(self, step: Step, index: int) -> Piece:
+        piece = await self.signed_piece(step.piece(index))
+        try:
+            check_piece(step, index, piece)
+        except Corrupt:
+            self._drop(piece.name)
+            raise
+        return piece
+
+    async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        await self._remote.chunk(manifest, index, out)
+
+    def forget(self, *, up_to_version: int) -> None:
+        for item in list(self._cache):
+            if attempt_of(item).version <= up_to_version or self._is_bulk(item):
+                self._drop(item)
+
+    # Getting what is missing.
+
+    async def _obtain(self, item: Item) -> _Held:
+        return self._at_hand(item) or await self._flights.join(item, lambda: self._acquire(item))
+
+    def _at_hand(self, item: Item) -> _Held | None:
+        active = self._buffers.manifest
+        if active and active.attempt == item and item not in self._cache:
+            return _Held(active.encoded, active, -math.inf)
+        return self._cache.get(item)
+
+    async def _acquire(self, item: Item) -> _Held:
+        step = None
+        if isinstance(item, PieceName) and item.folded:
+            step = Step(await self.manifest(item.attempt), folded=True)
+            if item.index >= len(step.manifest.spans):
+                raise Missing(f"there is no piece {item}")
+            # One who is current has it, or is about to. A joiner has to ask those above it.
+            patient = self._is_gift(item) and not self._heads.guide.seeded
+            if data := await self._donor.give(step.manifest, item.index, patient=patient):
+                return self._keep(item, data, await in_thread(None, decode_piece, data))
+            if patient:
+                raise Missing(f"{item} can't be made from this worker's buffers")
+        want = Want(item, self._is_bulk(item), peers_only=self._is_gift(item))
+        return await self._stripes[stripe_of(item)].fetch(want, partial(self._ask, want, step))
+
+    async def _ask(self, want: Want, step: Step | None, feeder: str) -> _Held:
+        item = want.item
+        data = await self._client.request(
+            feeder,
+            "GET",
+            path_of(item) + "?wait",
+            timeout_s=_GIFT_TIMEOUT_S if want.peers_only else _TIMEOUT_S,
+            limit_bytes=limit_of(item),
+        )
+        check = partial(self._open, item, step, data)
+        opened = await in_thread(None, check) if step or len(data) > _INLINE_BYTES else check()
+        if not want.bulk and attempt_of(item).version >= self._heads.version:
+            self._delta_at_s = now_s()
+        return self._keep(item, data, opened)
+
+    def _open(self, item: Item, step: Step | None, data: bytearray) -> Piece | Manifest:
+        if isinstance(item, Attempt):
+            return open_manifest(self._client.keys, item, data)
+        if step:
+            return prove_piece(step, item.index, data)
+        return open_signed_piece(self._client.keys, item, data)
+
+    def _is_bulk(self, item: Item) -> bool:
+        return isinstance(item, PieceName) and (item.folded or self._is_keyframe(item, False))
+
+    def _is_gift(self, item: Item) -> bool:
+        """A keyframe's piece that no relay has, but that peers can make from their buffers."""
+        return isinstance(item, PieceName) and item.folded and not self._is_keyframe(item, True)
+
+    def _is_keyframe(self, name: PieceName, folded: bool) -> bool:
+        keyframes = self._heads.state.keyframes if self._heads.state else ()
+        return any((k.entry.attempt, k.folded) == (name.attempt, folded) for k in keyframes)
+
+    def _keep(self, item: Item, data: bytes | bytearray, opened: Piece | Manifest) -> _Held:
+        self._drop(item)
+        held = self._cache[item] = _Held(data, opened, now_s())
+        self._cache_bytes += len(data)
+        while self._cache_bytes > _CACHE_BYTES + _CACHE_SHARE * self._buffers.size_bytes:
+            self._drop(next(iter(self._cache)))
+        return held
+
+    def _drop(self, item: Item) -> None:
+        if held := self._cache.pop(item, None):
+            self._cache_bytes -= len(held.data)
+
+    # Routes.
+
+    async def _get_item(self, request: web.Request) -> web.StreamResponse:
+        item = item_of(request)
+        if not self._at_hand(item) and len(self._flights) >= _MOST_FLIGHTS:
+            raise Unavailable("too many pieces are being fetched for peers")
+        return await send_bytes(request, (await self._obtain(item)).data)
+
+    async def _get_offer(self, request: web.Request) -> web.Response:
+        item = item_of(request)
+        held = self._at_hand(item)
+        if held and now_s() - held.since_s >= _RESTED_S:
+            return web.Response()
+        active = self._buffers.manifest
+        if (
+            isinstance(item, PieceName)
+            and item.folded
+            and active
+            and active.attempt == item.attempt
+        ):
+            return web.Response()
+        raise Missing(f"{item} is not held")
