@@ -75,7 +75,7 @@ BROKEN = {
                 " data) and None",
             ),
             before(
-                "store/node.py",
+                "io/depot.py",
                 "        client = self._sources.client",
                 "from weightrelay.errors import Missing; raise Missing('no copy')",
             ),

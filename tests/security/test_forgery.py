@@ -13,7 +13,7 @@ import zstandard
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from tests.cluster.kit import Trainer, files_of, rollout
+from tests.cluster.kit import Trainer, files_of, flip_byte, rollout
 from tests.security.impostor import Exchange, Impostor, honesty, take_over
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
@@ -157,16 +157,23 @@ def test_an_altered_piece_is_refused(scene: Scene) -> None:
     scene.assert_withstood("pieces", before)
 
 
-def test_a_forged_keyframe_and_the_forged_chunks_that_would_mend_it_are_refused(
-    scene: Scene,
-) -> None:
+def test_a_forged_keyframe_is_refused(scene: Scene) -> None:
     while not files_of(scene.local, "store-1", "*", "k0"):
         scene.trainer.publish()
     scene.trainer.assert_served(scene.trainer.publish(2).number)
     scene.local.wipe(WORKER)
     scene.lie_about({"folded", "chunks"}, lambda exchange: altered(exchange, scene))
     scene.local.start(WORKER)
-    scene.assert_withstood("chunks", 0)
+    scene.assert_withstood("folded", 0)
+
+
+def test_forged_chunks_that_would_mend_a_rotten_base_are_refused(scene: Scene) -> None:
+    before = scene.head
+    scene.lie_about({"chunks"}, lambda exchange: altered(exchange, scene))
+    for buffer in scene.local.cluster.shm_dir(WORKER).glob("*.safetensors"):
+        flip_byte(buffer, 3_000_000)
+    scene.trainer.publish()
+    scene.assert_withstood("chunks", before)
 
 
 @pytest.mark.parametrize("signature", ["the store's, of the true head", "the relay's"])

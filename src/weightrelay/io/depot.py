@@ -24,6 +24,7 @@ from weightrelay.codec.piece import (
 )
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.archive import Archive
+from weightrelay.io.client import Sources
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.rebuild import (
     Rebuilder,
@@ -36,6 +37,7 @@ from weightrelay.io.rebuild import (
 from weightrelay.io.remote import (
     ITEM_PATHS,
     SENT_BYTES,
+    get_item,
     item_of,
     open_manifest,
     open_piece,
@@ -44,7 +46,7 @@ from weightrelay.io.remote import (
     send_bytes,
 )
 from weightrelay.io.server import Handler
-from weightrelay.io.tasks import SingleFlight, background_pool, core_count, in_thread, now_s
+from weightrelay.io.tasks import Budget, SingleFlight, background_pool, core_count, in_thread, now_s
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
@@ -63,6 +65,22 @@ class Upstream(Protocol):
 
     def fetches_alone(self, item: Item) -> bool:
         """Whether it gets this without a peer's help, so that a peer may safely wait for it."""
+
+
+class Peers:
+    """Nodes of the same role and region, asked only for what they hold."""
+
+    def __init__(self, sources: Sources) -> None:
+        self._sources = sources
+        self._memory = Budget(96 << 20)
+
+    async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
+        client = self._sources.client
+        async with self._memory.claim(size_bytes):
+            await self._sources.in_turn(lambda peer: get_item(client, peer, item, take, held=True))
+
+    def fetches_alone(self, item: Item) -> bool:
+        return False
 
 
 class _Spill:
@@ -140,15 +158,15 @@ class Depot:
             " publish with keyframe=True"
         )
 
-    async def obtain(self, item: Item) -> None:
+    async def obtain(self, item: Item, upstream: Upstream | None = None) -> None:
         """Sees that it is held. However many ask at once, it is fetched or folded once."""
         if not self._holds(item):
-            await self._flights.join(item, lambda: self._acquire(item))
+            await self._flights.join(item, lambda: self._acquire(item, upstream or self._upstream))
 
     def is_at_hand(self, item: Item) -> bool:
         """If not, it is sent for."""
         if not (held := self._holds(item)):
-            self._flights.start(item, lambda: self._acquire(item))
+            self._flights.start(item, lambda: self._acquire(item, self._upstream))
         return held
 
     # Upkeep.
@@ -212,7 +230,7 @@ class Depot:
                 raise
         return await read()
 
-    async def _acquire(self, item: Item) -> None:
+    async def _acquire(self, item: Item, upstream: Upstream) -> None:
         check: Callable[[bytearray], object]
         if isinstance(item, Attempt):
             size_bytes, check = 0, partial(self._open_manifest, item)
@@ -235,7 +253,7 @@ class Depot:
             except (NoSpace, OSError) as error:  # Ours, and no reason to ask the next node.
                 failures.append(error)
 
-        await self._upstream.fetch(item, size_bytes, take)
+        await upstream.fetch(item, size_bytes, take)
         if failures:
             raise failures[0]
 

@@ -30,6 +30,7 @@ class Heads:
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         self.state = LogState(cluster.cluster)
+        self.first_version = 0  # the head when this relay first read the log
         self.changes = Changes()
 
     async def answer(self, query: HeadQuery) -> HeadAnswer:
@@ -65,6 +66,8 @@ class Heads:
             raise
         if state.version > self.state.version and self._waiting:
             self._hurried = True  # They asked too late for this read, and the news is for them too.
+        if self._read_at_s == -math.inf:
+            self.first_version = state.version
         self.state, self._read_at_s = state, now_s()
         self._trouble = "no store is answering"
         self.changes.announce()

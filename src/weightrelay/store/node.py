@@ -8,18 +8,18 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName
 from weightrelay.config import Cluster, StoreNode, find_node
 from weightrelay.errors import Corrupt, NoSpace
 from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client, Sources
-from weightrelay.io.depot import Depot
+from weightrelay.io.depot import Depot, Peers
 from weightrelay.io.etcd import Log
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import get_item, open_manifest, open_signed_piece
+from weightrelay.io.remote import open_manifest, open_signed_piece
 from weightrelay.io.server import Routes, own_folder, read_body, serving
 from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import Budget, forever, in_thread, together
+from weightrelay.io.tasks import forever, in_thread, together
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, sign_head, unvouched
@@ -42,22 +42,6 @@ async def run_store(cluster: Cluster, name: str) -> None:
             store = Store(cluster, node, client)
             async with serving(cluster, node, client.keys, store):
                 await store.run()
-
-
-class Peers:
-    """The other stores, as the place where missing pieces come from."""
-
-    def __init__(self, sources: Sources) -> None:
-        self._sources = sources
-        self._memory = Budget(96 << 20)
-
-    async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
-        client = self._sources.client
-        async with self._memory.claim(size_bytes):
-            await self._sources.in_turn(lambda peer: get_item(client, peer, item, take, held=True))
-
-    def fetches_alone(self, item: Item) -> bool:
-        return False
 
 
 class Store:

@@ -1,0 +1,117 @@
+"""What a relay fetches before anyone asks: the draft, the deltas, and a keyframe for joiners.
+
+Only what is new crosses the link unasked. The region's workers may well hold the rest, and they
+give it to joiners themselves. So that is folded or copied from a sibling, or else left until a
+worker asks for it.
+"""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.config import Cluster, RegionNode
+from weightrelay.errors import Missing, Unavailable
+from weightrelay.io.client import Client, Sources
+from weightrelay.io.depot import Depot, Peers
+from weightrelay.io.rebuild import manifests_after, named_manifest
+from weightrelay.io.tasks import each, forever, in_thread, together
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.retention import is_sent
+from weightrelay.relay.drafts import Drafts
+from weightrelay.relay.heads import Heads
+
+# Most of the pieces that are being fetched ahead wait for a sibling, or for their turn on the link.
+_AHEAD_PER_CROSSING = 4
+_KEYFRAME_WIDTH = 4
+_STREAM_AGAIN_S = 0.25
+_LOOK_AGAIN_S = 5.0
+
+
+class Ahead:
+    def __init__(
+        self,
+        cluster: Cluster,
+        node: RegionNode,
+        client: Client,
+        heads: Heads,
+        drafts: Drafts,
+        depot: Depot,
+    ) -> None:
+        self._heads = heads
+        self._drafts = drafts
+        self._depot = depot
+        siblings = [relay.address for relay in cluster.relays_of(node.region) if relay != node]
+        self._siblings = Peers(Sources(client, siblings))
+        self._send_every = cluster.settings.send_keyframe_every
+        self._width = _AHEAD_PER_CROSSING * cluster.settings.link_width
+        # Each is fetched only once, or a full disk would send it over the link for ever.
+        self._fetched: set[tuple[Attempt, bool]] = set()
+        self._streamed: Attempt | None = None
+        self._level_version = 0  # up to which the deltas have been seen to
+
+    async def run(self) -> None:
+        await together(
+            forever("fetch the draft", self._fetch_draft),
+            forever("fetch deltas", lambda: self._on_change(self._fetch_deltas)),
+            forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
+            forever("collect garbage", lambda: self._on_change(self._depot.collect)),
+        )
+
+    async def _on_change(
+        self, work: Callable[[LogState], Awaitable[None]], again_s: float | None = None
+    ) -> None:
+        state = self._heads.state
+        if state.head is not None:
+            await work(state)
+        await self._heads.changes.until(lambda: self._heads.state.is_after(state), again_s)
+
+    async def _fetch_draft(self) -> None:
+        """Each piece as it reaches the stores, unless the link has older deltas to carry."""
+
+        def is_due() -> bool:
+            draft, level = self._drafts.live, self._level_version == self._heads.state.version
+            return draft is not None and level and draft.attempt != self._streamed
+
+        async def fetch(item: Item) -> None:
+            await self._drafts.until_due(item)
+            await self._depot.obtain(item)
+
+        await self._heads.changes.until(is_due)
+        if draft := self._drafts.live:
+            try:
+                await each(draft.items, fetch, width=self._width)
+                self._streamed = draft.attempt
+            except Missing:  # It has stalled, or will never be committed.
+                await asyncio.sleep(_STREAM_AGAIN_S)
+
+    async def _fetch_deltas(self, state: LogState) -> None:
+        """Only those after the newest keyframe, so a region that falls behind skips ahead."""
+        assert state.head is not None
+        self._fetched = {key for key in self._fetched if key[0].version >= state.floor}
+        head = await named_manifest(self._depot, state.head)
+        for manifest in await manifests_after(self._depot, state.keyframes[-1].version, head):
+            if manifest.version > self._heads.state.keyframes[-1].version:
+                is_new = manifest.version > self._heads.first_version
+                await self._fetch(Step(manifest), self._width, may_cross=is_new)
+        self._level_version = state.version
+        self._heads.changes.announce()
+
+    async def _fetch_keyframe(self, state: LogState) -> None:
+        keyframe = state.keyframes[-1]
+        step = Step(await named_manifest(self._depot, keyframe.entry), keyframe.folded)
+        is_new = keyframe.version > self._heads.first_version
+        sent = not keyframe.folded or is_sent(state, keyframe.version, self._send_every)
+        width = _KEYFRAME_WIDTH if keyframe.folded else self._width
+        await self._fetch(step, width, may_cross=is_new and sent)
+
+    async def _fetch(self, step: Step, width: int, *, may_cross: bool) -> None:
+        key = (step.manifest.attempt, step.folded)
+        if key in self._fetched:
+            return
+        missing = await in_thread(None, self._depot.archive.missing, step)
+        upstream = None if may_cross else self._siblings
+        with contextlib.suppress(*(() if may_cross else (Missing, Unavailable))):
+            await each(missing, lambda item: self._depot.obtain(item, upstream), width=width)
+            self._fetched.add(key)
