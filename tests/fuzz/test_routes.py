@@ -32,7 +32,7 @@ from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Secure
 from weightrelay.weights.header import encode_header
-from weightrelay.worker.attachment import socket_path
+from weightrelay.worker.grants import socket_path
 
 STORE, RELAY, WORKER = "store-1", "us-relay-1", "us-worker-1"
 SEGMENTS = ["..", "%2e%2e", "..%2fseen", "%2fetc%2fpasswd", "%00", "%ff", "9" * 19, "k0", "p999"]

@@ -1,49 +1,25 @@
-"""Pins for other processes on the worker's host: the reader's side.
-
-A pin is a connection to the worker's socket, so a reader that dies lets go of it. The worker sends
-one line to grant or refuse it, and one more: `sound` if the reader hangs up in time, or `revoked`.
-"""
+"""Pins for other processes on the worker's host: the reader's side. See `grants`."""
 
 import contextlib
 import mmap
-import os
 import select
 import socket
 import threading
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from types import MappingProxyType
-from typing import Annotated, Any
+from typing import Any
 
 import msgspec
 import numpy.typing as npt
 
-from weightrelay.config import load_cluster
+from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
 from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.weights.arrays import as_array
-
-SOUND = b"sound\n"
-REVOKED = b"revoked\n"
+from weightrelay.worker.grants import SOUND, Grant, socket_path
 
 Tensors = Mapping[str, npt.NDArray[Any]]
-
-
-class Grant(msgspec.Struct, frozen=True):
-    version: int = 0
-    hash: str = ""
-    file: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]+\.safetensors)?\Z")] = ""
-    refusal: str | None = None
-
-
-@contextlib.contextmanager
-def socket_path(folder: Path) -> Iterator[str]:
-    """A short name for the socket in `folder`, since a socket's may have only 107 bytes."""
-    fd = os.open(folder, os.O_PATH)
-    try:
-        yield f"/proc/self/fd/{fd}/socket"
-    finally:
-        os.close(fd)
 
 
 class Weights:
@@ -69,8 +45,7 @@ class Weights:
 class Attachment:
     """Keep one for many pins, from any number of threads: it maps each buffer only once."""
 
-    def __init__(self, config: str | Path, worker_name: str) -> None:
-        cluster = load_cluster(config)
+    def __init__(self, cluster: Cluster, worker_name: str) -> None:
         self._name = worker_name
         self._folder = cluster.shm_dir(worker_name)
         self._timeout_s = cluster.settings.cutoff_s + 5
@@ -110,7 +85,7 @@ class Attachment:
 
 def attach(config: str | Path, worker_name: str) -> Attachment:
     """Reaches the worker of this name, which runs on this host."""
-    return Attachment(config, worker_name)
+    return Attachment(load_cluster(config), worker_name)
 
 
 def _map_tensors(path: Path) -> Tensors:

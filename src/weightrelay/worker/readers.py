@@ -1,4 +1,4 @@
-"""Pins for other processes on the worker's host: the worker's side. See `attachment`."""
+"""Pins for other processes on the worker's host: the worker's side. See `grants`."""
 
 import asyncio
 import contextlib
@@ -10,8 +10,8 @@ import msgspec
 from weightrelay.errors import Stale
 from weightrelay.io.tasks import cancel
 from weightrelay.worker.admission import Admission
-from weightrelay.worker.attachment import REVOKED, SOUND, Grant, socket_path
 from weightrelay.worker.buffers import Pin
+from weightrelay.worker.grants import REVOKED, SOUND, Grant, socket_path
 
 
 @contextlib.asynccontextmanager
