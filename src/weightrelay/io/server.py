@@ -29,6 +29,10 @@ from weightrelay.io.client import STATUS_OF
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.tasks import logger
 
+REQUESTS = prometheus_client.Counter(
+    "weightrelay_requests", "Requests from callers with a certificate.", ["caller"]
+)
+
 _SMALL_BODY_BYTES = 1 << 20
 _BAD_HTTP = (HttpProcessingError, web.RequestPayloadError)
 
@@ -178,6 +182,8 @@ def _guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handl
         role = keys.role_of(request.get_extra_info("peercert"))
         scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
         has_key = scheme.lower() == "bearer" and keys.knows_api_key(api_key)
+        if role:
+            REQUESTS.labels(role).inc()
         if role in callers or (has_key and API_KEY in callers):
             return await handler(request)
         if API_KEY in callers:
