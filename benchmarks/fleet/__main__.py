@@ -5,24 +5,29 @@ import shutil
 import signal
 import sys
 import tempfile
+from collections.abc import Iterator, Mapping
+from contextlib import contextmanager
 from dataclasses import asdict, replace
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, TypeVar
 
+import msgspec
 import typer
 from typer import Option
 
-from benchmarks.fleet import compare, report
+from benchmarks.fleet import compare, report, scenarios
 from benchmarks.fleet.cores import Cores, plan_cores
-from benchmarks.fleet.faults import FAULTS, Fault
 from benchmarks.fleet.profiles import PROFILES, Profile
-from benchmarks.fleet.run import Record, Run
+from benchmarks.fleet.run import Run
+from benchmarks.fleet.scenarios import SCENARIOS
 from benchmarks.fleet.weights import Replay, Synthetic
 from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces, has_netem
 from weightrelay.local.network import Network, ShapedProxy
 from weightrelay.local.units import parse_size
+
+T = TypeVar("T")
 
 
 def main(
@@ -34,44 +39,42 @@ def main(
     size: Annotated[str | None, Option(help="The model's. Links and NICs scale with it.")] = None,
     link_mbit: Annotated[float | None, Option(min=0.1, help="NICs scale with it.")] = None,
     rest: Annotated[float | None, Option(min=0.1, help="Seconds between versions.")] = None,
-    faults: Annotated[bool, Option("--faults", help="Then a version for each fault.")] = False,
+    workers: Annotated[int | None, Option(min=1, help="In each region.")] = None,
+    story: Annotated[str, Option("--scenario", help=scenarios.HELP)] = "steady",
     beside: Annotated[str | None, Option("--compare", help=compare.HELP)] = None,
     results: Annotated[Path, Option(help="The nodes' disks are here too.")] = Path("results"),
 ) -> None:
-    """Measures time-to-fleet, and writes RESULTS/fleet-PROFILE[-faults].json."""
-    if name not in PROFILES:
-        raise BadConfig(f"no profile is called {name!r}: use {', '.join(PROFILES)}")
+    """Measures time-to-fleet, and writes RESULTS/fleet-PROFILE[-SCENARIO].json."""
     if replay and (size or changed is not None):
         raise BadConfig("replayed files have their own size and changes: drop --size and --changed")
-    profile, machine = PROFILES[name], report.machine()
-    planned = FAULTS if faults else []
-    compare.choose(beside := beside or ("none" if faults else "all"))
+    scenario, machine = _named(SCENARIOS, story, "scenario"), report.machine()
+    profile = scenario.adapt(_override(_named(PROFILES, name, "profile"), workers=workers))
+    compare.choose(beside := beside or ("all" if story == "steady" else "none"))
     seed = secrets.randbits(32) if seed is None else seed
     cores = plan_cores(profile, sorted(os.sched_getaffinity(0)))
     source: Replay | Synthetic
     if replay:
-        source = Replay(replay, versions and versions + len(planned))
-        profile = replace(
-            profile.resized(source.weights.capacity_bytes), versions=len(source.paths)
-        )
+        source = Replay(replay, None)
+        profile = profile.resized(source.weights.capacity_bytes)
+        versions = versions or (len(source.paths) if story == "steady" else None)
     else:
-        profile = profile.resized(parse_size(size)) if size else profile
-        profile = _override(
-            profile, changed=changed, versions=(versions or profile.versions) + len(planned)
-        )
-        source = Synthetic(profile.size_bytes, profile.changed, seed, profile.versions)
-    profile = _override(profile, link_bits_per_s=link_mbit and link_mbit * 1e6, rest_s=rest)
+        profile = _override(profile.resized(parse_size(size)) if size else profile, changed=changed)
+        source = Synthetic(profile.size_bytes, profile.changed, seed)
+    profile = _override(
+        profile, link_bits_per_s=link_mbit and link_mbit * 1e6, rest_s=rest, versions=versions
+    )
     network, shaping = _choose_network(profile)
-    if faults and not (shaping["kernel"] and profile.relays > 1):
-        raise BadConfig("--faults needs root, iproute2, and a profile with two relays in a region")
-    if profile.versions < len(planned) + 2:
-        raise BadConfig(f"--faults needs at least {len(planned) + 2} versions to replay")
     print(f"{name}, seed {seed}, {profile.link_bits_per_s / 1e6:.4g} Mbit/s: {shaping['method']}")
 
-    output = results / (f"fleet-{name}-faults.json" if faults else f"fleet-{name}.json")
-    record = _record(profile, source, seed, network, cores, planned, output)
-    result = report.figures(record, source.weights.capacity_bytes) | {
-        "profile": asdict(profile) | {"changed": None if replay else profile.changed},
+    output = results / (f"fleet-{name}.json" if story == "steady" else f"fleet-{name}-{story}.json")
+    with (
+        _cluster(scenario.cluster, profile, network, cores, output) as cluster,
+        Run(cluster, profile, source, seed, cores.of_host["trainer"]) as run,
+    ):
+        of_scenario = scenario.play(run)
+    result = report.figures(run, of_scenario) | {
+        "scenario": story,
+        "profile": msgspec.to_builtins(profile) | {"changed": None if replay else profile.changed},
         "seed": seed,
         "replay": replay and str(replay),
         "shaping": shaping,
@@ -80,11 +83,19 @@ def main(
         "machine": machine,
     }
     output.write_text(json.dumps(result, indent=2) + "\n")
-    del source
+    del source, run
     result = compare.add(output, beside)
-    print(f"wrote {output}", *compare.summary(result), report.summary(result), sep="\n")
+    print(
+        f"wrote {output}", *compare.summary(result), report.summary(result, of_scenario), sep="\n"
+    )
     # A slow machine may miss a limit. Wrong bytes have no excuse.
     raise typer.Exit(0 if result["all_exact"] and compare.peers_are_exact(result) else 1)
+
+
+def _named(choices: Mapping[str, T], name: str, kind: str) -> T:
+    if name not in choices:
+        raise BadConfig(f"no {kind} is called {name!r}: use {', '.join(choices)}")
+    return choices[name]
 
 
 def _override(profile: Profile, **values: float | None) -> Profile:
@@ -103,19 +114,17 @@ def _choose_network(profile: Profile) -> tuple[Network, report.Figures]:
         "kernel": True,
         "method": f"namespaces, tc tbf and {delay}",
         "nics_bits_per_s": profile.nics_bits_per_s,
+        "control_traffic": "shaped with the rest",
+        "rollouts": "unshaped, on a cable of their own",
+        "first_version_speedup": profile.first_speedup,
         "congestion_control": congestion,
     }
 
 
-def _record(
-    profile: Profile,
-    source: Replay | Synthetic,
-    seed: int,
-    network: Network,
-    cores: Cores,
-    faults: list[Fault],
-    output: Path,
-) -> Record:
+@contextmanager
+def _cluster(
+    kind: type[LocalCluster], profile: Profile, network: Network, cores: Cores, output: Path
+) -> Iterator[LocalCluster]:
     """Keeps the nodes' logs beside the output, however the run ends."""
     logs = output.with_suffix(".logs")
     output.unlink(missing_ok=True)  # An old result must not pass for a failed run's.
@@ -125,7 +134,7 @@ def _record(
     regions = len(profile.round_trips_s)
     with tempfile.TemporaryDirectory(prefix="cluster-", dir=output.parent) as folder:
         Path(folder, "logs").symlink_to(logs.absolute())
-        with LocalCluster(
+        with kind(
             folder,
             regions,
             profile.workers,
@@ -134,7 +143,7 @@ def _record(
             cores.of_host,
             profile.relays,
         ) as cluster:
-            return Run(cluster, profile, source, seed).record(cores.of_host["trainer"], faults)
+            yield cluster
 
 
 if __name__ == "__main__":

@@ -23,6 +23,14 @@ def plan_cores(profile: Profile, available: Sequence[int]) -> Cores:
         turns = iter(available)
         of_host = {name: list(islice(turns, count)) for name, count in counts.items()}
         return Cores(of_host, list(turns), shared=False)
-    turns = cycle(available)
-    of_host = {name: sorted(set(islice(turns, count))) for name, count in counts.items()}
-    return Cores(of_host, list(available), shared=True)
+    # A relay that queued behind its share of 900 workers would be all that a run measured.
+    apart = len(available) // 3 if profile.workers > len(available) else 0
+    theirs, ours = available[apart:], available[:apart] or available
+    turns, workers_turns = cycle(ours), cycle(theirs)
+    of_host = {
+        host.name: sorted(
+            set(islice(workers_turns if host.role == "worker" else turns, counts[host.name]))
+        )
+        for host in hosts
+    }
+    return Cores(of_host, list(ours), shared=True)

@@ -4,14 +4,13 @@ The moment is chosen by the bytes that the kernel has counted on a NIC, and each
 far the version had got, so a result shows by itself whether the fault came in mid-transfer.
 """
 
-import base64
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
-from pathlib import Path
 from typing import Literal, Self
 
+from benchmarks.fleet.gauges import nic_bytes, read_log
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
 
@@ -74,12 +73,6 @@ class Ambush:
     def result(self) -> Strike:
         return self._running.result()
 
-    def restore(self) -> None:
-        if self._fault.way == "kill":
-            self._cluster.start(self.victim)
-        else:
-            self._cluster.resume(self.victim)
-
     def _strike(self, before_bytes: int) -> Strike:
         while self._nic_bytes() - before_bytes < self._trigger_bytes:
             if self._stopping.wait(POLL_S):
@@ -90,18 +83,11 @@ class Ambush:
         moved_bytes = self._nic_bytes() - before_bytes
         if self._fault.way == "kill":
             self._cluster.kill(self.victim)
-        return Strike(self._fault, self.victim, at, moved_bytes, self._is_committed())
+        committed = read_log(self._cluster, self._follower).version >= self._version
+        return Strike(self._fault, self.victim, at, moved_bytes, committed)
 
     def _nic_bytes(self) -> int:
-        devices = Path(f"/proc/{self._cluster.pid(self._watched)}/net/dev").read_text()
-        counters = devices.partition(" nic:")[2].split()
-        return int(counters[0 if self._counter == "received" else 8])
-
-    def _is_committed(self) -> bool:
-        """A serializable read, which needs no leader."""
-        key = f"/weightrelay/{self._cluster.cluster.cluster}/versions/{self._version:019d}"
-        query = {"key": base64.b64encode(key.encode()).decode(), "serializable": True}
-        return "kvs" in self._cluster.probe(self._follower).ask_json("/v3/kv/range", query)
+        return nic_bytes(self._cluster, self._watched, self._counter)
 
 
 def has_caught_up(cluster: LocalCluster, name: str, version: int) -> bool:

@@ -1,38 +1,33 @@
 """Rollouts, short and long, on every worker. Each answer is checked against its tagged version."""
 
-import asyncio
 import random
-import threading
-import time
-from collections.abc import Mapping
-from concurrent.futures import ThreadPoolExecutor
+import subprocess
+import sys
+from collections.abc import Iterable, Mapping
+from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import ExitStack
 from dataclasses import dataclass
 from itertools import islice
 from typing import Literal, Self
 
-import aiohttp
 import msgspec
 
+from benchmarks.fleet import clients
+from benchmarks.fleet.clients import LONG_TOKENS, Answer, Exchange, Orders
 from benchmarks.fleet.profiles import Profile
+from benchmarks.fleet.roll import Roll
+from benchmarks.fleet.trainer import REPOSITORY
 from benchmarks.fleet.weights import SharedWeights
+from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.worker.engine import generate
 
 PROMPTS = 32
-SHORT_TOKENS, LONG_TOKENS = 4, 64
 # A long rollout's length, in pin limits. The longest outlive their pins, as real stragglers do.
 LONG_PIN_LIMITS = (0.1, 1.5)
-TIMEOUT_S = 60.0
-RETRY_S = 0.5
+ROLLOUTS_PER_S_PER_PROCESS = 400  # about a quarter of what one can do
 
 Outcome = Literal["finished", "unfinished", "refused", "failed", "wrong"]
-
-
-class Answer(msgspec.Struct, frozen=True):
-    version: int
-    hash: str
-    tokens: list[int]
-    finished: bool
 
 
 @dataclass(frozen=True)
@@ -47,8 +42,7 @@ class Truth:
         return answer.hash == self.hash and answer.tokens == self.tokens[prompt][:count]
 
 
-@dataclass(frozen=True, slots=True)
-class Rollout:
+class Rollout(msgspec.Struct, frozen=True, gc=False):
     worker: str
     long: bool
     sent_at: float
@@ -57,95 +51,81 @@ class Rollout:
 
 
 class Load:
-    def __init__(self, local: LocalCluster, profile: Profile, seed: int) -> None:
-        # From each worker's first right answer on. Until then it is joining, and may refuse.
+    """Tells the roll of every right answer."""
+
+    def __init__(self, local: LocalCluster, profile: Profile, roll: Roll, seed: int) -> None:
         self.rollouts: list[Rollout] = []
         self.truths: dict[int, Truth] = {}
-        self._urls = {worker.name: local.url(worker.name) for worker in local.cluster.workers}
-        self._credentials = local.rollout_credentials()
+        self._local = local
         self._profile = profile
+        self._roll = roll
         self._random = random.Random(seed)
         self._prompts = [f"{self._random.getrandbits(64):x}" for _ in range(PROMPTS)]
-        # For each worker, when it first gave a right answer from each version.
-        self._first_answers: dict[str, dict[int, float]] = {name: {} for name in self._urls}
-        self._stopping = threading.Event()
+        self._judges: list[Future[None]] = []
 
     def __enter__(self) -> Self:
-        self._thread = ThreadPoolExecutor(1, "load")
-        self._running = self._thread.submit(asyncio.run, self._run())
+        workers = self._roll.workers
+        count = 1 + int(len(workers) / self._profile.short_every_s / ROLLOUTS_PER_S_PER_PROCESS)
+        with ExitStack() as stack:
+            threads = stack.enter_context(ThreadPoolExecutor(count, "load"))
+            for index in range(count):
+                lines = self._start_clients(stack, workers[index::count])
+                self._judges.append(threads.submit(self._judge_all, lines))
+            self._stack = stack.pop_all()
         return self
 
     def __exit__(self, *_: object) -> None:
-        self._stopping.set()
-        self._thread.shutdown()
-        self._running.result()
+        self._stack.close()
 
     def expect(self, version: int, weights: SharedWeights) -> None:
         tokens = {p: list(islice(generate(weights.data, p), LONG_TOKENS)) for p in self._prompts}
         self.truths[version] = Truth(weights.hash(), tokens)
 
-    def serving_since(self, version: int) -> dict[str, float]:
-        """For the workers that serve this version, when they were first seen to."""
-        if self._running.done():
-            self._running.result()
-        return {name: at[version] for name, at in self._first_answers.items() if version in at}
+    def check_running(self) -> None:
+        for judge in self._judges:
+            if judge.done():
+                judge.result()
+                raise Unavailable("a process that sends rollouts has died")
 
-    async def _run(self) -> None:
-        tls, headers = self._credentials
-        timeout = aiohttp.ClientTimeout(TIMEOUT_S)
-        connector = aiohttp.TCPConnector(limit=0, ssl=tls or True)
-        async with (
-            aiohttp.ClientSession(
-                connector=connector, timeout=timeout, headers=headers
-            ) as self._session,
-            asyncio.TaskGroup() as group,
-        ):
-            clients = [self._ask_short] + [self._ask_long] * self._profile.long_rollouts
-            tasks = [group.create_task(ask(name)) for name in self._urls for ask in clients]
-            while not self._stopping.is_set():
-                await asyncio.sleep(0.1)
-            for task in tasks:
-                task.cancel()
+    def _start_clients(self, stack: ExitStack, workers: list[str]) -> Iterable[bytes]:
+        profile, (least, most) = self._profile, LONG_PIN_LIMITS
+        orders = Orders(
+            {name: self._local.url(name) for name in workers},
+            f"{self._local.cluster.keys_dir}/trust/ca.pem",
+            self._local.rollout_credentials()[1],
+            self._prompts,
+            self._random.getrandbits(64),
+            profile.short_every_s,
+            profile.long_rollouts,
+            (least * profile.settings.pin_limit_s, most * profile.settings.pin_limit_s),
+        )
+        process = subprocess.Popen(
+            [sys.executable, "-m", clients.__name__],
+            stdin=subprocess.PIPE,
+            stdout=subprocess.PIPE,
+            cwd=REPOSITORY,
+        )
+        stack.callback(process.wait)
+        stack.callback(process.kill)
+        assert process.stdin and process.stdout
+        with process.stdin as pipe:
+            pipe.write(msgspec.json.encode(orders))
+        return process.stdout
 
-    async def _ask_short(self, worker: str) -> None:
-        every_s = self._profile.short_every_s
-        await asyncio.sleep(self._random.uniform(0, every_s))
-        while True:
-            await asyncio.gather(self._ask(worker, SHORT_TOKENS, 0.0), asyncio.sleep(every_s))
+    def _judge_all(self, lines: Iterable[bytes]) -> None:
+        for line in lines:
+            sent = msgspec.json.decode(line, type=Exchange)
+            long, outcome = sent.max_tokens == LONG_TOKENS, self._judge(sent)
+            self.rollouts.append(
+                Rollout(sys.intern(sent.worker), long, sent.sent_at, sent.answered_at, outcome)
+            )
 
-    async def _ask_long(self, worker: str) -> None:
-        while True:
-            length_s = self._random.uniform(*LONG_PIN_LIMITS) * self._profile.settings.pin_limit_s
-            await asyncio.gather(self._ask(worker, LONG_TOKENS, length_s), asyncio.sleep(RETRY_S))
-
-    async def _ask(self, worker: str, max_tokens: int, length_s: float) -> None:
-        prompt, seen = self._random.choice(self._prompts), self._first_answers[worker]
-        newest, sent_at = max(seen, default=0), time.monotonic()
-        answer = await self._post(worker, prompt, max_tokens, length_s / max_tokens)
-        answered_at = time.monotonic()
-        outcome: Outcome
-        if isinstance(answer, Answer):
-            truth = self.truths.get(answer.version)
-            if truth and truth.gives(prompt, max_tokens, answer) and answer.version >= newest:
-                seen.setdefault(answer.version, answered_at)
-                outcome = "finished" if answer.finished else "unfinished"
-            else:
-                outcome = "wrong"
-        else:
-            outcome = answer
-        if newest or isinstance(answer, Answer):
-            self.rollouts.append(Rollout(worker, length_s > 0, sent_at, answered_at, outcome))
-
-    async def _post(
-        self, worker: str, prompt: str, max_tokens: int, interval_s: float
-    ) -> Answer | Literal["refused", "failed"]:
-        url = f"{self._urls[worker]}/rollout"
-        request = {"prompt": prompt, "max_tokens": max_tokens, "token_interval_s": interval_s}
-        try:
-            async with self._session.post(url, json=request) as reply:
-                body = await reply.read()
-            if reply.status != 200:
-                return "refused" if reply.status == 503 else "failed"
-            return msgspec.json.decode(body, type=Answer)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError):
-            return "failed"
+    def _judge(self, sent: Exchange) -> Outcome:
+        if not isinstance(answer := sent.answer, Answer):
+            return answer
+        truth = self.truths.get(answer.version)
+        right = truth and truth.gives(sent.prompt, sent.max_tokens, answer)
+        if not right or answer.version < sent.newest_version:
+            return "wrong"
+        self._roll.hear(sent.worker, answer.version, sent.sent_at, sent.answered_at)
+        return "finished" if answer.finished else "unfinished"

@@ -3,6 +3,8 @@
 from collections.abc import Mapping
 from dataclasses import dataclass, field, replace
 
+import msgspec
+
 from weightrelay.config import Settings
 from weightrelay.local.network import ROUND_TRIPS_S, Role
 
@@ -10,6 +12,13 @@ from weightrelay.local.network import ROUND_TRIPS_S, Role
 NIC_LINKS: dict[Role, float] = {"worker": 2.5, "relay": 2.5, "trainer": 10, "store": 10}
 # A version comes about every 15 s and not every 90, so rollouts and their deadlines shrink alike.
 PACE = 15 / 90
+SETTINGS = Settings(
+    pin_limit_s=Settings().pin_limit_s * PACE,
+    drain_s=Settings().drain_s * PACE,
+    # Version 11's keyframe is sent over the links, and version 21's is folded by the relays.
+    keyframe_every=10,
+    send_keyframe_every=11,
+)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,27 +31,29 @@ class Profile:
     relays: int = 2  # in each region
     workers: int  # in each region
     cores: Mapping[Role, int] = field(default_factory=dict)  # for each process; by default one
-    versions: int = 6
+    versions: int = 26
     changed: float = 0.03
     rest_s: float = 10.0  # from the fleet's convergence to the next publish
     # Between one worker's short rollouts, and so the resolution of time-to-fleet.
     short_every_s: float = 0.05
     long_rollouts: int = 2  # at once, on each worker
     sample_every_s: float = 0.5  # memory and disk
+    churn: float = 0.0  # the share of the workers that is replaced at each version
+    # Links and NICs are this much faster until the fleet has version 1, which is then no figure.
+    first_speedup: float = 10.0
+    settings: Settings = SETTINGS
 
     @property
     def nics_bits_per_s(self) -> dict[Role, float]:
         return {role: links * self.link_bits_per_s for role, links in NIC_LINKS.items()}
 
     @property
-    def settings(self) -> Settings:
-        usual = Settings()
-        return Settings(pin_limit_s=usual.pin_limit_s * PACE, drain_s=usual.drain_s * PACE)
-
-    @property
     def full_weights_s(self) -> float:
         """How long the weights would take to cross a link as they are."""
         return self.size_bytes * 8 / self.link_bits_per_s
+
+    def with_settings(self, **values: float) -> "Profile":
+        return replace(self, settings=msgspec.structs.replace(self.settings, **values))
 
     def resized(self, size_bytes: int) -> "Profile":
         scale = size_bytes / self.size_bytes if self.links_scale else 1
@@ -63,6 +74,7 @@ PROFILES = {
             short_every_s=0.5,
             long_rollouts=1,
             sample_every_s=5.0,
+            churn=0.05,
         ),
         # What does not shrink: serial work and memory bandwidth.
         Profile(
@@ -73,6 +85,8 @@ PROFILES = {
             round_trips_s=ROUND_TRIPS_S[:1],
             relays=1,
             workers=2,
+            versions=6,
+            first_speedup=1.0,
             cores={"trainer": 8, "worker": 8},
         ),
     )

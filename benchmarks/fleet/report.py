@@ -1,8 +1,10 @@
-"""Turns a run's record into its figures. Unless they say otherwise, they leave out version 1.
+"""Turns a run into its figures.
 
-Versions that met a fault are reported apart, but count towards exactness, memory and disk.
+Unless they say otherwise they leave out version 1, and the versions that a scenario did something
+to. Those count towards exactness, rollouts, memory and disk.
 """
 
+import json
 import os
 import platform
 import re
@@ -10,70 +12,81 @@ import statistics
 import subprocess
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import asdict
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
+from benchmarks.fleet.gauges import Counters
 from benchmarks.fleet.load import Rollout
-from benchmarks.fleet.run import Outage, Record, Round
+from benchmarks.fleet.roll import Absence
+from benchmarks.fleet.run import Round, Run
+from weightrelay.protocol.retention import is_sent
 
 Figures = dict[str, Any]
 
 MB = 1_000_000
+MOST_WORKERS_LISTED = 30
 
 
-def figures(record: Record, model_bytes: int) -> Figures:
-    first, *later = (_version(record, each) for each in record.healthy)
-    faults = [_fault(record, each, each.outage) for each in record.rounds if each.outage]
-    rollouts = _rollouts(_owed_an_answer(record))
-    exact = not any(each.inexact for each in record.rounds)
+def figures(run: Run, of_scenario: Figures) -> Figures:
+    owed = owed_an_answer(run)
+    versions = [_version(run, each, owed) for each in run.rounds]
+    healthy = [version for version in versions if not version["event"]]
+    near_keyframe = {each.published.number for each in _near_a_sent_keyframe(run)}
+    deltas_alone = [v for v in healthy if v["version"] not in near_keyframe]
+    rollouts = _rollouts(owed)
     result = {
-        "time_to_fleet_s": _spread(version["time_to_fleet_s"] for version in later),
-        "link_bytes_ratio": max(version["link_bytes_ratio"] for version in later),
-        "all_exact": exact and not rollouts["wrong"],
-        "publish_blocking_s": _spread(version["publish_blocking_s"] for version in later),
-        "serving_pause_s": {
-            "swap": max(version["swap_pause_s"] for version in later),
-            "slowest_short_rollout": max(version["slowest_short_rollout_s"] for version in later),
-        },
-        "version_bytes": _spread(version["size_bytes"] for version in later),
-        "model_bytes": model_bytes,
-        "link_bytes_ratio_with_idle": max(
-            version["link_bytes_ratio_with_idle"] for version in later
+        "time_to_fleet_s": spread(version["time_to_fleet_s"] for version in healthy),
+        "time_to_worker_s": percentiles(
+            s for each in run.rounds if not each.event for s in _times_to_worker_s(each).values()
         ),
-        "idle_link_bytes_per_s": _idle_bytes_per_s(record),
-        "keyframe": first,
+        "link_bytes_ratio": max(version["link_bytes_ratio"] for version in deltas_alone),
+        "all_exact": all(version["exact"] for version in versions) and not rollouts["wrong"],
+        "publish_blocking_s": spread(version["publish_blocking_s"] for version in healthy),
+        "serving_pause_s": {
+            "swap": max(version["swap_pause_s"] for version in healthy),
+            "slowest_short_rollout": max(v["slowest_short_rollout_s"] for v in healthy),
+        },
+        "version_bytes": spread(version["size_bytes"] for version in healthy),
+        "model_bytes": run.source.weights.capacity_bytes,
+        "link_bytes_ratio_with_idle": max(v["link_bytes_ratio_with_idle"] for v in deltas_alone),
+        "idle_link_bytes_per_s": _idle_bytes_per_s(run),
+        "link_requests": {
+            "per_version": spread(version["link_requests"] for version in deltas_alone),
+            "idle_per_s": _idle_requests_per_s(run),
+        },
+        "relay_copies": {
+            count: spread(max(v["relay_copies"][count].values(), default=0) for v in deltas_alone)
+            for count in ("on_nic", "served")
+        },
+        "keyframe": versions[0],
+        "sent_keyframes": _sent_keyframes(run),
         "rollouts": rollouts,
-        "roles": _roles(record),
-        "faults": faults,
+        "roles": _roles(run),
     }
-    limits = _limits(result)
+    limits = _limits(run, result) | of_scenario.get("limits", {})
     within = result["all_exact"] and all(limit["met"] for limit in limits.values())
-    return {**result, "limits": limits, "within_limits": within, "versions": [first, *later]}
+    return result | of_scenario | {"limits": limits, "within_limits": within, "versions": versions}
 
 
-def summary(result: Figures) -> str:
+def summary(result: Figures, of_scenario: Figures) -> str:
     keyframe, rollouts, pause = result["keyframe"], result["rollouts"], result["serving_pause_s"]
-    idle = max(result["idle_link_bytes_per_s"].values())
+    idle, copies = max(result["idle_link_bytes_per_s"].values()), result["relay_copies"]
+    requests = result["link_requests"]
     missed = [name for name, limit in result["limits"].items() if not limit["met"]]
     lines = [
         f"shaping: {result['shaping']['method']}",
         *(["too few cores: processes shared them"] if result["cores"]["shared"] else []),
-        f"keyframe {keyframe['size_bytes'] / MB:.1f} MB, on every worker in "
-        f"{keyframe['time_to_fleet_s']:.1f} s; deltas {result['version_bytes']['median'] / MB:.2f}"
-        f" MB; model {result['model_bytes'] / MB:.1f} MB",
+        f"keyframe {keyframe['size_bytes'] / MB:.1f} MB; deltas "
+        f"{result['version_bytes']['median'] / MB:.2f} MB; "
+        f"model {result['model_bytes'] / MB:.1f} MB",
         *(
             f"{role:8} memory {used['peak_memory_bytes'] / MB:6.0f} MB, disk "
             f"{used['peak_disk_bytes'] / MB:6.0f} MB, {used['cpu_s_per_version']:5.2f} s of CPU "
             "a version"
             for role, used in result["roles"].items()
         ),
-        *(
-            "{way:6} {victim:12} {moment:8} at {moved_share:4.0%}: fleet {time_to_fleet_s:4.1f} s, "
-            "{refused} refused, {failed} failed, link {link_bytes_ratio:.2f}, "
-            "back in {catch_up_s:.1f} s".format(**fault)
-            for fault in result["faults"]
-        ),
+        *_rows({"sent_keyframes": result["sent_keyframes"] or {}} | of_scenario | {"limits": {}}),
         f"rollouts {rollouts['total']}: {rollouts['refused_share']:.2%} refused, "
         f"{rollouts['failed']} failed, {rollouts['wrong']} wrong, "
         f"{rollouts['unfinished']} of {rollouts['long']} long ones unfinished",
@@ -82,9 +95,14 @@ def summary(result: Figures) -> str:
         "publish_blocking_s median {median:.1f} worst {worst:.1f}".format(
             **result["publish_blocking_s"]
         ),
+        f"relay_copies at most {copies['served']['worst']:.2f} served, "
+        f"{copies['on_nic']['worst']:.2f} on its NIC",
+        f"link_requests {requests['per_version']['median']:.0f} a version in each region "
+        f"(idle {requests['idle_per_s']:.1f} a second apart)",
         f"link_bytes_ratio {result['link_bytes_ratio']:.3f} (idle {idle:.0f} B/s apart)",
         f"all_exact {str(result['all_exact']).lower()}",
         f"limits MISSED: {', '.join(missed)}" if missed else "limits met",
+        "time_to_worker_s p50 {p50:.2f} p99 {p99:.2f}".format(**result["time_to_worker_s"]),
         "time_to_fleet_s median {median:.2f} worst {worst:.2f}".format(**result["time_to_fleet_s"]),
     ]
     return "\n".join(lines)
@@ -103,91 +121,180 @@ def machine() -> Figures:
     }
 
 
-def _version(record: Record, each: Round) -> Figures:
-    published, spent, idle = each.published, each.spent, _idle_bytes_per_s(record)
-    start, end = published.called_at, max(each.serving_since.values())
-    shorts = [
-        r for r in record.rollouts if not r.long and start < r.answered_at and r.sent_at < end
+def spread(values: Iterable[float]) -> Figures:
+    ordered = sorted(values)
+    return {"median": statistics.median(ordered), "worst": ordered[-1]}
+
+
+def percentiles(values: Iterable[float]) -> Figures:
+    ordered = sorted(values)
+    ranks = {"p50": len(ordered) // 2, "p99": len(ordered) * 99 // 100, "worst": -1}
+    return {name: ordered[rank] for name, rank in ranks.items()}
+
+
+def limit(value: float, most: float) -> Figures:
+    return {"value": value, "limit": most, "met": value <= most}
+
+
+def returns(run: Run, absences: list[Absence]) -> Figures:
+    """How long these workers took to serve, and from then to reach what was then the head."""
+
+    def to_head_s(absence: Absence) -> float:
+        head = sum(each.published.called_at < absence.serving_at for each in run.rounds)
+        return max(run.roll.serving_since(absence.worker, head) - absence.serving_at, 0)
+
+    return {
+        "workers": len(absences),
+        "until_serving_s": percentiles(absence.return_s for absence in absences),
+        "from_then_to_the_head_s": percentiles(map(to_head_s, absences)),
+    }
+
+
+def join_limits(name: str, joins: Figures) -> Figures:
+    return {
+        f"{name}_until_serving_s": limit(joins["until_serving_s"]["worst"], 90),
+        f"{name}_from_then_to_the_head_s": limit(joins["from_then_to_the_head_s"]["worst"], 30),
+    }
+
+
+def busy_link_bytes(run: Run, spent: Counters) -> dict[str, float]:
+    """By region: both directions, less what the link would have carried anyway."""
+    idle = _idle_bytes_per_s(run)
+    return {region: spent.link_bytes(region) - idle[region] * spent.time_s for region in idle}
+
+
+def owed_an_answer(run: Run) -> list[Rollout]:
+    """A worker that is away need not answer, but may never answer wrongly."""
+    return [
+        r
+        for r in run.load.rollouts.copy()
+        if r.outcome not in ("refused", "failed")
+        or not run.roll.excuses(r.worker, r.sent_at, r.answered_at)
     ]
-    busy_bytes = [spent.link_bytes(region) - idle[region] * spent.time_s for region in idle]
+
+
+def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
+    published, spent, times_s = each.published, each.spent, _times_to_worker_s(each)
+    start, end = published.called_at, published.called_at + each.time_to_fleet_s
+    shorts = [
+        r.answered_at - r.sent_at
+        for r in owed
+        if start < r.answered_at and r.sent_at < end and not r.long and r.worker in times_s
+    ]
+    regions, size_bytes = run.cluster.regions, published.size_bytes
+    requests = sum(spent.link_requests.values()) / len(regions)
     return {
         "version": published.number,
         "hash": published.hash,
+        "event": each.event,
+        "during_keyframe": _carries_a_keyframe(each),
         "changed": each.changed,
-        "size_bytes": published.size_bytes,
+        "size_bytes": size_bytes,
         "raw_bytes": published.raw_bytes,
+        "workers": len(times_s),
         "time_to_fleet_s": each.time_to_fleet_s,
         "publish_blocking_s": published.returned_at - start,
         "exact": not each.inexact,
         "inexact": each.inexact,
         "swap_pause_s": each.swap_pause_s,
-        "slowest_short_rollout_s": max((r.answered_at - r.sent_at for r in shorts), default=0),
-        # Both directions, up to the next publish, in the worst region.
-        "link_bytes_ratio": max(busy_bytes) / published.size_bytes,
-        "link_bytes_ratio_with_idle": max(map(spent.link_bytes, idle)) / published.size_bytes,
+        "slowest_short_rollout_s": max(shorts, default=0),
+        # Up to the next publish, in the worst region.
+        "link_bytes_ratio": max(busy_link_bytes(run, spent).values()) / size_bytes,
+        "link_bytes_ratio_with_idle": max(map(spent.link_bytes, regions)) / size_bytes,
         "link_bytes": {"down": spent.down_bytes, "up": spent.up_bytes},
+        "link_requests": requests - _idle_requests_per_s(run) * spent.time_s,  # for each region
+        "relay_copies": _relay_copies(run, each),
         "round_s": spent.time_s,
-        "time_to_worker_s": {name: at - start for name, at in each.serving_since.items()},
-        "cpu_s": spent.cpu_s,
+        "time_to_worker_s": times_s
+        if len(times_s) <= MOST_WORKERS_LISTED
+        else percentiles(times_s.values()),
+        "cpu_s": {
+            role: max(spent.cpu_s[n] for n in names) for role, names in _by_role(run).items()
+        },
         "load": each.load,
     }
 
 
-def _fault(record: Record, each: Round, outage: Outage) -> Figures:
-    strike, published = outage.strike, each.published
-    start, end = published.called_at, published.called_at + each.spent.time_s
-    outcomes = Counter(
-        r.outcome for r in _owed_an_answer(record) if start < r.answered_at and r.sent_at < end
-    )
-    before_commit = strike.fault.moment in ("upload", "commit")
-    unfinished = strike.fault.moment == "commit" or strike.moved_bytes < published.size_bytes
+def _times_to_worker_s(each: Round) -> dict[str, float]:
+    return {name: at - each.published.called_at for name, at in each.serving_since.items()}
+
+
+def _relay_copies(run: Run, each: Round) -> Figures:
+    """To workers and siblings alike. The NIC's count has headers, and is less its idle rate."""
+    spent, size_bytes = each.spent, each.published.size_bytes
+
+    def on_nic(relay: str) -> float:
+        idle = min(spell.nic_sent_bytes[relay] / spell.time_s for spell in run.idle)
+        return (spent.nic_sent_bytes[relay] - idle * spent.time_s) / size_bytes
+
     return {
-        **asdict(strike.fault),
-        "victim": strike.victim,
-        "version": published.number,
-        "size_bytes": published.size_bytes,
-        "struck_after_s": strike.at - start,
-        "moved_share": strike.moved_bytes / published.size_bytes,
-        "committed_when_struck": strike.committed,
-        "mid_transfer": unfinished and strike.committed != before_commit,
-        "time_to_fleet_s": each.time_to_fleet_s,
-        "publish_blocking_s": published.returned_at - start,
-        "time_to_worker_s": {name: at - start for name, at in each.serving_since.items()},
-        "rollouts": outcomes.total(),
-        "refused": outcomes["refused"],
-        "failed": outcomes["failed"],
-        "inexact": each.inexact,
-        "catch_up_s": outage.caught_up_at - outage.restored_at,
-        # Both directions, idle traffic included. The ratio runs to the next publish.
-        "link_bytes_until_restored": outage.link_bytes,
-        "link_bytes": {region: each.spent.link_bytes(region) for region in outage.link_bytes},
-        "link_bytes_ratio": max(map(each.spent.link_bytes, outage.link_bytes))
-        / published.size_bytes,
-        "load": each.load,
+        "on_nic": {relay: on_nic(relay) for relay in spent.nic_sent_bytes},
+        "served": {relay: count / size_bytes for relay, count in spent.served_bytes.items()},
     }
 
 
-def _owed_an_answer(record: Record) -> list[Rollout]:
-    """A victim need not answer until it has caught up, but may never answer wrongly."""
-    outages = [each.outage for each in record.rounds if each.outage]
-
-    def excused(r: Rollout) -> bool:
-        return r.outcome in ("refused", "failed") and any(
-            r.worker == o.strike.victim
-            and o.strike.at < r.answered_at
-            and r.sent_at < o.caught_up_at
-            for o in outages
-        )
-
-    return [rollout for rollout in record.rollouts if not excused(rollout)]
+def _carries_a_keyframe(each: Round) -> bool:
+    return any(each.spent.keyframe_bytes.values())
 
 
-def _idle_bytes_per_s(record: Record) -> dict[str, float]:
+def _near_a_sent_keyframe(run: Run) -> list[Round]:
+    """Relays count a piece once it is whole, so it may have set out a round before."""
+    return [
+        each
+        for each, following in pairwise([*run.rounds, run.rounds[-1]])
+        if _carries_a_keyframe(each) or (_carries_a_keyframe(following) and _is_sending(run, each))
+    ]
+
+
+def _is_sending(run: Run, each: Round) -> bool:
+    every = run.profile.settings.send_keyframe_every
+    return is_sent(each.log, each.log.keyframes[-1].version, every)
+
+
+def _sent_keyframes(run: Run) -> Figures | None:
+    """Sizes are the log's and link bytes the kernel's, so a crossing rests on no relay's word."""
+    sizes = {
+        each.log.keyframes[-1].version: each.log.keyframes[-1].size_bytes
+        for each in run.rounds
+        if _is_sending(run, each)
+    }
+    rounds = _near_a_sent_keyframe(run)
+    if not (sizes and rounds):
+        return None
+    keyframe_bytes = sum(sizes.values())
+    delta_bytes = sum(each.published.size_bytes for each in rounds)
+    busy = [busy_link_bytes(run, each.spent) for each in rounds]
+    link_bytes = {region: sum(spent[region] for spent in busy) for region in run.cluster.regions}
+    during = [each for each in rounds if _carries_a_keyframe(each)]
+    return {
+        "of_versions": list(sizes),
+        "size_bytes": keyframe_bytes,
+        "during_versions": [each.published.number for each in during],
+        "time_to_fleet_s": spread(each.time_to_fleet_s for each in during),
+        "link_bytes_beyond_deltas": {region: n - delta_bytes for region, n in link_bytes.items()},
+        "link_bytes_ratio": max(link_bytes.values()) / (keyframe_bytes + delta_bytes),
+        "crossed": min(link_bytes.values()) >= keyframe_bytes + delta_bytes
+        and all(_fetched_bytes(run, region) >= keyframe_bytes for region in link_bytes),
+    }
+
+
+def _fetched_bytes(run: Run, region: str) -> float:
+    relays = run.cluster.cluster.relays_of(region)
+    return sum(run.totals.keyframe_bytes[relay.name] for relay in relays)
+
+
+def _idle_bytes_per_s(run: Run) -> dict[str, float]:
     """Takes the quieter spell, so that a late transfer is never excused as idle traffic."""
     return {
-        region: min(spell.link_bytes(region) / spell.time_s for spell in record.idle)
-        for region in record.idle[0].down_bytes
+        region: min(spell.link_bytes(region) / spell.time_s for spell in run.idle)
+        for region in run.cluster.regions
     }
+
+
+def _idle_requests_per_s(run: Run) -> float:
+    """For each region."""
+    least = min(sum(spell.link_requests.values()) / spell.time_s for spell in run.idle)
+    return least / len(run.cluster.regions)
 
 
 def _rollouts(rollouts: list[Rollout]) -> Figures:
@@ -200,49 +307,56 @@ def _rollouts(rollouts: list[Rollout]) -> Figures:
     }
 
 
-def _roles(record: Record) -> Figures:
-    """The worst process of each role. Memory and disk are peaks of the whole run, version 1 too."""
-    roles: Figures = {}
-    for role in dict.fromkeys(meter.role for meter in record.meters.values()):
-        meters = {name: meter for name, meter in record.meters.items() if meter.role == role}
-        later = record.healthy[1:]
-        roles[role] = {
-            "peak_memory_bytes": max(meter.peak_memory_bytes for meter in meters.values()),
-            "peak_disk_bytes": max(meter.peak_disk_bytes for meter in meters.values()),
-            "cpu_s_per_version": max(
-                statistics.mean(each.spent.cpu_s[name] for each in later) for name in meters
-            ),
-            "idle_cpu_share": max(
-                record.idle[-1].cpu_s[name] / record.idle[-1].time_s for name in meters
-            ),
-        }
+def _by_role(run: Run) -> dict[str, list[str]]:
+    roles: dict[str, list[str]] = {}
+    for name, meter in run.usage.meters.items():
+        roles.setdefault(meter.role, []).append(name)
     return roles
 
 
-def _limits(result: Figures) -> Figures:
+def _roles(run: Run) -> Figures:
+    """The worst process of each role. Memory and disk are peaks of the whole run, version 1 too."""
+    meters, idle = run.usage.meters, run.idle[-1]
+    healthy = [each.spent for each in run.rounds if not each.event]
+    return {
+        role: {
+            "peak_memory_bytes": max(meters[name].peak_memory_bytes for name in names),
+            "peak_disk_bytes": max(meters[name].peak_disk_bytes for name in names),
+            "cpu_s_per_version": max(
+                statistics.fmean(spent.cpu_s[name] for spent in healthy) for name in names
+            ),
+            "idle_cpu_share": max(idle.cpu_s[name] / idle.time_s for name in names),
+        }
+        for role, names in _by_role(run).items()
+    }
+
+
+def _limits(run: Run, result: Figures) -> Figures:
     """They are promised at 3% changed."""
-    model_bytes = result["model_bytes"]
+    model_bytes, time_s = result["model_bytes"], result["time_to_fleet_s"]
     memory = {role: used["peak_memory_bytes"] for role, used in result["roles"].items()}
     rows = {
-        "time_to_fleet_s": (result["time_to_fleet_s"]["worst"], 30),
+        "time_to_fleet_s": (time_s["worst"], 30),
         "link_bytes_ratio": (result["link_bytes_ratio"], 1.1),
+        "relay_copies": (result["relay_copies"]["served"]["worst"], 4),
         "worker_memory_bytes": (memory["worker"], round(2.1 * model_bytes) + 200 * MB),
         "publisher_extra_memory_bytes": (memory["trainer"], round(1.1 * model_bytes) + 200 * MB),
         "store_memory_bytes": (memory["store"], 500 * MB),
         "relay_memory_bytes": (memory["relay"], 500 * MB),
     }
-    if faults := result["faults"]:
-        rows |= {
-            "time_to_fleet_with_a_fault_s": (max(f["time_to_fleet_s"] for f in faults), 30),
-            "rollouts_lost_to_a_fault": (sum(f["refused"] + f["failed"] for f in faults), 0),
-            "faults_not_in_mid_transfer": (sum(not f["mid_transfer"] for f in faults), 0),
-        }
-    return {
-        name: {"value": value, "limit": limit, "met": value <= limit}
-        for name, (value, limit) in rows.items()
-    }
+    if run.head >= 2 * run.profile.settings.send_keyframe_every:
+        sent = result["sent_keyframes"]
+        rows["keyframes_that_did_not_cross"] = (int(not (sent and sent["crossed"])), 0)
+    if run.profile.name == "standin":
+        rows["worst_time_over_median"] = (time_s["worst"] / time_s["median"], 1.5)
+    return {name: limit(*pair) for name, pair in rows.items()}
 
 
-def _spread(values: Iterable[float]) -> Figures:
-    ordered = sorted(values)
-    return {"median": statistics.median(ordered), "worst": ordered[-1]}
+def _rows(tables: Figures) -> list[str]:
+    """A line for each row of each table, with its numbers rounded."""
+    rounded = json.loads(json.dumps(tables), parse_float=lambda text: round(float(text), 3))
+    return [
+        f"{name} {key}: {json.dumps(row)}".replace('"', "")
+        for name, table in rounded.items()
+        for key, row in (enumerate(table) if isinstance(table, list) else table.items())
+    ]

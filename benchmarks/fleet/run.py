@@ -1,51 +1,32 @@
-"""One run: publish each version, time the fleet, check every worker's bytes, rest."""
+"""A cluster under load, and the few things that every scenario does with it."""
 
+import math
 import os
+import random
 import time
-from collections.abc import Callable, Collection, Sequence
-from contextlib import ExitStack
+from collections.abc import Callable, Collection, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
+from typing import Self
 
-import weightrelay
-from benchmarks.fleet.faults import Ambush, Fault, Strike, has_caught_up
-from benchmarks.fleet.load import Load, Rollout
+from benchmarks.fleet.gauges import Counters, read_counters, read_log
+from benchmarks.fleet.load import Load
 from benchmarks.fleet.profiles import Profile
+from benchmarks.fleet.roll import Absence, Roll
 from benchmarks.fleet.trainer import Published, Trainer
 from benchmarks.fleet.usage import Meter, Usage
-from benchmarks.fleet.weights import Replay, SharedWeights, Synthetic
-from weightrelay.errors import Stale, Unavailable
+from benchmarks.fleet.weights import Replay, Synthetic
+from weightrelay.errors import BadConfig, Stale, Unavailable
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.namespaces import Namespaces
+from weightrelay.protocol.log import LogState
+from weightrelay.worker.attachment import Attachment
 
 POLL_S = 0.05
-
-
-@dataclass(frozen=True)
-class Counters:
-    """Totals that only grow. One reading less another gives what was spent between them."""
-
-    time_s: float
-    down_bytes: dict[str, int]  # by region
-    up_bytes: dict[str, int]
-    cpu_s: dict[str, float]  # by process
-
-    def __sub__(self, before: "Counters") -> "Counters":
-        return Counters(
-            self.time_s - before.time_s,
-            {key: value - before.down_bytes[key] for key, value in self.down_bytes.items()},
-            {key: value - before.up_bytes[key] for key, value in self.up_bytes.items()},
-            {key: value - before.cpu_s[key] for key, value in self.cpu_s.items()},
-        )
-
-    def link_bytes(self, region: str) -> int:
-        return self.down_bytes[region] + self.up_bytes[region]
-
-
-@dataclass(frozen=True)
-class Outage:
-    strike: Strike
-    restored_at: float
-    caught_up_at: float
-    link_bytes: dict[str, int]  # by region, from the publish until the victim was restored
+THREADS = 8
+MIN_IDLE_S = 2.0
+SWAPS_ASKED = 30  # Each costs a handshake, and a large fleet's swaps are much alike.
 
 
 @dataclass(frozen=True)
@@ -53,160 +34,233 @@ class Round:
     """One version, from its publish to the next one's."""
 
     published: Published
+    event: str | None  # what a scenario did to it, if anything
     changed: float | None
-    serving_since: dict[str, float]
+    serving_since: dict[str, float]  # for those who were connected throughout
     swap_pause_s: float  # the workers' own word, since no client can time so short a thing
     inexact: list[str]
     spent: Counters
+    log: LogState  # at its end
     load: float  # the machine's, over the last minute
-    outage: Outage | None  # If there was one, `serving_since` leaves out its victim.
 
     @property
     def time_to_fleet_s(self) -> float:
         return max(self.serving_since.values()) - self.published.called_at
 
 
-@dataclass(frozen=True)
-class Record:
-    rounds: list[Round]
-    idle: list[Counters]  # spent in quiet spells, before the first round and after the last
-    rollouts: list[Rollout]
-    meters: dict[str, Meter]
+class Run:
+    """On entering, the fleet gets version 1. On leaving, every worker must serve the last."""
+
+    def __init__(
+        self,
+        cluster: LocalCluster,
+        profile: Profile,
+        source: Synthetic | Replay,
+        seed: int,
+        trainer_cpus: Collection[int],
+    ) -> None:
+        self.cluster = cluster
+        self.profile = profile
+        self.source = source
+        self.random = random.Random(seed)
+        self.roll = Roll(worker.name for worker in cluster.cluster.workers)
+        self.load = Load(cluster, profile, self.roll, seed)
+        self.trainer = Trainer(cluster, source.weights, trainer_cpus)
+        self.rounds: list[Round] = []
+        self.idle: list[Counters] = []  # spent in quiet spells, after the first round and the last
+        self.down: set[str] = set()  # Beside the workers on the roll, these may be dead.
+        self._versions = iter(source)
+        self._changed: float | None = None
+        self._attachments = {name: Attachment(cluster.cluster, name) for name in self.roll.workers}
+        self._timeout_s = 120 + 3 * profile.full_weights_s
+
+    def __enter__(self) -> Self:
+        with ExitStack() as stack:
+            self._pool = stack.enter_context(ThreadPoolExecutor(THREADS, "run"))
+            self.load_next(1)
+            stack.enter_context(self.trainer)
+            self.usage = stack.enter_context(Usage(self._meters(), self.profile.sample_every_s))
+            stack.enter_context(self.load)
+            self._shape(self.profile.first_speedup)
+            self.publish("first", workers=self.roll.workers)
+            self._shape(1.0)
+            self._rest()
+            self._stack = stack.pop_all()
+        return self
+
+    def __exit__(self, failure: object, *_: object) -> None:
+        with self._stack:
+            if not failure:
+                self.wait_for(self.roll.workers, self.head)
+                self._rest()
+                self.totals = self.read_counters()
 
     @property
-    def healthy(self) -> list[Round]:
-        return [each for each in self.rounds if each.outage is None]
+    def head(self) -> int:
+        return len(self.rounds)
 
+    @property
+    def last_bytes(self) -> int:
+        return self.rounds[-1].published.size_bytes
 
-class Run:
-    def __init__(
-        self, cluster: LocalCluster, profile: Profile, source: Synthetic | Replay, seed: int
-    ) -> None:
-        self._cluster = cluster
-        self._profile = profile
-        self._versions = iter(source)
-        self._weights = source.weights
-        self._workers = {worker.name: worker.address for worker in cluster.cluster.workers}
-        self._load = Load(cluster, profile, seed)
-        self._rounds: list[Round] = []
+    def load_next(self, number: int) -> None:
+        """Makes the weights that will be published next, in place of any that have not been."""
+        try:
+            self._changed = next(self._versions)
+        except StopIteration:
+            raise BadConfig("this scenario needs more versions: replay more files") from None
+        self.load.expect(number, self.source.weights)
 
-    def record(self, trainer_cpus: Collection[int], faults: Sequence[Fault]) -> Record:
-        """Each of the last versions meets one of the faults."""
-        plan = [None] * (self._profile.versions - len(faults)) + list(faults)
-        changed = next(self._versions)
-        self._load.expect(1, self._weights)
-        with ExitStack() as stack:
-            self._trainer = stack.enter_context(Trainer(self._cluster, self._weights, trainer_cpus))
-            meters = _meters(self._cluster, self._trainer, self._weights)
-            self._usage = stack.enter_context(Usage(meters, self._profile.sample_every_s))
-            stack.enter_context(self._load)
-            idle = [self._idle()]
-            for number, fault in enumerate(plan, 1):
-                done, changed = self._round(number, changed, fault)
-                self._rounds.append(done)
-            idle.append(self._idle())
-        return Record(self._rounds, idle, self._load.rollouts, meters)
+    def publish(
+        self,
+        event: str | None = None,
+        during: AbstractContextManager[object] | None = None,
+        *,
+        workers: list[str] | None = None,
+        last: bool = False,
+    ) -> Round:
+        """Times one version, checks it and rests. `during` ends once the fleet serves it.
 
-    def _round(
-        self, number: int, changed: float | None, fault: Fault | None
-    ) -> tuple[Round, float | None]:
-        """Leaves the next version loaded, and returns its share of changes too."""
-        before = self._read_counters()
-        if fault:
-            published, serving_since, outage = self._publish_through(fault, number)
-        else:
-            published, outage = self._trainer.publish(), None
-            serving_since = self._wait_for_fleet(published.number)
-        inexact = [name for name in self._workers if not self._holds_the_truth(name, number)]
-        if (published.number, published.hash) != (number, self._load.truths[number].hash):
+        The fleet is whoever is connected, unless `workers` says. The next version is made during
+        the rest, unless this is the `last`.
+        """
+        number, changed, before = self.head + 1, self._changed, self.read_counters()
+        with during or nullcontext():
+            published = self.trainer.publish()
+            fleet = self._wait_for_fleet(published, workers)
+        serving_since = {name: self.roll.serving_since(name, number) for name in fleet}
+        inexact, pause_s = self._inexact(fleet, number), self._swap_pause_s(fleet)
+        if (published.number, published.hash) != (number, self.load.truths[number].hash):
             inexact.append("trainer")
-        pause_s = max(self._cluster.status(name)["swap_pause_s"] or 0 for name in self._workers)
-        next_changed = None
-        if number < self._profile.versions:
-            next_changed = next(self._versions)
-            self._load.expect(number + 1, self._weights)
-        time.sleep(max(max(serving_since.values()) + self._profile.rest_s - time.monotonic(), 0))
-        spent = self._read_counters() - before
-        done = Round(
-            published, changed, serving_since, pause_s, inexact, spent, os.getloadavg()[0], outage
-        )
-        print(
-            f"version {number}: {published.size_bytes / 1e6:.2f} MB, published in "
-            f"{published.returned_at - published.called_at:.1f} s, on every worker in "
-            f"{done.time_to_fleet_s:.1f} s, {f'WRONG on {inexact}' if inexact else 'exact'}"
-            + (f" ({outage.strike.fault.way} {outage.strike.victim})" if outage else ""),
-            flush=True,
-        )
-        return done, next_changed
+        if not last:
+            self.load_next(number + 1)
+        time.sleep(max(max(serving_since.values()) + self.profile.rest_s - time.monotonic(), 0))
+        spent, log = self.read_counters() - before, read_log(self.cluster)
+        load = os.getloadavg()[0]
+        done = Round(published, event, changed, serving_since, pause_s, inexact, spent, log, load)
+        self.rounds.append(done)
+        print(_describe(done), flush=True)
+        return done
 
-    def _publish_through(
-        self, fault: Fault, number: int
-    ) -> tuple[Published, dict[str, float], Outage]:
-        """The victim stays down until every other worker serves the version."""
-        before = self._link_bytes()
-        with Ambush(self._cluster, fault, number, self._rounds[-1].published.size_bytes) as ambush:
-            published = self._trainer.publish()
-            serving_since = self._wait_for_fleet(published.number, but=ambush.victim)
-        strike, restored_at = ambush.result(), time.monotonic()
-        link_bytes = {region: n - before[region] for region, n in self._link_bytes().items()}
-        ambush.restore()
-        self._usage.meters[strike.victim].pid = self._cluster.pid(strike.victim)
-        self._wait_for_fleet(number)
-        self._wait(
-            lambda: None if has_caught_up(self._cluster, strike.victim, number) else strike.victim,
-            f"has not caught up with version {number}",
-        )
-        return published, serving_since, Outage(strike, restored_at, time.monotonic(), link_bytes)
-
-    def _wait_for_fleet(self, number: int, but: str | None = None) -> dict[str, float]:
-        workers = [name for name in self._workers if name != but]
-
-        def late() -> str | None:
-            serving = self._load.serving_since(number)
-            return next((name for name in workers if name not in serving), None)
-
-        self._wait(late, f"has given no right answer from version {number}", but)
-        return {name: at for name, at in self._load.serving_since(number).items() if name != but}
-
-    def _wait(self, late: Callable[[], str | None], lack: str, but: str | None = None) -> None:
-        """Waits until no node is late. None may die meanwhile, `but` one."""
-        timeout_s = 120 + 3 * self._profile.full_weights_s
-        deadline = time.monotonic() + timeout_s
-        while node := late():
-            for name in self._cluster.names:
-                if name != but and not self._cluster.running(name):
-                    raise Unavailable(f"{name} died: {self._cluster.last_words(name)}")
+    def publish_until(self, condition: Callable[[], bool], event: str | None = None) -> list[Round]:
+        rounds, deadline = [], time.monotonic() + self._timeout_s
+        while not condition():
             if time.monotonic() > deadline:
-                raise Unavailable(
-                    f"{node} {lack} after {timeout_s:.0f} s; it says {self._cluster.status(node)}"
-                )
+                raise Unavailable(f"nodes are still catching up after {self._timeout_s:.0f} s")
+            rounds.append(self.publish(event))
+        return rounds
+
+    def replace(self, name: str, cause: str) -> Absence:
+        """A worker is lost, and a new machine takes its name."""
+        absence = self.roll.send_away(name, cause)
+        self.cluster.wipe(name)
+        self.start(name)
+        return absence
+
+    def start(self, name: str) -> None:
+        self.cluster.start(name, wait=name not in self._attachments)
+        self.usage.meters[name].pid = self.cluster.pid(name)
+        if name in self._attachments:
+            # The old one's mappings would keep the dead worker's buffers in memory.
+            self._attachments[name] = Attachment(self.cluster.cluster, name)
+            self.roll.let_back(name)
+
+    def resume(self, name: str) -> None:
+        self.cluster.resume(name)
+        if name in self._attachments:
+            self.roll.let_back(name)
+
+    def each(self, names: Iterable[str], act: Callable[[str], object]) -> None:
+        list(self._pool.map(act, names))
+
+    def wait_for(self, workers: list[str], version: int) -> None:
+        def late() -> str | None:
+            away = set(workers) - set(self.roll.connected())
+            return min(away, default=None) or self._first_without(workers, version)
+
+        self.wait(late, f"has given no right answer from version {version}")
+
+    def wait(self, late: Callable[[], str | None], lack: str) -> None:
+        """Waits until no node is late. None may die meanwhile of its own accord."""
+        deadline = time.monotonic() + self._timeout_s
+        while node := late():
+            self.load.check_running()
+            for name in self.cluster.names:
+                if self._has_died(name):
+                    raise Unavailable(f"{name} died: {self.cluster.last_words(name)}")
+            if time.monotonic() > deadline:
+                said = self.cluster.status(node)
+                raise Unavailable(f"{node} {lack} after {self._timeout_s:.0f} s; it says {said}")
             time.sleep(POLL_S)
 
-    def _holds_the_truth(self, worker: str, number: int) -> bool:
-        try:
-            with weightrelay.attach(self._cluster.config_path, worker).pin() as served:
-                return served.version == number and self._weights.equals(served.tensors)
-        except Stale:
+    def read_counters(self) -> Counters:
+        return read_counters(self.cluster, self.usage)
+
+    def _has_died(self, name: str) -> bool:
+        if name in self.down or self.cluster.running(name):
             return False
+        # Another thread may be replacing it just now, so it is looked at again.
+        return not (self.roll.is_held_away(name) or self.cluster.running(name))
 
-    def _idle(self) -> Counters:
-        before = self._read_counters()
-        time.sleep(self._profile.rest_s)
-        return self._read_counters() - before
+    def _wait_for_fleet(self, published: Published, workers: list[str] | None) -> list[str]:
+        def fleet() -> list[str]:
+            return workers or self.roll.connected(since=published.called_at)
 
-    def _link_bytes(self) -> dict[str, int]:
-        return {name: sum(self._cluster.network.link_bytes(name)) for name in self._cluster.regions}
+        self.wait(
+            lambda: self._first_without(fleet(), published.number),
+            f"has given no right answer from version {published.number}",
+        )
+        return fleet()
 
-    def _read_counters(self) -> Counters:
-        links = {name: self._cluster.network.link_bytes(name) for name in self._cluster.regions}
-        down = {region: link.down for region, link in links.items()}
-        up = {region: link.up for region, link in links.items()}
-        return Counters(time.monotonic(), down, up, self._usage.cpu_s())
+    def _first_without(self, workers: list[str], version: int) -> str | None:
+        return next((w for w in workers if self.roll.serving_since(w, version) == math.inf), None)
+
+    def _inexact(self, workers: list[str], number: int) -> list[str]:
+        def holds_the_truth(worker: str) -> bool:
+            try:
+                with self._attachments[worker].pin() as served:
+                    return served.version == number and self.source.weights.fills(served.path)
+            except Stale:
+                return False
+
+        exact = self._pool.map(holds_the_truth, workers)
+        return [name for name, is_exact in zip(workers, exact, strict=True) if not is_exact]
+
+    def _swap_pause_s(self, workers: list[str]) -> float:
+        asked = self.random.sample(workers, min(len(workers), SWAPS_ASKED))
+        statuses = self._pool.map(self.cluster.status, asked)
+        return max(float(status["swap_pause_s"] or 0) for status in statuses)
+
+    def _rest(self) -> None:
+        before = self.read_counters()
+        time.sleep(max(self.profile.rest_s, MIN_IDLE_S))
+        self.idle.append(self.read_counters() - before)
+
+    def _shape(self, speedup: float) -> None:
+        network, profile = self.cluster.network, self.profile
+        if not isinstance(network, Namespaces) or profile.first_speedup == 1:
+            return
+        for region, round_trip_s in zip(self.cluster.regions, profile.round_trips_s, strict=True):
+            network.shape_link(region, profile.link_bits_per_s * speedup, round_trip_s)
+        nics = profile.nics_bits_per_s
+        rates = {n: nics[h.role] for n, h in self.cluster.hosts.items() if h.role in nics}
+        self.each(rates, lambda name: network.shape_nic(name, rates[name] * speedup))
+
+    def _meters(self) -> dict[str, Meter]:
+        cluster, given_bytes = self.cluster, self.source.weights.capacity_bytes
+        meters = {"trainer": Meter("trainer", self.trainer.pid, given_bytes=given_bytes)}
+        for name in cluster.names:
+            role, shm_dir = cluster.hosts[name].role, cluster.cluster.shm_dir(name)
+            meters[name] = Meter(role, cluster.pid(name), cluster.data_dir(name), shm_dir)
+        return meters
 
 
-def _meters(cluster: LocalCluster, trainer: Trainer, weights: SharedWeights) -> dict[str, Meter]:
-    meters = {"trainer": Meter("trainer", trainer.pid, given_bytes=weights.capacity_bytes)}
-    for name in cluster.names:
-        role, shm_dir = cluster.hosts[name].role, cluster.cluster.shm_dir(name)
-        meters[name] = Meter(role, cluster.pid(name), cluster.data_dir(name), shm_dir)
-    return meters
+def _describe(done: Round) -> str:
+    published = done.published
+    return (
+        f"version {published.number}: {published.size_bytes / 1e6:.2f} MB, published in "
+        f"{published.returned_at - published.called_at:.1f} s, on {len(done.serving_since)} "
+        f"workers in {done.time_to_fleet_s:.1f} s, "
+        + (f"WRONG on {done.inexact}" if done.inexact else "exact")
+        + (f" ({done.event})" if done.event else "")
+    )

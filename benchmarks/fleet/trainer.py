@@ -45,7 +45,14 @@ class Trainer:
         ]
 
     def __enter__(self) -> Self:
-        with self._log_path.open("wb") as log:
+        self.start()
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.kill()
+
+    def start(self) -> None:
+        with self._log_path.open("ab") as log:
             self._process = subprocess.Popen(
                 self._command,
                 stdin=subprocess.PIPE,
@@ -57,11 +64,10 @@ class Trainer:
             )
         self.pid = self._process.pid
         self._read_line()
-        return self
 
-    def __exit__(self, *_: object) -> None:
-        self._process.kill()
-        self._process.communicate()
+    def kill(self) -> None:
+        with self._process:
+            self._process.kill()
 
     def publish(self) -> Published:
         """Publishes whatever the shared weights hold."""

@@ -5,15 +5,27 @@ import threading
 from collections.abc import Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
 from weightrelay.local.network import Role
 
 
+@dataclass(frozen=True)
+class Footprint:
+    """What a process holds at one moment. None of it may grow with the number of versions."""
+
+    memory_bytes: int  # its own pages, and its files in shared memory
+    disk_bytes: int
+    descriptors: int
+    threads: int
+
+
 @dataclass
 class Meter:
+    """For one node, through all of its restarts."""
+
     role: Role
     pid: int
     data_dir: Path | None = None
@@ -21,6 +33,7 @@ class Meter:
     given_bytes: int = 0  # memory that it holds for another, as a publisher does the tensors
     peak_memory_bytes: int = 0
     peak_disk_bytes: int = 0
+    _cpu_s_by_pid: dict[int, float] = field(default_factory=dict)
 
     def sample(self) -> None:
         status = _memory_status(self.pid)
@@ -32,10 +45,22 @@ class Meter:
         self.peak_memory_bytes = max(self.peak_memory_bytes, memory_bytes)
         self.peak_disk_bytes = max(self.peak_disk_bytes, _folder_bytes(self.data_dir))
 
+    def footprint(self) -> Footprint:
+        process = Path(f"/proc/{self.pid}")
+        return Footprint(
+            _memory_status(self.pid)["RssAnon"] + _folder_bytes(self.shm_dir),
+            _folder_bytes(self.data_dir),
+            len(list((process / "fd").iterdir())),
+            len(list((process / "task").iterdir())),
+        )
+
     def cpu_s(self) -> float:
-        after_name = Path(f"/proc/{self.pid}/stat").read_text().rpartition(")")[2].split()
-        user_ticks, system_ticks = map(int, after_name[11:13])
-        return (user_ticks + system_ticks) / os.sysconf("SC_CLK_TCK")
+        """A process that has died counts as it was last seen."""
+        pid = self.pid
+        with suppress(FileNotFoundError, ProcessLookupError):
+            after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+            self._cpu_s_by_pid[pid] = sum(map(int, after_name[11:13])) / os.sysconf("SC_CLK_TCK")
+        return sum(self._cpu_s_by_pid.values())
 
 
 class Usage:

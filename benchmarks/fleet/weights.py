@@ -3,7 +3,8 @@
 import mmap
 import os
 import re
-from collections.abc import Callable, Iterator, Mapping
+import sys
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
@@ -16,9 +17,12 @@ from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.hashing import hash_chunk, hash_weights
+from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Chunk, Layout
 
 T = TypeVar("T")
+
+BLOCK_BYTES = 2 << 20
 
 
 class SharedWeights:
@@ -43,18 +47,18 @@ class SharedWeights:
         hashes = self._each_chunk(lambda chunk: hash_chunk(self.data[chunk.in_data].data))
         return hash_weights(self.layout, b"".join(hashes))
 
-    def equals(self, tensors: Mapping[str, NDArray[Any]]) -> bool:
-        """Compares names, dtypes, shapes and every byte. No hash is involved."""
-        ours = tensors_of(self.layout, self.data)
-        if _describe(ours) != _describe(tensors):
-            return False
-        theirs = {name: array.reshape(-1).view(np.uint8) for name, array in tensors.items()}
-
-        def same(chunk: Chunk) -> bool:
-            return np.array_equal(theirs[chunk.tensor.name][chunk.in_tensor], data[chunk.in_data])
-
-        data = self.data
-        return all(self._each_chunk(same))
+    def fills(self, path: Path) -> bool:
+        """Whether this safetensors file is the weights, byte for byte. No hash is involved."""
+        header = encode_header(self.layout)
+        with path.open("rb") as file:
+            mapped = mmap.mmap(
+                file.fileno(), 0, mmap.MAP_SHARED | mmap.MAP_POPULATE, mmap.PROT_READ
+            )
+        ours, theirs = self.data, np.frombuffer(mapped, np.uint8)[len(header) :]
+        blocks = [slice(at, at + BLOCK_BYTES) for at in range(0, len(ours), BLOCK_BYTES)]
+        return (mapped[: len(header)], len(theirs)) == (header, len(ours)) and all(
+            np.array_equal(ours[block], theirs[block]) for block in blocks
+        )
 
     def _each_chunk(self, work: Callable[[Chunk], T]) -> list[T]:
         with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as pool:
@@ -68,12 +72,10 @@ def tensors_of(layout: Layout, data: NDArray[np.uint8]) -> dict[str, NDArray[Any
     }
 
 
-def _describe(tensors: Mapping[str, NDArray[Any]]) -> dict[str, object]:
-    return {name: (array.dtype, array.shape) for name, array in tensors.items()}
-
-
 class Synthetic:
-    def __init__(self, size_bytes: int, changed: float, seed: int, count: int) -> None:
+    def __init__(
+        self, size_bytes: int, changed: float, seed: int, count: int = sys.maxsize
+    ) -> None:
         self._synth = Synth(size_bytes, changed, seed)
         self._count = count
         self.weights = SharedWeights(self._synth.layout.size_bytes)
@@ -84,6 +86,9 @@ class Synthetic:
             changed = self._synth.step() if index else None
             self.weights.load(self._synth.layout, self._read)
             yield changed
+
+    def aim(self, changed: float) -> None:
+        self._synth.aim(changed)
 
     def _read(self, chunk: Chunk, out: memoryview) -> None:
         np.copyto(np.asarray(out), self._synth.data[chunk.in_data])
@@ -104,6 +109,9 @@ class Replay:
             with TensorFiles(path) as files:
                 self.weights.load(files.layout, files.read)
             yield None
+
+    def aim(self, changed: float) -> None:
+        raise BadConfig("replayed files have their own changes: drop --replay")
 
 
 def _step_9_before_step_10(path: Path) -> str:

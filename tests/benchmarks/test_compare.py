@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from dataclasses import asdict, replace
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -32,7 +33,7 @@ def write_result(path: Path, name: str = "slice", seed: int = 1, kernel: bool = 
     profile = replace(PROFILES[name], size_bytes=SIZE_BYTES, link_bits_per_s=LINK_BITS_PER_S)
     source = Synthetic(SIZE_BYTES, profile.changed, seed, count=2)
     result = {
-        "profile": asdict(profile),
+        "profile": msgspec.to_builtins(profile),
         "seed": seed,
         "replay": None,
         "shaping": {"kernel": kernel},

@@ -1,27 +1,48 @@
 import json
 import subprocess
 import sys
+import time
 from pathlib import Path
 
-import numpy as np
 import pytest
 
+from benchmarks.fleet.clients import Answer
 from benchmarks.fleet.cores import plan_cores
-from benchmarks.fleet.load import Answer, Truth
+from benchmarks.fleet.load import Truth
 from benchmarks.fleet.profiles import PROFILES
+from benchmarks.fleet.roll import Roll
 from benchmarks.fleet.trainer import REPOSITORY
-from benchmarks.fleet.weights import Synthetic, tensors_of
+from benchmarks.fleet.weights import Synthetic
+from weightrelay.weights.header import encode_header
 
 
-def test_one_flipped_bit_or_a_missing_tensor_is_not_exact() -> None:
-    source = Synthetic(3_000_000, changed=0.03, seed=1, count=1)
+def test_one_flipped_bit_or_a_missing_byte_is_not_exact(tmp_path: Path) -> None:
+    source = Synthetic(3_000_000, changed=0.03, seed=1)
     next(iter(source))
-    weights, copy = source.weights, source.weights.data.copy()
-    tensors = tensors_of(weights.layout, copy)
-    assert weights.equals(tensors)
-    assert not weights.equals(dict(list(tensors.items())[1:]))
-    copy[-1] ^= np.uint8(1)
-    assert not weights.equals(tensors)
+    weights, path = source.weights, tmp_path / "served.safetensors"
+    right = encode_header(weights.layout) + weights.data.tobytes()
+    flipped = right[:-1] + bytes([right[-1] ^ 1])
+    for served in (right, flipped, right[:-1], right.replace(b"lm_head", b"lm_heed")):
+        path.write_bytes(served)
+        assert weights.fills(path) == (served is right)
+
+
+def test_a_replaced_worker_is_connected_only_from_its_own_first_answer() -> None:
+    roll = Roll(["a", "b"])
+    for name in roll.workers:
+        roll.hear(name, 1, time.monotonic(), time.monotonic())
+    asked_the_old_at = time.monotonic()
+    absence = roll.send_away("a", "churn")
+    roll.let_back("a")
+    roll.hear("a", 1, asked_the_old_at, time.monotonic())
+    assert (roll.connected(), roll.returning()) == (["b"], ["a"])
+    published_at = time.monotonic()
+    roll.hear("a", 3, time.monotonic(), time.monotonic())
+    assert (roll.connected(), roll.connected(since=published_at)) == (["a", "b"], ["b"])
+    assert roll.serving_since("a", 2) == absence.serving_at
+    assert roll.excuses("a", published_at, published_at)
+    assert not roll.excuses("b", published_at, published_at)
+    assert not roll.excuses("a", time.monotonic(), time.monotonic())
 
 
 @pytest.mark.parametrize(
@@ -58,3 +79,14 @@ def test_a_small_fleet_is_measured_from_start_to_finish(tmp_path: Path) -> None:
     assert result["keyframe"]["link_bytes_ratio_with_idle"] >= 1
     assert result["roles"]["worker"]["peak_memory_bytes"] > result["model_bytes"]
     assert not list(tmp_path.glob("cluster-*"))
+
+
+def test_workers_that_are_replaced_all_join_and_are_checked(tmp_path: Path) -> None:
+    options = "--profile fleet900 --workers 1 --size 5MB --link-mbit 100 --versions 3 --rest 1"
+    command = [sys.executable, "-m", "benchmarks.fleet", *options.split(), f"--results={tmp_path}"]
+    subprocess.check_output([*command, "--compare=none"], cwd=REPOSITORY)
+    result = json.loads((tmp_path / "fleet-fleet900.json").read_text())
+    assert result["all_exact"]
+    assert result["churn"]["workers"] == 1
+    assert (result["versions"][1]["workers"], result["versions"][-1]["workers"]) == (2, 3)
+    assert result["relay_copies"]["served"]["worst"] > 0

@@ -150,6 +150,11 @@ class LocalCluster:
     def last_words(self, name: str) -> str:
         return self._processes.last_words(self._known(name))
 
+    def node_command(self, name: str) -> list[str]:
+        config = self._config_of.get(name, self.config_path)
+        arguments = [self.hosts[name].role, "--config", str(config), "--name", name]
+        return [sys.executable, "-m", "weightrelay", *arguments]
+
     def status(self, name: str, timeout_s: float = 5.0) -> dict[str, Any]:
         """The node's own account of itself. Raises Unavailable if it gives none."""
         if name in self._members:
@@ -252,16 +257,11 @@ class LocalCluster:
             raise BadConfig(
                 f"{name} needs {self.address(name)}, which is in use: stop what listens there"
             )
-        command = self._etcd_command(name) if name in self._members else self._node_command(name)
+        command = self._etcd_command(name) if name in self._members else self.node_command(name)
         # etcd takes its settings from these as well, and refuses any that a flag repeats.
         env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
         prefix = self.placements[name].prefix
         self._processes.start(name, [*prefix, *command], self._cpus.get(name), env)
-
-    def _node_command(self, name: str) -> list[str]:
-        config = self._config_of.get(name, self.config_path)
-        arguments = [self.hosts[name].role, "--config", str(config), "--name", name]
-        return [sys.executable, "-m", "weightrelay", *arguments]
 
     def _etcd_command(self, name: str) -> list[str]:
         member, members = self._members[name], list(self._members.values())

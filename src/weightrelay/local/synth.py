@@ -13,6 +13,7 @@ import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import Any, TypeVar
 
 import ml_dtypes
@@ -66,13 +67,19 @@ class Synth:
 
         rng = np.random.Generator(np.random.SFC64(seed))
         profiles = [draw_profile(tensor, rng) for tensor in self.layout.tensors]
-        self._rate = _first_rate(profiles, changed, rng)
+        self._rate_for = partial(_first_rate, profiles, rng=rng)
+        self._rate = self._rate_for(changed)
         self._bands = [
             band
             for array, profile in zip(self.tensors.values(), profiles, strict=True)
             for band in _cut(np.atleast_2d(array.view(np.uint16)), profile, rng)
         ]
         self._each_band(lambda band: band.start(self._rate))
+
+    def aim(self, changed: float) -> None:
+        """Sets the share of the elements that later steps change."""
+        if changed != self._changed:
+            self._changed, self._rate = changed, self._rate_for(changed)
 
     def step(self) -> float:
         """Advances one version, and returns the share of the elements that changed."""

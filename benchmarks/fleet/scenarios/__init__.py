@@ -1,0 +1,41 @@
+"""What can be done to a fleet once it has version 1. Each scenario returns figures of its own."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from benchmarks.fleet.profiles import Profile
+from benchmarks.fleet.report import Figures
+from benchmarks.fleet.run import Run
+from benchmarks.fleet.scenarios import catch_up, failures, steady
+from weightrelay.local.launcher import LocalCluster
+
+
+@dataclass(frozen=True)
+class Scenario:
+    about: str
+    play: Callable[[Run], Figures]
+    adapt: Callable[[Profile], Profile] = steady.undisturbed
+    cluster: type[LocalCluster] = LocalCluster
+
+
+SCENARIOS = {
+    "steady": Scenario(
+        "the profile as it is: deltas, a keyframe over the links, and its churn",
+        steady.steady,
+        adapt=lambda profile: profile,
+    ),
+    "curve": Scenario("from 0.5% to 80% changed", steady.curve),
+    "soak": Scenario("500 quick versions of 50 MB: what grows?", steady.soak, steady.for_soak),
+    "paused": Scenario("a worker sleeps through 15 versions", catch_up.paused),
+    "join": Scenario("one new worker, then one and all in an empty region", catch_up.join),
+    "crowd": Scenario("one region doubles at once", catch_up.crowd, catch_up.for_crowd),
+    "relay-disks": Scenario("all of a region's relays lose their disks", catch_up.relay_disks),
+    "faults": Scenario("each role is frozen, and killed, in mid-transfer", failures.faults),
+    "bad-peers": Scenario(
+        "a worker that a relay feeds is dead, frozen, slow or lying",
+        failures.bad_peers,
+        cluster=failures.ClusterOfTurncoats,
+    ),
+    "dead-publisher": Scenario("a publish dies half way", failures.dead_publisher),
+}
+HELP = "\n\n".join(f"{name}: {scenario.about}" for name, scenario in SCENARIOS.items())

@@ -1,0 +1,110 @@
+"""Nodes that are far behind, or have nothing. The trainer carries on while they catch up."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from benchmarks.fleet import report
+from benchmarks.fleet.profiles import Profile
+from benchmarks.fleet.report import Figures, limit
+from benchmarks.fleet.run import Run
+from benchmarks.fleet.scenarios.steady import undisturbed, warm_up
+
+MISSED_VERSIONS = 15
+
+
+def paused(run: Run) -> Figures:
+    sleeper = run.roll.workers[-1]
+    absence = run.roll.send_away(sleeper, "paused")
+    run.cluster.pause(sleeper)
+    for _ in range(MISSED_VERSIONS):
+        run.publish()
+    run.resume(sleeper)
+    meanwhile = _publish_until(run, "waking", lambda: not run.roll.returning())
+    run.publish()
+    figures = report.returns(run, [absence]) | meanwhile
+    return {"paused": figures, "limits": {"serving_again_s": limit(absence.return_s, 30)}}
+
+
+def join(run: Run) -> Figures:
+    warm_up(run)
+    region = _last_region(run)
+    return _joins(
+        {
+            "one_beside_others": _join(run, "one beside others", region[-1:], gone=region[-1:]),
+            "one_alone": _join(run, "one alone", region[-1:], gone=region),
+            "all_at_once": _join(run, "all at once", region, gone=region),
+        }
+    )
+
+
+def for_crowd(profile: Profile) -> Profile:
+    one_region = profile.round_trips_s[-1:]
+    return replace(undisturbed(profile), round_trips_s=one_region, workers=2 * profile.workers)
+
+
+def crowd(run: Run) -> Figures:
+    warm_up(run)
+    half = run.random.sample(run.roll.workers, len(run.roll.workers) // 2)
+    return _joins({"all_beside_others": _join(run, "all beside others", half, gone=half)})
+
+
+def relay_disks(run: Run) -> Figures:
+    warm_up(run)
+    cluster = run.cluster
+    relays = [relay.name for relay in cluster.cluster.relays_of(cluster.regions[-1])]
+    keyframe_bytes = run.rounds[-1].log.keyframes[-1].size_bytes
+    run.each(relays, cluster.wipe)
+    run.each(relays, run.start)
+
+    def refilled() -> bool:
+        disks = [run.usage.meters[name].footprint().disk_bytes for name in relays]
+        chain_bytes = sum(each.published.size_bytes for each in run.rounds[1:])
+        return min(disks) >= keyframe_bytes + chain_bytes
+
+    figures = _publish_until(run, "refilling", refilled)
+    figures["keyframe_bytes"] = keyframe_bytes
+    limits = {"time_to_fleet_s_while_refilling": limit(figures["others_s"]["worst"], 30)}
+    return {"relay_disks": figures, "limits": limits}
+
+
+def _join(run: Run, cause: str, new: list[str], gone: list[str]) -> Figures:
+    """`gone` are lost. Once the fleet has had a version without them, `new` start together."""
+    for name in gone:
+        run.roll.send_away(name, "lost")
+    run.each(gone, run.cluster.wipe)
+    run.publish("after a loss")
+    absences = [run.roll.send_away(name, cause) for name in new]
+    run.each(new, run.start)
+    meanwhile = _publish_until(run, cause, lambda: not run.roll.returning())
+    run.wait_for(new, run.head)
+    run.publish("after a join")  # which checks their bytes
+    return report.returns(run, absences) | meanwhile
+
+
+def _joins(cases: dict[str, Figures]) -> Figures:
+    limits: Figures = {}
+    for name, case in cases.items():
+        limits |= report.join_limits(name, case)
+        limits[f"{name}_others_s"] = limit(case["others_s"]["worst"], 30)
+        limits[f"{name}_link_bytes_ratio"] = limit(case["link_bytes_ratio"], 1.1)
+    return {"joins": cases, "limits": limits}
+
+
+def _publish_until(run: Run, event: str, condition: Callable[[], bool]) -> Figures:
+    """What everyone else sees meanwhile, and what the last region's link carries."""
+    before, region = run.read_counters(), run.cluster.regions[-1]
+    rounds = [run.publish(event), *run.publish_until(condition, event)]
+    link_bytes = report.busy_link_bytes(run, run.read_counters() - before)[region]
+    version_bytes = sum(each.published.size_bytes for each in rounds)
+    return {
+        "versions_meanwhile": len(rounds),
+        "others_s": report.spread(each.time_to_fleet_s for each in rounds),
+        "link_bytes_beyond_versions": link_bytes - version_bytes,
+        "link_bytes_ratio": link_bytes / version_bytes,
+    }
+
+
+def _last_region(run: Run) -> list[str]:
+    """Its workers. It has the longest link."""
+    hosts = run.cluster.hosts
+    return [name for name in run.roll.workers if hosts[name].region == run.cluster.regions[-1]]
