@@ -29,6 +29,8 @@ from weightrelay.local.units import parse_size
 
 T = TypeVar("T")
 
+WORKER_OWN_BYTES = 55_000_000  # beside its two buffers
+
 
 def main(
     name: Annotated[str, Option("--profile", help=", ".join(PROFILES))] = "standin",
@@ -63,6 +65,7 @@ def main(
     profile = _override(
         profile, link_bits_per_s=link_mbit and link_mbit * 1e6, rest_s=rest, versions=versions
     )
+    _check_memory(profile)
     network, shaping = _choose_network(profile)
     print(f"{name}, seed {seed}, {profile.link_bits_per_s / 1e6:.4g} Mbit/s: {shaping['method']}")
 
@@ -101,6 +104,18 @@ def _named(choices: Mapping[str, T], name: str, kind: str) -> T:
 def _override(profile: Profile, **values: float | None) -> Profile:
     given: report.Figures = {key: value for key, value in values.items() if value is not None}
     return replace(profile, **given)
+
+
+def _check_memory(profile: Profile) -> None:
+    """Otherwise the kernel would choose what to kill, and not only among our processes."""
+    workers = profile.workers * len(profile.round_trips_s)
+    needed_bytes = workers * (2 * profile.size_bytes + WORKER_OWN_BYTES)
+    free_kib = Path("/proc/meminfo").read_text().partition("MemAvailable:")[2].split()[0]
+    if needed_bytes > int(free_kib) * 1024:
+        raise BadConfig(
+            f"{workers} workers need {needed_bytes / 1e9:.0f} GB of free memory:"
+            " ask for fewer --workers, or a smaller --size"
+        )
 
 
 def _choose_network(profile: Profile) -> tuple[Network, report.Figures]:

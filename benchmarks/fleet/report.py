@@ -49,6 +49,7 @@ def figures(run: Run, of_scenario: Figures) -> Figures:
         },
         "version_bytes": spread(version["size_bytes"] for version in healthy),
         "model_bytes": run.source.weights.capacity_bytes,
+        "link_bytes_ratio_down": max(v["link_bytes_ratio_down"] for v in deltas_alone),
         "link_bytes_ratio_with_idle": max(v["link_bytes_ratio_with_idle"] for v in deltas_alone),
         "idle_link_bytes_per_s": _idle_bytes_per_s(run),
         "link_requests": {
@@ -99,7 +100,8 @@ def summary(result: Figures, of_scenario: Figures) -> str:
         f"{copies['on_nic']['worst']:.2f} on its NIC",
         f"link_requests {requests['per_version']['median']:.0f} a version in each region "
         f"(idle {requests['idle_per_s']:.1f} a second apart)",
-        f"link_bytes_ratio {result['link_bytes_ratio']:.3f} (idle {idle:.0f} B/s apart)",
+        f"link_bytes_ratio {result['link_bytes_ratio']:.3f}, of which "
+        f"{result['link_bytes_ratio_down']:.3f} towards the region (idle {idle:.0f} B/s apart)",
         f"all_exact {str(result['all_exact']).lower()}",
         f"limits MISSED: {', '.join(missed)}" if missed else "limits met",
         "time_to_worker_s p50 {p50:.2f} p99 {p99:.2f}".format(**result["time_to_worker_s"]),
@@ -200,6 +202,7 @@ def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
         "slowest_short_rollout_s": max(shorts, default=0),
         # Up to the next publish, in the worst region.
         "link_bytes_ratio": max(busy_link_bytes(run, spent).values()) / size_bytes,
+        "link_bytes_ratio_down": max(_busy_down_bytes(run, spent, r) for r in regions) / size_bytes,
         "link_bytes_ratio_with_idle": max(map(spent.link_bytes, regions)) / size_bytes,
         "link_bytes": {"down": spent.down_bytes, "up": spent.up_bytes},
         "link_requests": requests - _idle_requests_per_s(run) * spent.time_s,  # for each region
@@ -213,6 +216,11 @@ def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
         },
         "load": each.load,
     }
+
+
+def _busy_down_bytes(run: Run, spent: Counters, region: str) -> float:
+    idle = min(spell.down_bytes[region] / spell.time_s for spell in run.idle)
+    return spent.down_bytes[region] - idle * spent.time_s
 
 
 def _times_to_worker_s(each: Round) -> dict[str, float]:
