@@ -50,13 +50,19 @@ class Capture(NamedTuple):
     dtype: DType
 
 
-def capture_chunks(jobs: Iterable[Capture]) -> list[tuple[bytes, int]]:
-    """Copies each chunk and encodes the copy, for one handover of the GIL.
+def capture_chunks(jobs: Iterable[Capture]) -> list[tuple[bytes, bytes, int]]:
+    """Copies each chunk in turn and encodes the copy, for one handover of the GIL.
 
-    Returns each coding, and the copy's `checksum`. A base that has lost its own is not used.
+    Returns each coding, and the copy's hash and `checksum`. A base that has lost its own checksum
+    is not used.
     """
     batch = tuple((WIDTHS[job.dtype.name], *job[:4]) for job in jobs)
     return _kernel.capture_chunks(batch, scratch.view)
+
+
+def hash_chunks(chunks: Iterable[memoryview]) -> list[bytes]:
+    """`hash_chunk` of each, for one handover of the GIL."""
+    return _kernel.hash_chunks(tuple(chunks))
 
 
 def checksum(data: memoryview) -> int:

@@ -10,14 +10,13 @@ from dataclasses import dataclass, field
 from itertools import islice
 from typing import Protocol
 
-from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chunks
+from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chunks, hash_chunks
 from weightrelay.codec.piece import Attempt, Piece
 from weightrelay.errors import Corrupt, WrongBase
 from weightrelay.io.tasks import Budget, each, in_thread
 from weightrelay.protocol.catchup import Move, Route, Step, trace
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Chunk
 
 _PIECES_IN_MEMORY_BYTES = 96 << 20
@@ -133,7 +132,7 @@ def make_chunks(chains: Iterable[list[Decoding]]) -> Iterator[bytes | None]:
     waiting = iter(chains)
     while batch := list(islice(waiting, _CHUNKS_PER_CALL)):
         decoded = iter(decode_chunks(job for chain in batch for job in chain))
-        for chain in batch:
+        hashes = hash_chunks(out for *_, (_, _, out, _) in batch)
+        for chain, chunk_hash in zip(batch, hashes, strict=True):
             outcomes = list(islice(decoded, len(chain)))
-            _, _, out, _ = chain[-1]
-            yield hash_chunk(out) if all(outcomes) else None
+            yield chunk_hash if all(outcomes) else None

@@ -5,8 +5,8 @@
 #include <Python.h>
 #include <stdlib.h>
 
-#include "checksum.h"
 #include "chunk.h"
+#include "digests.h"
 
 Isa isa;
 
@@ -64,113 +64,107 @@ static PyObject *decode(Decoder *decoder, PyObject *args) {
     return result;
 }
 
+/* ---- Batches: many chunks, in order, for one handover ---- */
+
 typedef struct {
     Chunk chunk;
-    Py_buffer coded, base, out;
-    bool decoded;
+    Py_buffer in, base, out; /* Zeroed ones are safe to release. */
+    bool succeeded;
+    unsigned long long base_checksum, checksum;
+    byte hash[HASH_BYTES];
+    char *coded;
+    Py_ssize_t coded_bytes;
 } Job;
 
-static bool open_job(Job *job, PyObject *args, const Py_buffer *scratch) {
+typedef struct {
+    bool (*open)(Job *, PyObject *args, const Py_buffer *scratch);
+    void (*run)(Job *); /* without the GIL */
+    PyObject *(*result)(const Job *);
+} Verb;
+
+static PyObject *run_jobs(Verb verb, Job *jobs, Py_ssize_t count) {
+    Py_BEGIN_ALLOW_THREADS
+    for (Py_ssize_t i = 0; i < count; i++) verb.run(&jobs[i]);
+    Py_END_ALLOW_THREADS
+    PyObject *results = PyList_New(count);
+    for (Py_ssize_t i = 0; results && i < count; i++) {
+        PyObject *result = verb.result(&jobs[i]);
+        if (result) PyList_SetItem(results, i, result);
+        else Py_CLEAR(results);
+    }
+    return results;
+}
+
+static PyObject *run_batch(Verb verb, PyObject *args) {
+    PyObject *batch, *results = NULL;
+    Py_buffer scratch = {0};
+    if (!PyArg_ParseTuple(args, "O!|w*", &PyTuple_Type, &batch, &scratch)) return NULL;
+    Py_ssize_t count = PyTuple_Size(batch), i = 0;
+    Job *jobs = PyMem_Calloc(count, sizeof(Job));
+    if (jobs) {
+        while (i < count && verb.open(&jobs[i], PyTuple_GetItem(batch, i), &scratch)) i++;
+        if (i == count) results = run_jobs(verb, jobs, count);
+        for (Job *job = jobs; job < jobs + count; job++) {
+            PyBuffer_Release(&job->in), PyBuffer_Release(&job->base);
+            PyBuffer_Release(&job->out), free(job->coded);
+        }
+    }
+    PyMem_Free(jobs), PyBuffer_Release(&scratch);
+    return jobs ? results : PyErr_NoMemory();
+}
+
+static bool open_decode(Job *job, PyObject *args, const Py_buffer *scratch) {
     Py_ssize_t plane_count;
-    return PyArg_ParseTuple(args, "y#y*z*w*", &job->chunk.widths, &plane_count, &job->coded,
+    return PyArg_ParseTuple(args, "y#y*z*w*", &job->chunk.widths, &plane_count, &job->in,
                             &job->base, &job->out) &&
            prepare(&job->chunk, plane_count, &job->out, &job->base, scratch);
 }
 
-static void close_job(Job *job) {
-    PyBuffer_Release(&job->coded), PyBuffer_Release(&job->base), PyBuffer_Release(&job->out);
+static void run_decode(Job *job) {
+    Reader reader = {job->in.buf, (byte *)job->in.buf + job->in.len};
+    job->succeeded = decode_chunk(&job->chunk, reader, job->out.buf);
 }
 
-static PyObject *run_jobs(Job *jobs, Py_ssize_t count) {
-    Py_BEGIN_ALLOW_THREADS
-    for (Job *job = jobs; job < jobs + count; job++) {
-        Reader reader = {job->coded.buf, (byte *)job->coded.buf + job->coded.len};
-        job->decoded = decode_chunk(&job->chunk, reader, job->out.buf);
-    }
-    Py_END_ALLOW_THREADS
-    PyObject *result = PyList_New(count);
-    for (Py_ssize_t i = 0; result && i < count; i++)
-        PyList_SetItem(result, i, PyBool_FromLong(jobs[i].decoded));
-    return result;
+static PyObject *decode_result(const Job *job) { return PyBool_FromLong(job->succeeded); }
+
+static bool open_hash(Job *job, PyObject *bytes, const Py_buffer *Py_UNUSED(scratch)) {
+    if (PyObject_GetBuffer(bytes, &job->in, PyBUF_SIMPLE) < 0) return false;
+    if (job->in.len <= MAX_HASHED_BYTES) return true;
+    return PyErr_SetString(PyExc_ValueError, "a chunk is 1 MiB at most"), false;
 }
 
-static PyObject *decode_chunks(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *batch, *result = NULL;
-    Py_buffer scratch;
-    if (!PyArg_ParseTuple(args, "O!w*", &PyTuple_Type, &batch, &scratch)) return NULL;
-    Py_ssize_t count = PyTuple_Size(batch), opened = 0;
-    Job *jobs = PyMem_Calloc(count, sizeof(Job)); /* Zeroed buffers are safe to release. */
-    if (jobs) {
-        while (opened < count && open_job(&jobs[opened], PyTuple_GetItem(batch, opened), &scratch))
-            opened++;
-        if (opened == count) result = run_jobs(jobs, count);
-        for (Py_ssize_t i = 0; i < count; i++) close_job(&jobs[i]);
-    }
-    PyMem_Free(jobs), PyBuffer_Release(&scratch);
-    return jobs ? result : PyErr_NoMemory();
+static void run_hash(Job *job) { digests()->hash(job->in.buf, job->in.len, job->hash); }
+
+static PyObject *hash_result(const Job *job) {
+    return PyBytes_FromStringAndSize((const char *)job->hash, HASH_BYTES);
 }
 
-typedef struct {
-    Chunk chunk;
-    Py_buffer source, copy, base;
-    unsigned long long base_checksum, checksum;
-    char *coded;
-    Py_ssize_t coded_bytes;
-} Capture;
-
-static bool open_capture(Capture *job, PyObject *args, const Py_buffer *scratch) {
+static bool open_capture(Job *job, PyObject *args, const Py_buffer *scratch) {
     Py_ssize_t plane_count;
-    if (!PyArg_ParseTuple(args, "y#y*w*z*K", &job->chunk.widths, &plane_count, &job->source,
-                          &job->copy, &job->base, &job->base_checksum))
+    if (!PyArg_ParseTuple(args, "y#y*w*z*K", &job->chunk.widths, &plane_count, &job->in, &job->out,
+                          &job->base, &job->base_checksum))
         return false;
-    if (job->source.len != job->copy.len)
+    if (job->in.len != job->out.len)
         return PyErr_SetString(PyExc_ValueError, "a copy is the size of its source"), false;
-    return prepare(&job->chunk, plane_count, &job->copy, &job->base, scratch);
+    return prepare(&job->chunk, plane_count, &job->out, &job->base, scratch);
 }
 
-static void capture(Capture *job) {
+static void run_capture(Job *job) {
     Chunk *chunk = &job->chunk;
-    if (job->copy.buf != job->source.buf) memmove(job->copy.buf, job->source.buf, job->copy.len);
-    job->checksum = checksum_of(job->copy.buf, job->copy.len);
-    if (chunk->base && checksum_of(chunk->base, job->base.len) != job->base_checksum)
+    byte *copy = job->out.buf;
+    if (copy != job->in.buf) memmove(copy, job->in.buf, chunk->size_bytes);
+    digests()->hash(copy, chunk->size_bytes, job->hash);
+    job->checksum = digests()->checksum(copy, chunk->size_bytes);
+    if (chunk->base && digests()->checksum(chunk->base, chunk->size_bytes) != job->base_checksum)
         chunk->base = NULL;
-    job->coded_bytes = encode_chunk(chunk, job->copy.buf);
+    job->coded_bytes = encode_chunk(chunk, copy);
     if ((job->coded = malloc(job->coded_bytes + 1)))
         memcpy(job->coded, chunk->scratch->coded, job->coded_bytes);
 }
 
-static PyObject *run_captures(Capture *jobs, Py_ssize_t count) {
-    Py_BEGIN_ALLOW_THREADS
-    for (Py_ssize_t i = 0; i < count; i++) capture(&jobs[i]);
-    Py_END_ALLOW_THREADS
-    PyObject *result = PyList_New(count);
-    for (Py_ssize_t i = 0; result && i < count; i++) {
-        Capture *job = &jobs[i];
-        PyObject *pair = job->coded
-                             ? Py_BuildValue("y#K", job->coded, job->coded_bytes, job->checksum)
-                             : PyErr_NoMemory();
-        if (pair) PyList_SetItem(result, i, pair);
-        else Py_CLEAR(result);
-    }
-    return result;
-}
-
-static PyObject *capture_chunks(PyObject *Py_UNUSED(module), PyObject *args) {
-    PyObject *batch, *result = NULL;
-    Py_buffer scratch;
-    if (!PyArg_ParseTuple(args, "O!w*", &PyTuple_Type, &batch, &scratch)) return NULL;
-    Py_ssize_t count = PyTuple_Size(batch), i = 0;
-    Capture *jobs = PyMem_Calloc(count, sizeof(Capture));
-    if (jobs) {
-        while (i < count && open_capture(&jobs[i], PyTuple_GetItem(batch, i), &scratch)) i++;
-        if (i == count) result = run_captures(jobs, count);
-        for (Capture *job = jobs; job < jobs + count; job++) {
-            PyBuffer_Release(&job->source), PyBuffer_Release(&job->copy);
-            PyBuffer_Release(&job->base), free(job->coded);
-        }
-    }
-    PyMem_Free(jobs), PyBuffer_Release(&scratch);
-    return jobs ? result : PyErr_NoMemory();
+static PyObject *capture_result(const Job *job) {
+    if (!job->coded) return PyErr_NoMemory();
+    return Py_BuildValue("y#NK", job->coded, job->coded_bytes, hash_result(job), job->checksum);
 }
 
 static PyObject *checksum(PyObject *Py_UNUSED(module), PyObject *args) {
@@ -178,7 +172,7 @@ static PyObject *checksum(PyObject *Py_UNUSED(module), PyObject *args) {
     uint64_t sum;
     if (!PyArg_ParseTuple(args, "y*", &bytes)) return NULL;
     Py_BEGIN_ALLOW_THREADS
-    sum = checksum_of(bytes.buf, bytes.len);
+    sum = digests()->checksum(bytes.buf, bytes.len);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&bytes);
     return PyLong_FromUnsignedLongLong(sum);
@@ -198,6 +192,9 @@ BIND(decode_chunk, decode, decode_chunk)
 BIND(encode_classes, encode, encode_classes)
 BIND(encode_planes, encode, encode_planes_alone)
 BIND(decode_planes, decode, decode_planes)
+BIND(decode_chunks, run_batch, ((Verb){open_decode, run_decode, decode_result}))
+BIND(hash_chunks, run_batch, ((Verb){open_hash, run_hash, hash_result}))
+BIND(capture_chunks, run_batch, ((Verb){open_capture, run_capture, capture_result}))
 
 static PyObject *scratch_bytes(PyObject *Py_UNUSED(module), PyObject *Py_UNUSED(args)) {
     return PyLong_FromSize_t(sizeof(Scratch));
@@ -213,8 +210,9 @@ static PyObject *use_isa(PyObject *Py_UNUSED(module), PyObject *args) {
 static PyMethodDef methods[] = {
     {"encode_chunk", py_encode_chunk, METH_VARARGS, NULL},
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
-    {"decode_chunks", decode_chunks, METH_VARARGS, NULL},
-    {"capture_chunks", capture_chunks, METH_VARARGS, NULL},
+    {"decode_chunks", py_decode_chunks, METH_VARARGS, NULL},
+    {"hash_chunks", py_hash_chunks, METH_VARARGS, NULL},
+    {"capture_chunks", py_capture_chunks, METH_VARARGS, NULL},
     {"checksum", checksum, METH_VARARGS, NULL},
     {"encode_classes", py_encode_classes, METH_VARARGS, NULL},
     {"encode_planes", py_encode_planes, METH_VARARGS, NULL},

@@ -1,0 +1,40 @@
+"""The kernel's own BLAKE3 against the library's, which defines the hash."""
+
+from collections.abc import Iterator
+
+import numpy as np
+import pytest
+
+from weightrelay.codec.chunk import checksum, hash_chunks
+from weightrelay.codec.isa import Isa, use_isa
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.weights.layout import CHUNK_BYTES
+
+NOISE = np.random.default_rng(0).integers(0, 256, CHUNK_BYTES + 3, np.uint8).data[3:]
+
+
+@pytest.fixture(params=Isa, ids=lambda isa: isa.name)
+def isa(request: pytest.FixtureRequest) -> Iterator[None]:
+    if use_isa(request.param) != request.param:
+        pytest.skip("this processor lacks it")
+    yield
+    use_isa()
+
+
+@pytest.mark.usefixtures("isa")
+def test_every_shape_of_tree_hashes_as_in_the_library() -> None:
+    around_leaves = (1024 * leaves + off for leaves in range(3, 1024) for off in (-1, 0, 65))
+    chunks = [NOISE[:size] for size in (*range(2200), *around_leaves, CHUNK_BYTES)]
+    assert hash_chunks(chunks) == list(map(hash_chunk, chunks))
+
+
+@pytest.mark.usefixtures("isa")
+def test_the_checksum_is_the_same_with_any_instructions() -> None:
+    sums = [checksum(NOISE[:size]) for size in range(0, 5000, 37)]
+    use_isa(Isa.PORTABLE)
+    assert sums == [checksum(NOISE[:size]) for size in range(0, 5000, 37)]
+
+
+def test_more_than_a_chunk_is_refused() -> None:
+    with pytest.raises(ValueError, match="1 MiB"):
+        hash_chunks([memoryview(bytes(CHUNK_BYTES + 1))])
