@@ -22,6 +22,7 @@ from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import MAX_SPAN_BYTES
 from weightrelay.io.rebuild import make_chunks
 from weightrelay.publisher.base import Base
+from weightrelay.publisher.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
@@ -65,7 +66,7 @@ def _jobs(pair: Pair) -> dict[str, Job]:
     sent = [encode_chunk(new, base, BF16) for new, base in zip(news, bases, strict=True)]
     floats = pair.new.view(ml_dtypes.bfloat16)
     weights = Arrays({f"{i:09}": floats[tensor] for i, tensor in enumerate(pair.tensors)})
-    chunks, held = weights.layout.chunks, Base()
+    chunks, held = make_plan([weights.holdings]).layout.chunks, Base()
 
     def hash_alone(i: int) -> bool:
         return hash_chunk(news[i]) == hashes[i]
@@ -75,8 +76,7 @@ def _jobs(pair: Pair) -> dict[str, Job]:
 
     def publish(span: range) -> bool:
         part = slice(span.start, span.stop)
-        made = held.advance(weights, chunks[part], base_hashes[part])
-        return made == [(sent[i], hashes[i]) for i in span]
+        return held.advance(weights, chunks[part], delta=True) == (sent[part], hashes[part])
 
     def hold_base() -> None:
         for chunk, base, base_hash in zip(chunks, bases, base_hashes, strict=True):

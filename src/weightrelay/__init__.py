@@ -13,13 +13,15 @@ from weightrelay.errors import (
 )
 
 if TYPE_CHECKING:
-    from weightrelay.publisher import Publisher, Version
+    from weightrelay.publisher import Publisher, Ranks, Rows, Version
     from weightrelay.worker.attachment import Weights, attach
 
 __all__ = [
     "Fenced",
     "PinRevoked",
     "Publisher",
+    "Ranks",
+    "Rows",
     "Stale",
     "Unavailable",
     "Uncertain",
@@ -32,6 +34,8 @@ __all__ = [
 # Imported on first use, so that a reader doesn't load the publisher, nor a command either of them.
 _HOMES = {
     "Publisher": "publisher",
+    "Ranks": "publisher",
+    "Rows": "publisher",
     "Version": "publisher",
     "Weights": "worker.attachment",
     "attach": "worker.attachment",

@@ -3,8 +3,8 @@
 import json
 import subprocess
 import sys
-from collections.abc import Callable, Mapping
-from contextlib import closing
+from collections.abc import Callable, Iterator, Mapping
+from contextlib import closing, contextmanager
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -119,6 +119,18 @@ def versions_on_disk(local: LocalCluster, name: str) -> list[int]:
 
 def files_of(local: LocalCluster, name: str, version: int | str, pattern: str = "*") -> list[Path]:
     return sorted(local.data_dir(name).glob(f"attempts/{version}-*/{pattern}"))
+
+
+@contextmanager
+def pieces_stuck(local: LocalCluster) -> Iterator[None]:
+    """Two stores go on answering, but can't write a piece, so a publish waits half way."""
+    folders = [local.data_dir(store) / "partial" for store in ("store-2", "store-3")]
+    for folder in folders:
+        folder.rename(folder.with_name("aside"))
+        folder.symlink_to("nowhere")
+    yield
+    for folder in folders:
+        folder.unlink()
 
 
 def flip_byte(path: Path, offset: int) -> None:

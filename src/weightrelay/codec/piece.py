@@ -116,13 +116,14 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     return Piece(name, range(first, first + count), coded, sealed)
 
 
-def plan_spans(layout: Layout) -> list[range]:
+def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
     """The chunks of each piece. A small model gets smaller pieces, so that stages still overlap."""
     limit_bytes = min(MAX_SPAN_BYTES, max(2 * CHUNK_BYTES, layout.size_bytes // 32))
-    edges, size_bytes = [0], 0
-    for chunk in layout.chunks:
+    start, stop, _ = within.indices(layout.chunk_count)
+    edges, size_bytes = [start], 0
+    for chunk in layout.chunks[within]:
         size_bytes += chunk.size_bytes
         if size_bytes > limit_bytes or chunk.index - edges[-1] == MAX_SPAN_CHUNKS:
             edges.append(chunk.index)
             size_bytes = chunk.size_bytes
-    return [range(a, b) for a, b in pairwise([*edges, layout.chunk_count]) if a < b]
+    return [range(a, b) for a, b in pairwise([*edges, stop]) if a < b]

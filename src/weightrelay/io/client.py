@@ -77,6 +77,10 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await self._session.close()
 
+    def introduce(self, address: str, role: Role) -> None:
+        """For a peer that the configuration doesn't list."""
+        self._roles[address] = role
+
     def url(self, address: str) -> str:
         return f"{'https' if self.keys.is_secure else 'http'}://{address}"
 

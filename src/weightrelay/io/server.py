@@ -109,7 +109,8 @@ def own_folder(path: Path) -> Iterator[None]:
 @contextlib.asynccontextmanager
 async def serving(
     cluster: Cluster, node: Node, keys: Keyring, service: Service
-) -> AsyncIterator[None]:
+) -> AsyncIterator[int]:
+    """Gives the port, for a node that asked for any."""
     address = node.listen or node.address
     if not (keys.is_secure or cluster.security.allow_plaintext or _is_loopback(address)):
         raise BadConfig(
@@ -136,7 +137,7 @@ async def serving(
                 f"can't listen on {address}: {reason}; free that port, or change the address"
             ) from None
         logger.info("listening on %s", address)
-        yield
+        yield runner.addresses[0][1]
     finally:
         await runner.cleanup()
 

@@ -56,16 +56,14 @@ async def together(*coroutines: Awaitable[object]) -> None:
         await cancel(tasks)
 
 
-async def first_of(*coroutines: Awaitable[object]) -> None:
-    """Runs them until one ends, and cancels the rest."""
+async def first_of(*coroutines: Awaitable[T]) -> T:
+    """Ends as the first of them does, or if several end at once, the one that is listed first."""
     tasks = [asyncio.ensure_future(coroutine) for coroutine in coroutines]
     try:
-        done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        return next(task for task in tasks if task.done()).result()
     finally:
         await cancel(tasks)
-    for task in tasks:
-        if task in done:
-            task.result()
 
 
 async def each(items: Iterable[T], work: Callable[[T], Awaitable[object]], *, width: int) -> None:

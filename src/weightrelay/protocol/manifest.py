@@ -128,10 +128,7 @@ class Manifest:
         return [PieceName(self.attempt, index, folded) for index in range(len(self.pieces))]
 
     def span_bytes(self, piece_index: int) -> int:
-        span = self.spans[piece_index]
-        chunks = self.layout.chunks
-        first, last = chunks[span[0]], chunks[span[-1]]
-        return last.start_bytes + last.size_bytes - first.start_bytes
+        return self.layout.span_bytes(self.spans[piece_index])
 
     def _check(self) -> None:
         count = self.layout.chunk_count

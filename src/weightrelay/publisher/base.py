@@ -1,24 +1,22 @@
-"""The publisher's one copy of the last version, which each delta is coded against.
+"""A rank's one copy of its chunks of the last version, which each delta is coded against.
 
-It is known for each chunk which bits it holds. A chunk is used as a base only if those are the
-head's, so a failed publish or a flipped bit can cost bytes, but can't make a wrong delta.
+It is known for each chunk which bits it holds. Those that aren't the head's are dropped before a
+delta is coded, so a failed publish or a flipped bit can cost bytes, but can't make a wrong delta.
 """
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
 from weightrelay.codec.chunk import Capture, capture_chunks, checksum
+from weightrelay.errors import Unavailable
 from weightrelay.io.rebuild import Slot
-from weightrelay.protocol.manifest import Manifest
-from weightrelay.publisher.tensors import Arrays, Readable
-from weightrelay.weights.hashing import hash_chunk
-from weightrelay.weights.layout import CHUNK_BYTES, Chunk, ChunkKey, Layout
+from weightrelay.publisher.tensors import Readable
+from weightrelay.weights.layout import CHUNK_BYTES, Chunk, ChunkKey
 
 
-@dataclass(frozen=True, slots=True)
-class _Held:
+class _Held(NamedTuple):
     bits: memoryview
     hash: bytes
     checksum: int  # several times cheaper to check than the hash
@@ -31,12 +29,16 @@ class Base:
         self._chunks: dict[ChunkKey, _Held] = {}
         self._spares: list[memoryview] = []
 
-    def keep_only(self, layout: Layout) -> None:
-        self._chunks = {key: held for key, held in self._chunks.items() if layout.find(key)}
+    def keep_only(self, hashes: Mapping[ChunkKey, bytes | None]) -> None:
+        """The chunks with these keys, and where a hash is given, with that hash."""
+        self._chunks = {
+            key: held
+            for key, held in self._chunks.items()
+            if key in hashes and hashes[key] in (None, held.hash)
+        }
 
-    def lacks(self, head: Manifest, chunk: Chunk) -> bool:
-        held = self._chunks.get(chunk.key)
-        return held is None or held.hash != head.chunk_hash(chunk.index)
+    def lacks(self, chunk: Chunk) -> bool:
+        return chunk.key not in self._chunks
 
     def open_slot(self, chunk: Chunk) -> Slot:
         held = self._chunks.pop(chunk.key, None)
@@ -45,30 +47,39 @@ class Base:
     def close_slot(self, slot: Slot, chunk_hash: bytes) -> None:
         self._chunks[slot.chunk.key] = _Held(slot.out, chunk_hash, checksum(slot.out))
 
-    def advance(
-        self, weights: Readable, chunks: Sequence[Chunk], head_hashes: Sequence[bytes | None]
-    ) -> list[tuple[bytes, bytes]]:
-        """Codes chunks against the head's, and keeps them. Returns each one's coding and hash."""
-        jobs = [self._capture(weights, *each) for each in zip(chunks, head_hashes, strict=True)]
-        results = []
-        for chunk, job, (coded, summed) in zip(chunks, jobs, capture_chunks(jobs), strict=True):
-            old, new = self._chunks.get(chunk.key), _Held(job.copy, hash_chunk(job.copy), summed)
-            self._chunks[chunk.key] = new
-            if old and chunk.size_bytes == CHUNK_BYTES:
-                self._spares.append(old.bits)
-            results.append((coded, new.hash))
-        return results
+    def view(self, chunk: Chunk) -> memoryview:
+        held = self._chunks[chunk.key]
+        if checksum(held.bits) != held.checksum:
+            raise Unavailable("the publisher's copy of the weights has rotted: publish again")
+        return held.bits
 
-    def _capture(self, weights: Readable, chunk: Chunk, head_hash: bytes | None) -> Capture:
-        # Hashing and coding one private copy keeps them in step even if the trainer writes on.
-        copy = self._blank(chunk)
-        source = weights.view(chunk) if isinstance(weights, Arrays) else None
-        if source is None:
-            weights.read(chunk, source := copy)
-        old = self._chunks.get(chunk.key)
-        if old and old.hash == head_hash:
-            return Capture(source, copy, old.bits, old.checksum, chunk.tensor.dtype)
-        return Capture(source, copy, None, 0, chunk.tensor.dtype)
+    def read(self, chunk: Chunk, out: memoryview) -> None:
+        out[:] = self.view(chunk)
+
+    def advance(
+        self, weights: Readable, chunks: Sequence[Chunk], *, delta: bool
+    ) -> tuple[list[bytes], list[bytes]]:
+        """Codes chunks, and keeps them in place of their bases. Returns the codings and hashes."""
+        keys = [chunk.key for chunk in chunks]
+        jobs: list[Capture] = []
+        # The jobs run in order, so each may copy into a base that an earlier one is done with.
+        spent: list[memoryview] = []
+        for chunk, key in zip(chunks, keys, strict=True):
+            source, is_full = weights.view(chunk), chunk.size_bytes == CHUNK_BYTES
+            # Hashing and coding one private copy keeps them in step even if the trainer writes on.
+            copy = spent.pop() if source and spent and is_full else self._blank(chunk)
+            if source is None:
+                weights.read(chunk, source := copy)
+            old = self._chunks.pop(key, None)
+            base, base_checksum = (old.bits, old.checksum) if old and delta else (None, 0)
+            jobs.append(Capture(source, copy, base, base_checksum, chunk.tensor.dtype))
+            if old and is_full:
+                spent.append(old.bits)
+        made = capture_chunks(jobs)
+        for key, job, (_, chunk_hash, summed) in zip(keys, jobs, made, strict=True):
+            self._chunks[key] = _Held(job.copy, chunk_hash, summed)
+        self._spares += spent
+        return [coded for coded, _, _ in made], [chunk_hash for _, chunk_hash, _ in made]
 
     def _blank(self, chunk: Chunk) -> memoryview:
         if chunk.size_bytes == CHUNK_BYTES:

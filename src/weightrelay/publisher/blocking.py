@@ -1,43 +1,57 @@
-"""The publisher as a trainer sees it: plain blocking calls, over an event loop of its own."""
+"""The publisher as a trainer sees it: plain calls, over an event loop of its own."""
 
 import asyncio
 import contextlib
+import itertools
 import threading
-from collections.abc import Coroutine, Mapping
+from collections.abc import Awaitable, Callable, Mapping
+from concurrent.futures import Future
+from functools import partial
 from pathlib import Path
-from typing import Any, Self, TypeVar
+from typing import Any, NoReturn, Self, TypeVar
 
 from weightrelay.config import load_cluster
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.tasks import cancel, core_count
+from weightrelay.io.tasks import cancel, core_count, logger
 from weightrelay.io.tensorfile import TensorFiles
-from weightrelay.publisher.session import Session, Version
-from weightrelay.publisher.tensors import Arrays
+from weightrelay.publisher.follower import Follower
+from weightrelay.publisher.group import ALONE, LEADER, Group, Ranks
+from weightrelay.publisher.letters import Version
+from weightrelay.publisher.session import Session
+from weightrelay.publisher.tensors import Arrays, Files
 
 T = TypeVar("T")
 
+StateDict = Mapping[str, Any] | TensorFiles
+
 
 class Publisher:
-    """Opening one fences off any other: from then on, only this one can commit."""
+    """Opening one fences off any other: from then on, only this one can commit.
 
-    def __init__(self, config: str | Path, *, threads: int | None = None) -> None:
+    A sharded trainer opens one in each process, with `ranks`, and makes every call on all of them.
+    """
+
+    def __init__(
+        self, config: str | Path, *, ranks: Ranks = ALONE, threads: int | None = None
+    ) -> None:
         self._cluster = load_cluster(config)
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time = asyncio.Lock()
+        self._calls = itertools.count(1)
         self._loop = asyncio.new_event_loop()
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
         try:
-            self._session = self._run(self._open(threads or min(32, core_count())))
+            _wait_for(self._start(partial(self._open, ranks, threads or min(32, core_count()))))
         except BaseException:
             self.close()
             raise
 
     def publish(
         self,
-        weights: Mapping[str, Any] | TensorFiles,
+        weights: StateDict,
         *,
         step: int | None = None,
         labels: Mapping[str, str] | None = None,
@@ -47,19 +61,30 @@ class Publisher:
 
         If it raises, nothing was published, unless the error is Uncertain. Either way the next call
         carries on, except after Fenced. `step` and `labels` are only recorded: the log numbers
-        the versions.
+        the versions. Ranks must agree on `step`, and rank 0's `labels` and `keyframe` count.
         """
-        if self._loop.is_closed():
-            raise BadConfig("this publisher is closed: open another")
-        readable = weights if isinstance(weights, TensorFiles) else Arrays(weights)
-        recorded = {str(key): str(value) for key, value in (labels or {}).items()}
-        if step is not None:
-            recorded["step"] = str(step)
-        return self._run(self._session.publish(readable, recorded, keyframe))
+        return _wait_for(self._submit(weights, step, labels, keyframe))
+
+    def submit(
+        self,
+        weights: StateDict,
+        *,
+        step: int | None = None,
+        labels: Mapping[str, str] | None = None,
+        keyframe: bool = False,
+    ) -> Future[Version]:
+        """`publish`, but it returns as soon as the tensors may be changed again.
+
+        The future has the version, or whatever `publish` would have raised, which is logged too.
+        Versions are published in order: the next call, and `close`, wait for this one to finish.
+        """
+        future = self._submit(weights, step, labels, keyframe)
+        future.add_done_callback(_log_failure)
+        return future
 
     def close(self) -> None:
         if not self._loop.is_closed():
-            self._run(self._close())
+            _wait_for(self._start(self._close))
             self._loop.call_soon_threadsafe(self._loop.stop)
             self._thread.join()
             self._loop.close()
@@ -70,25 +95,63 @@ class Publisher:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    async def _open(self, threads: int) -> Session:
-        keys = Keyring(self._cluster, Role.TRAINER)
-        client = await self._resources.enter_async_context(Client(self._cluster, keys))
-        session = Session(self._cluster, client, threads)
-        self._resources.push_async_callback(session.close)
-        await session.open()
-        return session
+    def _submit(
+        self, weights: StateDict, step: int | None, labels: Mapping[str, str] | None, keyframe: bool
+    ) -> Future[Version]:
+        if self._loop.is_closed():
+            raise BadConfig("this publisher is closed: open another")
+        call = partial(self._group.call, next(self._calls))
+        recorded = {str(key): str(value) for key, value in (labels or {}).items()}
+        if step is not None:
+            recorded["step"] = str(step)
+        try:
+            tensors = Files(weights) if isinstance(weights, TensorFiles) else Arrays(weights)
+        except BadWeights as error:  # The other ranks are to hear of it too.
+            return self._start(partial(call, partial(_fail, error)))
+        future = self._start(
+            partial(call, partial(self._role.publish, tensors, recorded, keyframe))
+        )
+        future.add_done_callback(lambda _: tensors.released.set())
+        try:
+            tensors.released.wait()
+        except BaseException:  # a KeyboardInterrupt
+            future.cancel()
+            raise
+        return future
+
+    async def _open(self, ranks: Ranks, threads: int) -> None:
+        cluster, enter = self._cluster, self._resources.enter_async_context
+        client = await enter(Client(cluster, Keyring(cluster, Role.TRAINER)))
+        self._group = Group(cluster, client, ranks)
+        await enter(self._group.joined())
+        role = Session if ranks.rank == LEADER else Follower
+        self._role: Session | Follower = role(cluster, client, threads, self._group)
+        self._resources.push_async_callback(self._role.close)
+        await self._role.open()
 
     async def _close(self) -> None:
-        await cancel(asyncio.all_tasks() - {asyncio.current_task()})
         await self._resources.aclose()
+        await cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
-    def _run(self, work: Coroutine[Any, Any, T]) -> T:
+    def _start(self, work: Callable[[], Awaitable[T]]) -> Future[T]:
         async def alone() -> T:
             async with self._one_at_a_time:
-                return await work
+                return await work()
 
-        future = asyncio.run_coroutine_threadsafe(alone(), self._loop)
-        try:
-            return future.result()
-        finally:
-            future.cancel()  # after a KeyboardInterrupt
+        return asyncio.run_coroutine_threadsafe(alone(), self._loop)
+
+
+def _wait_for(future: Future[T]) -> T:
+    try:
+        return future.result()
+    finally:
+        future.cancel()  # after a KeyboardInterrupt
+
+
+async def _fail(error: BadWeights) -> NoReturn:
+    raise error
+
+
+def _log_failure(future: Future[Version]) -> None:
+    if not future.cancelled() and (error := future.exception()):
+        logger.error("a publish failed: %s", error)

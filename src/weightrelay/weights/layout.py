@@ -99,6 +99,11 @@ class Layout:
                 chunks.append(Chunk(len(chunks), tensor, offset, start + offset, chunk_size))
         return tuple(chunks)
 
+    def span_bytes(self, span: range) -> int:
+        """Of a run of chunks, which is not empty."""
+        first, last = self.chunks[span[0]], self.chunks[span[-1]]
+        return last.start_bytes + last.size_bytes - first.start_bytes
+
     def find(self, key: ChunkKey) -> Chunk | None:
         return self._by_key.get(key)
 

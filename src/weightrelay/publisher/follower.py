@@ -1,0 +1,52 @@
+"""A publish on every rank but the first: it offers its tensors, and does as rank 0 says."""
+
+from typing import NoReturn
+
+from weightrelay.config import Cluster
+from weightrelay.errors import Unavailable, Uncertain
+from weightrelay.io.client import Client
+from weightrelay.io.stores import Stores
+from weightrelay.io.tasks import first_of
+from weightrelay.protocol import messages
+from weightrelay.publisher.group import LEADER, Group
+from weightrelay.publisher.letters import Offer, Order, Ready, Recall, Report, Version
+from weightrelay.publisher.share import Share
+from weightrelay.publisher.tensors import Tensors
+
+
+class Follower:
+    def __init__(self, cluster: Cluster, client: Client, threads: int, group: Group) -> None:
+        timeout_s = cluster.settings.publish_timeout_s
+        self._group = group
+        self._stores = Stores(cluster, client)
+        self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
+        self._has_reported = False  # Until then, rank 0 can't commit.
+
+    async def open(self) -> None:
+        """The log is rank 0's business."""
+
+    async def close(self) -> None:
+        await self._stores.close()
+        self._share.close()
+
+    async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+        self._has_reported = False
+        offer = Offer(labels.get("step"), tensors.holdings)
+        try:
+            return await first_of(self._group.ending(), self._obey(offer, tensors))
+        except Uncertain as error:
+            if self._has_reported:
+                raise Uncertain(f"the version may or may not be published: {error}") from None
+            raise Unavailable(str(error)) from None
+
+    async def _obey(self, offer: Offer, tensors: Tensors) -> NoReturn:
+        reply: Offer | Ready | Report = offer
+        while True:
+            await self._group.send(LEADER, messages.encode(reply))
+            order = messages.decode(await self._group.receive(LEADER), Order).what
+            self._has_reported = False
+            if isinstance(order, Recall):
+                reply = await self._share.recall(order)
+            else:
+                reply = await self._share.upload(order.attempt, tensors)
+                self._has_reported = True

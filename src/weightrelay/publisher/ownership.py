@@ -1,0 +1,178 @@
+"""Which rank codes which pieces, given what each one holds. No I/O.
+
+A chunk goes to the rank that holds most of it, and the others lend that rank their *edges* of it.
+Ranks that hold the same rows are replicas, and take turns. Pieces end where the owner changes, so
+they depend on the sharding. Chunks, and so the hash, don't.
+"""
+
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass
+from itertools import accumulate, groupby
+from typing import NamedTuple
+
+import msgspec
+
+from weightrelay.codec.piece import plan_spans
+from weightrelay.errors import BadWeights, Corrupt
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Chunk, Layout, Tensor
+
+
+class Holding(msgspec.Struct, frozen=True, array_like=True):
+    name: str
+    dtype: str
+    shape: tuple[int, ...]  # of the whole tensor
+    rows: tuple[int, int] | None = None  # start and stop, unless it is all of them
+
+
+class Edge(msgspec.Struct, frozen=True, array_like=True):
+    """One shard's part of a chunk that lies across several."""
+
+    chunk: int
+    lender: int  # which may be the owner itself
+    owner: int
+    offset_bytes: int  # within the chunk
+    size_bytes: int
+
+
+class Assignment(msgspec.Struct, frozen=True, array_like=True):
+    """One rank's work. Both lists are in order."""
+
+    layout: bytes
+    pieces: list[tuple[int, int, int]]  # the index, and the start and stop of its chunks
+    edges: list[Edge]  # those that it lends or owns
+
+
+@dataclass(frozen=True, slots=True)
+class Plan:
+    layout: Layout
+    assignments: list[Assignment]  # by rank
+    order: list[int]  # of the pieces' indexes, as they will be finished if ranks keep pace
+
+
+class _Shard(NamedTuple):
+    start_bytes: int
+    stop_bytes: int
+    ranks: tuple[int, ...]
+
+
+def make_plan(holdings: Sequence[Sequence[Holding]]) -> Plan:
+    """From each rank's holdings. Raises BadWeights unless they add up to whole tensors."""
+    by_name = defaultdict[str, dict[int, Holding]](dict)
+    for rank, held in enumerate(holdings):
+        for holding in held:
+            by_name[holding.name][rank] = holding
+    layout = _agree_on_layout(by_name)
+    shards = {t.name: _tile(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
+    parts = [_parts(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
+    owners = _choose_owners(layout, parts, len(holdings))
+
+    assignments = [Assignment(layout.encoded, [], []) for _ in holdings]
+    for index, (span, owner) in enumerate(owners):
+        assignments[owner].pieces.append((index, span.start, span.stop))
+        for edge in _edges(span, owner, parts):
+            for rank in {edge.lender, owner}:
+                assignments[rank].edges.append(edge)
+    return Plan(layout, assignments, _finishing_order(layout, assignments))
+
+
+def _agree_on_layout(by_name: dict[str, dict[int, Holding]]) -> Layout:
+    if not by_name:
+        raise BadWeights("publish takes at least one tensor: pass a state dict")
+    tensors = []
+    for name, by_rank in by_name.items():
+        (first_rank, first), *others = by_rank.items()
+        for rank, other in others:
+            if (other.dtype, other.shape) != (first.dtype, first.shape):
+                raise BadWeights(
+                    f"{name!r} is {first.dtype} {first.shape} on rank {first_rank}, but"
+                    f" {other.dtype} {other.shape} on rank {rank}: if these are shards, pass"
+                    " each as weightrelay.Rows"
+                )
+        tensors.append(Tensor(name, DTYPES[first.dtype], first.shape))
+    try:
+        return Layout(tensors)
+    except Corrupt as error:
+        raise BadWeights(str(error)) from None
+
+
+def _tile(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
+    total = tensor.shape[0] if tensor.shape else 1
+    replicas = defaultdict[tuple[int, int], list[int]](list)
+    for rank, holding in by_rank.items():
+        start, stop = holding.rows or (0, total)
+        if start < stop:
+            replicas[start, stop].append(rank)
+    shards: list[_Shard] = []
+    reached = 0
+    for (start, stop), ranks in sorted(replicas.items()):
+        if start > reached:
+            raise _gap(tensor, reached, start)
+        if start < reached:
+            raise BadWeights(
+                f"ranks {shards[-1].ranks[0]} and {ranks[0]} both hold row {start} of"
+                f" {tensor.name!r}: give two ranks either the very same rows, or none in common"
+            )
+        start_bytes, stop_bytes = (tensor.size_bytes * row // total for row in (start, stop))
+        shards.append(_Shard(start_bytes, stop_bytes, tuple(ranks)))
+        reached = stop
+    if reached < total:
+        raise _gap(tensor, reached, total)
+    return shards
+
+
+def _gap(tensor: Tensor, start: int, stop: int) -> BadWeights:
+    return BadWeights(
+        f"no rank holds rows {start} to {stop - 1} of {tensor.name!r}: check the start and total"
+        " of its Rows, and that every rank publishes"
+    )
+
+
+def _parts(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
+    """The shards that the chunk lies in, cut down to it and counted from its start."""
+    parts, offset = [], chunk.offset_bytes
+    for start, stop, ranks in shards[bisect_right(shards, offset, key=lambda it: it.stop_bytes) :]:
+        if start >= offset + chunk.size_bytes:
+            break
+        parts.append(_Shard(max(start - offset, 0), min(stop - offset, chunk.size_bytes), ranks))
+    return parts
+
+
+def _choose_owners(
+    layout: Layout, parts: list[list[_Shard]], rank_count: int
+) -> list[tuple[range, int]]:
+    """The chunks of each piece, and who codes them."""
+
+    def holders(index: int) -> tuple[int, ...]:
+        turn = index % len(parts[index])  # or the first rank would win every tie
+        in_turn = parts[index][turn:] + parts[index][:turn]
+        return max(in_turn, key=lambda part: part.stop_bytes - part.start_bytes).ranks
+
+    candidates: dict[range, tuple[int, ...]] = {}
+    for ranks, run in groupby(range(layout.chunk_count), holders):
+        indexes = list(run)
+        spans = plan_spans(layout, slice(indexes[0], indexes[-1] + 1))
+        candidates |= dict.fromkeys(spans, ranks)
+    owners, loads_bytes = {}, [0] * rank_count
+    for span in sorted(candidates, key=lambda span: len(candidates[span])):  # least choice first
+        owner = owners[span] = min(candidates[span], key=loads_bytes.__getitem__)
+        loads_bytes[owner] += layout.span_bytes(span)
+    return [(span, owners[span]) for span in candidates]
+
+
+def _edges(span: range, owner: int, parts: list[list[_Shard]]) -> Iterator[Edge]:
+    for index in span:
+        if len(parts[index]) > 1:
+            for start, stop, ranks in parts[index]:
+                lender = owner if owner in ranks else ranks[owner % len(ranks)]
+                yield Edge(index, lender, owner, start, stop - start)
+
+
+def _finishing_order(layout: Layout, assignments: list[Assignment]) -> list[int]:
+    finishes: list[tuple[int, int]] = []
+    for assignment in assignments:
+        sizes = (layout.span_bytes(range(start, stop)) for _, start, stop in assignment.pieces)
+        finishes += zip(accumulate(sizes), (piece[0] for piece in assignment.pieces), strict=True)
+    return [index for _, index in sorted(finishes)]

@@ -1,0 +1,219 @@
+"""One rank's part of a publish: it holds the base of its own chunks, and codes and stores them.
+
+Coding doesn't wait for the stores while the coded pieces fit in a small share of the model's size.
+A delta does, so the trainer gets its tensors back at the coder's pace. A keyframe doesn't.
+"""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Awaitable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, PieceName, encode_piece
+from weightrelay.errors import Corrupt, Missing, Unavailable
+from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
+from weightrelay.io.stores import Stores
+from weightrelay.io.tasks import Changes, each, in_thread, logger, retry, together
+from weightrelay.protocol.catchup import newest_keyframe
+from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.publisher.base import Base
+from weightrelay.publisher.group import Group
+from weightrelay.publisher.letters import Ready, Recall, Report
+from weightrelay.publisher.ownership import Assignment, Edge
+from weightrelay.publisher.tensors import Readable, Tensors
+from weightrelay.weights.layout import Chunk, Layout
+
+# For pieces that are being coded or waiting for the stores.
+_ROOM_BYTES, _ROOM_SHARE = 64 << 20, 0.07
+_CODING_COST = 1.5  # of a piece's chunks: a keyframe's coding is in memory twice for a moment
+
+
+class Share:
+    def __init__(
+        self, stores: Stores, group: Group, sign: envelope.Sign, threads: int, timeout_s: float
+    ) -> None:
+        self._stores, self._group, self._sign = stores, group, sign
+        self._threads, self._timeout_s = threads, timeout_s
+        self._pool = ThreadPoolExecutor(threads, "weightrelay")
+        self._base = Base()
+        self._assignment: Assignment | None = None
+        self._layout = Layout([])
+        self._pieces: dict[int, tuple[Chunk, ...]] = {}
+        self._edges: dict[int, list[Edge]] = {}  # by chunk
+        # The attempt whose bits the base is, in every chunk. None unless that is known.
+        self._holds: Attempt | None = None
+        self._is_delta = False
+        self.has_head_layout = False  # as of the last `recall` of a head
+
+    def close(self) -> None:
+        self._pool.shutdown()
+        self._base = Base()
+
+    async def recall(self, order: Recall) -> Ready:
+        """Makes the base the head's bits, fetching from the stores whatever it lacks."""
+        if order.assignment != self._assignment:
+            self._take_on(order.assignment)
+        head, self._is_delta = order.head, order.head is not None
+        self.has_head_layout = True
+        if head and self._holds != head.attempt:
+            try:
+                await retry(lambda: self._fetch_base(head), self._timeout_s)
+            except (Missing, Unavailable, Corrupt) as error:
+                return Ready(str(error))
+        return Ready()
+
+    async def upload(self, attempt: Attempt, tensors: Tensors) -> Report:
+        """Returns once each piece is on two stores. The tensors are released before that."""
+        self._holds = None
+        own_bytes = sum(map(self._size_bytes, self._pieces))
+        outbox = _Outbox(_ROOM_BYTES + int(_ROOM_SHARE * own_bytes))
+        report = Report({})
+        is_second_try = tensors.released.is_set()  # The base is the only copy left.
+
+        async def code(index: int) -> None:
+            claim_bytes = int(_CODING_COST * self._size_bytes(index))
+            await outbox.claim(claim_bytes)
+            source = self._base if is_second_try else await self._borrow(index, tensors)
+            name = PieceName(attempt, index)
+            data, hashes = await in_thread(self._pool, self._code, name, source)
+            info = PieceInfo(len(self._pieces[index]), len(data), envelope.checksum_of(data))
+            report.pieces[index] = info, hashes
+            outbox.put(index, data, claim_bytes)
+
+        async def read() -> None:
+            loans = [] if is_second_try else self._loans(tensors)
+            await together(each(self._pieces, code, width=self._threads + 2), *loans)
+            tensors.release()
+
+        async def store(_: int) -> None:
+            index, data = await outbox.take()
+            try:
+                await self._stores.put(PieceName(attempt, index), data)
+            except Missing as error:  # It would be taken to mean that the head is lost.
+                raise Unavailable(str(error)) from None
+            outbox.free(len(data))
+
+        await together(read(), each(self._pieces, store, width=self._threads + 4))
+        self._holds = attempt
+        return report
+
+    def _take_on(self, assignment: Assignment) -> None:
+        self._holds, self._layout = None, Layout.decode(assignment.layout)
+        chunks = self._layout.chunks
+        self._pieces = {index: chunks[start:stop] for index, start, stop in assignment.pieces}
+        self._edges = defaultdict(list)
+        for edge in assignment.edges:
+            self._edges[edge.chunk].append(edge)
+        self._base.keep_only({chunk.key: None for chunk in self._chunks()})
+        self._assignment = assignment
+
+    def _chunks(self) -> Iterator[Chunk]:
+        return (chunk for chunks in self._pieces.values() for chunk in chunks)
+
+    def _size_bytes(self, index: int) -> int:
+        first, last = self._pieces[index][0], self._pieces[index][-1]
+        return self._layout.span_bytes(range(first.index, last.index + 1))
+
+    def _code(self, name: PieceName, source: Readable) -> tuple[bytes, bytes]:
+        chunks = self._pieces[name.index]
+        coded, hashes = self._base.advance(source, chunks, delta=self._is_delta)
+        return encode_piece(name, chunks[0].index, coded, self._sign), b"".join(hashes)
+
+    # The base.
+
+    async def _fetch_base(self, entry: Entry) -> None:
+        supply, self._holds = self._stores.supply, None
+        head = await named_manifest(supply, entry)
+        self.has_head_layout = head.layout == self._layout
+        if not (groups := self._drop_all_but(head)):
+            return
+        logger.info("fetching version %d from the stores, to code against", head.version)
+        state = await self._stores.witness_log(self._timeout_s)
+        route = await find_route(supply, newest_keyframe(state, head.version), head)
+        rebuilder = Rebuilder(supply, self._pool)
+
+        async def fill(chunks: list[Chunk]) -> None:
+            slots = [self._base.open_slot(chunk) for chunk in chunks]
+            await retry(lambda: rebuilder.fill(route, head, slots), self._timeout_s)
+            for slot in slots:
+                self._base.close_slot(slot, head.chunk_hash(slot.chunk.index))
+
+        await each(groups, fill, width=self._threads + 2)
+
+    def _drop_all_but(self, head: Manifest) -> list[list[Chunk]]:
+        """Returns the head's chunks that are then lacking, grouped by its pieces."""
+        shared = list(filter(None, (head.layout.find(chunk.key) for chunk in self._chunks())))
+        self._base.keep_only({chunk.key: head.chunk_hash(chunk.index) for chunk in shared})
+        groups = defaultdict[int, list[Chunk]](list)
+        for chunk in filter(self._base.lacks, shared):
+            groups[head.piece_of(chunk.index)].append(chunk)
+        return list(groups.values())
+
+    # Edges. Each rank sends them, and takes them, in the order of the chunks: so none is stuck.
+
+    def _loans(self, tensors: Tensors) -> list[Awaitable[None]]:
+        async def lend(edge: Edge) -> None:
+            bits = bytearray(edge.size_bytes)
+            await in_thread(None, tensors.read, self._part(edge), memoryview(bits))
+            await self._group.send(edge.owner, bytes(bits), f"edge-{edge.chunk}")
+
+        by_owner = defaultdict[int, list[Edge]](list)
+        for edges in self._edges.values():
+            if edges[0].owner != self._group.rank:
+                by_owner[edges[0].owner] += edges
+        return [each(edges, lend, width=1) for edges in by_owner.values()]
+
+    async def _borrow(self, index: int, tensors: Tensors) -> Readable:
+        joined: dict[int, memoryview] = {}
+        for chunk in self._pieces[index]:
+            if chunk.index in self._edges:
+                joined[chunk.index] = memoryview(bytearray(chunk.size_bytes))
+                for edge in self._edges[chunk.index]:
+                    out = joined[chunk.index][edge.offset_bytes :][: edge.size_bytes]
+                    if edge.lender == self._group.rank:
+                        await in_thread(None, tensors.read, self._part(edge), out)
+                    else:
+                        out[:] = await self._group.receive(edge.lender, f"edge-{edge.chunk}")
+        return _WithEdges(tensors, joined) if joined else tensors
+
+    def _part(self, edge: Edge) -> Chunk:
+        chunk = self._layout.chunks[edge.chunk]
+        offset_bytes = chunk.offset_bytes + edge.offset_bytes
+        return replace(chunk, offset_bytes=offset_bytes, size_bytes=edge.size_bytes)
+
+
+class _WithEdges:
+    def __init__(self, own: Readable, joined: dict[int, memoryview]) -> None:
+        self._own, self._joined = own, joined
+        self.read = own.read
+
+    def view(self, chunk: Chunk) -> memoryview | None:
+        return self._joined.get(chunk.index) or self._own.view(chunk)
+
+
+class _Outbox:
+    """Coded pieces, lowest index first, and the room for them."""
+
+    def __init__(self, room_bytes: int) -> None:
+        self._room_bytes = room_bytes
+        self._pieces = asyncio.PriorityQueue[tuple[int, bytes]]()
+        self._line = asyncio.Lock()
+        self._changes = Changes()
+
+    async def claim(self, size_bytes: int) -> None:
+        async with self._line:
+            await self._changes.until(lambda: size_bytes <= self._room_bytes)
+            self._room_bytes -= size_bytes
+
+    def put(self, index: int, data: bytes, claimed_bytes: int) -> None:
+        self._pieces.put_nowait((index, data))
+        self.free(claimed_bytes - len(data))
+
+    async def take(self) -> tuple[int, bytes]:
+        return await self._pieces.get()
+
+    def free(self, size_bytes: int) -> None:
+        self._room_bytes += size_bytes
+        self._changes.announce()

@@ -1,0 +1,74 @@
+"""All the ranks as one, as rank 0 sees them. It gives each order to itself too."""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn, TypeVar
+
+from weightrelay.codec.piece import Attempt
+from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain
+from weightrelay.io.tasks import first_of, together
+from weightrelay.protocol import messages
+from weightrelay.protocol.manifest import Entry, PieceInfo
+from weightrelay.publisher.group import Group
+from weightrelay.publisher.letters import Offer, Order, Ready, Recall, Report, Upload
+from weightrelay.publisher.ownership import Holding, Plan, make_plan
+from weightrelay.publisher.share import Share
+from weightrelay.publisher.tensors import Tensors
+
+T = TypeVar("T")
+
+
+class Team:
+    def __init__(self, group: Group, share: Share) -> None:
+        self._group, self._share = group, share
+        self._planned: tuple[list[list[Holding]], Plan] | None = None
+
+    async def plan(self, own: Offer) -> Plan:
+        offers = [own, *await self._unless_one_fails(self._replies(Offer))]
+        for rank, offer in enumerate(offers):
+            if offer.step != own.step:
+                raise BadWeights(
+                    f"rank 0 is publishing step {own.step}, and rank {rank} step {offer.step}:"
+                    " have every rank call publish each time"
+                )
+        holdings = [offer.holdings for offer in offers]
+        if self._planned is None or self._planned[0] != holdings:
+            self._planned = holdings, make_plan(holdings)
+        return self._planned[1]
+
+    async def recall(self, plan: Plan, head: Entry | None) -> None:
+        """Raises Missing unless each rank then holds the head's bits of its own chunks."""
+        own, *orders = (Recall(assignment, head) for assignment in plan.assignments)
+        for ready in await self._order(orders, lambda: self._share.recall(own), Ready):
+            if ready.missing is not None:
+                raise Missing(ready.missing)
+
+    async def upload(self, attempt: Attempt, tensors: Tensors) -> tuple[list[PieceInfo], bytes]:
+        """Returns the pieces and the chunks' hashes, as a manifest lists them."""
+        orders = [Upload(attempt) for _ in self._group.followers]
+        reports = await self._order(orders, lambda: self._share.upload(attempt, tensors), Report)
+        pieces = sorted(item for report in reports for item in report.pieces.items())
+        return [info for _, (info, _) in pieces], b"".join(hashes for _, (_, hashes) in pieces)
+
+    async def _order(
+        self, orders: Sequence[Recall | Upload], obey: Callable[[], Awaitable[T]], kind: type[T]
+    ) -> list[T]:
+        async def everywhere() -> list[T]:
+            ranked = zip(self._group.followers, orders, strict=True)
+            await together(*(self._group.send(r, messages.encode(Order(it))) for r, it in ranked))
+            return [await obey(), *await self._replies(kind)]
+
+        return await self._unless_one_fails(everywhere())
+
+    async def _replies(self, kind: type[T]) -> list[T]:
+        group = self._group
+        return [messages.decode(await group.receive(rank), kind) for rank in group.followers]
+
+    async def _unless_one_fails(self, work: Awaitable[T]) -> T:
+        async def failure() -> NoReturn:
+            await self._group.ending()
+            raise AssertionError("only rank 0 can end a publish well")
+
+        try:
+            return await first_of(work, failure())
+        except Uncertain as error:  # This rank knows that it has not committed.
+            raise Unavailable(str(error)) from None
