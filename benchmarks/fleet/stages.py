@@ -112,13 +112,12 @@ class Encoder:
     def encode(self, span: range) -> bytes:
         jobs = [self._capture(self._weights.layout.chunks[index]) for index in span]
         results = capture_chunks(jobs)
-        for index, job, (_, checksum) in zip(span, jobs, results, strict=True):
-            hash_chunk(job.copy)
+        for index, job, (_, _, checksum) in zip(span, jobs, results, strict=True):
             self._bases[index] = job.copy, checksum
             if job.base is not None and len(job.base) == CHUNK_BYTES:
                 self._spares.append(job.base)
         name = PieceName(Attempt(1, 1, 1), span.start)
-        return encode_piece(name, span.start, [coded for coded, _ in results])
+        return encode_piece(name, span.start, [coded for coded, _, _ in results])
 
     def _capture(self, chunk: Chunk) -> Capture:
         source = self._weights.data[chunk.in_data].data
