@@ -20,12 +20,12 @@ import numpy as np
 from benchmarks.fleet.conditions import Conditions, Skipped
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.weights import SharedWeights
-from weightrelay.codec.chunk import Capture, capture_chunks, decode_chunks
+from weightrelay.codec.chunk import Capture, capture_chunks, decode_chunks, hash_chunks
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
-from weightrelay.weights.hashing import hash_chunk, hash_weights
+from weightrelay.weights.hashing import hash_weights
 from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout
 
 T = TypeVar("T")
@@ -147,7 +147,7 @@ class Applier:
             for chunk, coded in zip(chunks, piece.coded, strict=True)
         ]
         decode_chunks(jobs)
-        return b"".join(hash_chunk(out) for _, _, out, _ in jobs)
+        return b"".join(hash_chunks(out for _, _, out, _ in jobs))
 
     def swap(self) -> None:
         self._active, self._standby = self._standby, self._active

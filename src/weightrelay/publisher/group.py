@@ -21,13 +21,14 @@ import msgspec
 from aiohttp import web
 
 from weightrelay import errors
-from weightrelay.config import Address, Cluster, Node, split_address
+from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import BadConfig, Corrupt, Unavailable, Uncertain, WeightRelayError
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Role
 from weightrelay.io.server import Routes, read_body, serving
 from weightrelay.io.tasks import Changes, cancel, retry
 from weightrelay.protocol import messages
+from weightrelay.protocol.fanout import Address
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.publisher.letters import Ending, Joiner, Roster, Version
 

@@ -10,7 +10,7 @@ from dataclasses import dataclass
 import msgspec
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.config import Address
+from weightrelay.protocol.fanout import Address
 from weightrelay.protocol.manifest import Entry, PieceInfo
 from weightrelay.publisher.ownership import Assignment, Holding
 

@@ -1,0 +1,182 @@
+"""A sharded trainer, as real processes. Each overwrites its tensors as soon as it may."""
+
+import signal
+import socket
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+from msgspec.structs import replace
+
+import weightrelay
+from tests.cluster.kit import QUICK, files_of, flatten, pieces_stuck, send, served_by
+from tests.cluster.rank import Rank, model
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay.errors import BadConfig
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.probe import Probe
+
+STORES = ["store-1", "store-2", "store-3"]
+IMPATIENT = replace(QUICK, publish_timeout_s=6.0)
+
+Start = Callable[[LocalCluster, int], list[Rank]]
+
+
+@pytest.fixture
+def port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+@pytest.fixture
+def start(launch: Launch, port: int) -> Iterator[Start]:
+    """Kills the ranks that there were, as torchrun would."""
+    ranks: list[Rank] = []
+
+    def kill() -> None:
+        while ranks:
+            ranks.pop().kill()
+
+    def restart(local: LocalCluster, count: int) -> list[Rank]:
+        kill()
+        ranks.extend(Rank(local.config_path, rank, count, port) for rank in range(count))
+        assert [rank.hear() for rank in ranks] == ["open"] * count
+        return list(ranks)
+
+    yield restart
+    kill()
+
+
+def outcomes(ranks: list[Rank], step: int, **more: object) -> list[Any]:
+    for rank in ranks:
+        rank.tell(step=step, **more)
+    return [rank.hear() for rank in ranks]
+
+
+def publish(local: LocalCluster, ranks: list[Rank], step: int, number: int) -> Any:
+    version, *others = outcomes(ranks, step)
+    assert isinstance(version, dict) and others == [version] * len(others), (version, others)
+    assert version["number"] == number
+    assert served_by(local, "us-worker-1", number) == (number, flatten(model(step)))
+    return version
+
+
+def is_small(version: Any) -> bool:
+    """Too small for one full chunk to have been coded without its base."""
+    return not version["keyframe"] and bool(version["size_bytes"] < version["raw_bytes"] / 500)
+
+
+def test_any_number_of_ranks_carries_on_with_a_delta_and_the_same_hash(
+    launch: Launch, start: Start
+) -> None:
+    local = launch(settings=QUICK)
+    ranks = start(local, 3)
+    assert publish(local, ranks, step=1, number=1)["keyframe"]
+    assert is_small(publish(local, ranks, step=2, number=2))
+    assert is_small(publish(local, start(local, 2), step=3, number=3))
+    sharded = publish(local, start(local, 5), step=4, number=4)
+    assert is_small(sharded)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        whole = publisher.publish(model(4))
+    assert whole.hash == sharded["hash"]
+    assert not whole.keyframe
+
+
+def test_one_rank_s_mistake_is_raised_on_all_and_the_next_publish_works(
+    launch: Launch, start: Start
+) -> None:
+    local = launch(settings=QUICK)
+    ranks = start(local, 3)
+    mistakes: dict[str, dict[str, object]] = {
+        "no rank holds rows 534 to 1067 of 'big'": {"step": 1, "drop": "big"},
+        "rank 1: 'odd' is a list": {"step": 1, "add": {"odd": [1]}},
+        "rank 1 step 7": {"step": 7},
+    }
+    for words, command in mistakes.items():
+        for index, rank in enumerate(ranks):
+            rank.tell(**(command if index == 1 else {"step": 1}))
+        first, own, last = (rank.hear() for rank in ranks)
+        assert all(outcome.startswith("BadWeights") for outcome in (first, own, last))
+        assert words in first and words in last
+    publish(local, ranks, step=1, number=1)
+
+
+@pytest.mark.parametrize("victim", [0, 2])
+@pytest.mark.parametrize("fault", [signal.SIGKILL, signal.SIGSTOP], ids=["killed", "frozen"])
+def test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served(
+    launch: Launch, start: Start, fault: signal.Signals, victim: int
+) -> None:
+    local = launch(settings=IMPATIENT)
+    ranks = start(local, 3)
+    publish(local, ranks, step=1, number=1)
+    others = [rank for rank in ranks if rank is not ranks[victim]]
+    with pieces_stuck(local):
+        assert outcomes(ranks, step=2, say_when_free=True) == ["free"] * 3
+        wait_until(lambda: files_of(local, "store-1", 2))
+        ranks[victim].signal(fault)
+
+    # Those who had done their part can't know what rank 0 did next.
+    errors = ("Unavailable", "Uncertain") if victim == 0 else "Unavailable"
+    for outcome in [rank.hear() for rank in others]:
+        assert outcome.startswith(errors) and f"rank {victim} is lost" in outcome
+    assert local.status("us-worker-1")["version"] == 1
+    if fault == signal.SIGSTOP:
+        ranks[victim].signal(signal.SIGCONT)
+        assert ranks[victim].hear().startswith(("Unavailable", "Uncertain"))
+    else:
+        ranks = start(local, 3)
+    assert is_small(publish(local, ranks, step=3, number=2))
+
+
+def test_a_rank_that_comes_late_can_not_add_its_old_weights_to_a_later_version(
+    launch: Launch, start: Start
+) -> None:
+    local = launch(settings=IMPATIENT)
+    first, late = ranks = start(local, 2)
+    assert "has not called publish" in outcomes([first], step=1)[0]
+    first.tell(step=2)
+    assert outcomes([late], step=1)[0].startswith("Unavailable")
+    late.tell(step=2)
+    assert [rank.hear()["number"] for rank in ranks] == [1, 1]
+    assert served_by(local, "us-worker-1", 1) == (1, flatten(model(2)))
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_ranks_replace_a_lost_chain_by_a_keyframe(
+    launch: Launch, start: Start, restarts: bool
+) -> None:
+    """Without a restart they learn of it last, when their own copies are all that is left."""
+    local = launch(settings=QUICK)
+    ranks = start(local, 3)
+    publish(local, ranks, step=1, number=1)
+    for store in STORES:
+        local.wipe(store)
+    for store in STORES:
+        local.start(store)
+    assert publish(local, start(local, 2) if restarts else ranks, step=2, number=2)["keyframe"]
+
+
+def test_only_the_trainer_s_keys_can_join_and_only_once(
+    launch: Launch, start: Start, port: int
+) -> None:
+    local, leader = launch(settings=QUICK), f"127.0.0.1:{port}"
+    ranks = start(local, 2)
+    as_store = Probe(leader, Keyring(local.cluster, Role.STORE).client_context(Role.TRAINER))
+    for method, path in [("POST", "/join"), ("PUT", "/letters/g/1/1/1"), ("GET", "/endings/g/1/1")]:
+        assert send(as_store, method, path).status == 403
+    with pytest.raises(weightrelay.Unavailable, match="has had a rank 1"):
+        weightrelay.Publisher(local.config_path, ranks=weightrelay.Ranks(1, 2, leader, 1.0))
+    publish(local, ranks, step=1, number=1)
+
+
+def test_ranks_that_are_absent_or_count_differently_are_named(launch: Launch, port: int) -> None:
+    config, leader = launch().config_path, f"localhost:{port}"
+    with ThreadPoolExecutor() as pool:
+        first = pool.submit(weightrelay.Publisher, config, ranks=weightrelay.Ranks(0, 3, leader, 4))
+        with pytest.raises(BadConfig, match="rank 0 counts 3 ranks"):
+            weightrelay.Publisher(config, ranks=weightrelay.Ranks(1, 2, leader))
+        with pytest.raises(weightrelay.Unavailable, match=r"ranks \[1, 2\] did not come"):
+            first.result()

@@ -1,0 +1,100 @@
+from itertools import pairwise
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_spans
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.ownership import Holding, Plan, make_plan
+
+MIB = 1 << 20
+
+
+def rows(start: int, stop: int, total: int = 10, name: str = "w", width: int = 3) -> Holding:
+    return Holding(name, "U8", (total, width), (start, stop))
+
+
+def loads_bytes(plan: Plan) -> list[int]:
+    return [
+        sum(plan.layout.span_bytes(range(start, stop)) for _, start, stop in assignment.pieces)
+        for assignment in plan.assignments
+    ]
+
+
+@st.composite
+def shardings(draw: st.DrawFn) -> list[list[Holding]]:
+    """Uneven shards, some of them empty, each held by one rank or more."""
+    holdings: list[list[Holding]] = [[] for _ in range(draw(st.integers(1, 6)))]
+    for name in "abcd":
+        total, width = draw(st.integers(1, 40)), draw(st.sampled_from([1, 70_001, MIB // 2, MIB]))
+        cuts = draw(st.lists(st.integers(0, total), max_size=len(holdings) - 1))
+        shards = list(pairwise([0, *sorted(cuts), total]))
+        for turn, held in enumerate(draw(st.permutations(range(len(holdings))))):
+            holdings[held].append(rows(*shards[turn % len(shards)], total, name, width))
+    return holdings
+
+
+@given(shardings())
+def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
+    holdings: list[list[Holding]],
+) -> None:
+    plan = make_plan(holdings)
+
+    def holds(rank: int, index: int, offset_bytes: int, size_bytes: int) -> bool:
+        chunk = plan.layout.chunks[index]
+        [held] = [held for held in holdings[rank] if held.name == chunk.tensor.name]
+        start, stop = (row * held.shape[1] - chunk.offset_bytes for row in held.rows or ())
+        return start <= offset_bytes and offset_bytes + size_bytes <= stop
+
+    pieces = sorted((*it, rank) for rank, each in enumerate(plan.assignments) for it in each.pieces)
+    assert [piece[0] for piece in pieces] == sorted(plan.order) == list(range(len(pieces)))
+    chunks = [(index, owner) for _, start, stop, owner in pieces for index in range(start, stop)]
+    assert [index for index, _ in chunks] == list(range(plan.layout.chunk_count))
+    assert all(plan.layout.span_bytes(range(a, b)) <= MAX_SPAN_BYTES for _, a, b, _ in pieces)
+    for index, owner in chunks:
+        size_bytes, reached = plan.layout.chunks[index].size_bytes, 0
+        edges = [edge for edge in plan.assignments[owner].edges if edge.chunk == index]
+        for edge in edges:
+            assert edge.offset_bytes == reached and edge in plan.assignments[edge.lender].edges
+            assert holds(edge.lender, index, edge.offset_bytes, edge.size_bytes)
+            reached += edge.size_bytes
+        assert reached == size_bytes if edges else holds(owner, index, 0, size_bytes)
+
+
+def test_one_rank_cuts_pieces_as_a_delta_file_does() -> None:
+    plan = make_plan([[Holding(name, "BF16", (3001, 5003)) for name in "abc"]])
+    assert [range(a, b) for _, a, b in plan.assignments[0].pieces] == plan_spans(plan.layout)
+
+
+def test_replicas_share_the_work_and_make_up_for_a_busy_rank() -> None:
+    everyones, extra = Holding("a", "U8", (900, MIB)), Holding("z", "U8", (300, MIB))
+    loads = loads_bytes(make_plan([[everyones, extra], [everyones], [everyones]]))
+    assert sum(loads) == 1200 * MIB and max(loads) - min(loads) <= MAX_SPAN_BYTES
+
+
+def test_the_order_takes_turns_between_ranks() -> None:
+    plan = make_plan([[rows(512 * rank, 512 * (rank + 1), 1024, width=MIB)] for rank in (0, 1)])
+    assert plan.order[:4] == [0, 32, 1, 33]
+
+
+def test_only_the_smaller_side_of_an_edge_travels() -> None:
+    plan = make_plan([[rows(0, 11, 30, width=MIB // 10)], [rows(11, 30, 30, width=MIB // 10)]])
+    [lent] = [edge for edge in plan.assignments[0].edges if edge.lender != edge.owner]
+    assert lent.size_bytes < MIB // 10
+
+
+@pytest.mark.parametrize(
+    ("holdings", "words"),
+    [
+        ([[rows(0, 4)], [rows(6, 10)]], "no rank holds rows 4 to 5 of 'w'"),
+        ([[rows(0, 4)], []], "no rank holds rows 4 to 9 of 'w'"),
+        ([[rows(0, 6)], [rows(5, 10)]], "ranks 0 and 1 both hold row 5"),
+        ([[Holding("w", "U8", (10, 3))], [rows(5, 10)]], "both hold row 5"),
+        ([[Holding("w", "U8", (5,))], [Holding("w", "U8", (4,))]], "weightrelay.Rows"),
+        ([[], []], "at least one tensor"),
+    ],
+)
+def test_holdings_that_do_not_add_up_say_why(holdings: list[list[Holding]], words: str) -> None:
+    with pytest.raises(BadWeights, match=words):
+        make_plan(holdings)
