@@ -14,7 +14,7 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo test test-checker simulate faults lint fuzz bench-codec bench-fleet setup etcd peers
+.PHONY: help demo test test-checker simulate faults lint fuzz bench-codec bench-fleet bench-fanout setup etcd peers
 
 help:
 	@echo 'make demo          a small cluster behind slow links, with faults, in about a minute'
@@ -26,6 +26,7 @@ help:
 	@echo 'make fuzz          every decoder under libFuzzer and sanitizers (needs clang), then every route'
 	@echo 'make bench-codec   sizes and speeds of the codec and its peers; ARGS=--help lists the options'
 	@echo 'make bench-fleet   time-to-fleet, with PROFILE=standin; ARGS=--help likewise'
+	@echo 'make bench-fanout  ways to spread a version, simulated; ARGS=--help lists the real runs too'
 
 demo: $(VENV)/.installed etcd
 	@$(BIN)/python -m weightrelay demo $(ARGS)
@@ -56,6 +57,9 @@ fuzz: setup
 
 bench-codec: $(VENV)/.installed-bench
 	$(BIN)/python -m benchmarks.codec $(ARGS)
+
+bench-fanout: setup $(VENV)/.installed-peers
+	$(BIN)/python -m benchmarks.fanout $(or $(ARGS),simulate)
 
 bench-fleet: setup peers
 	$(BIN)/python -m benchmarks.fleet --profile $(PROFILE) $(ARGS)
@@ -90,7 +94,7 @@ $(VENV)/.installed-dev: pyproject.toml constraints.txt | $(VENV)/.installed
 	@touch $@
 
 $(VENV)/.installed-peers: pyproject.toml constraints.txt | $(VENV)/.installed-dev
-	@$(INSTALL) --editable '.[peers]' && touch $@ || echo 'Going on without shardcast and xxhash.'
+	@$(INSTALL) --editable '.[peers]' && touch $@ || echo 'Going on without libtorrent, shardcast and xxhash.'
 
 # ZipNN needs torch, which not every machine can install. The benchmark says what it lacks.
 $(VENV)/.installed-bench: pyproject.toml constraints.txt | $(VENV)/.installed

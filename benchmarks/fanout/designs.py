@@ -1,0 +1,214 @@
+"""The ways to spread a version through a region."""
+
+import math
+from collections import Counter, defaultdict, deque
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+
+from benchmarks.alternatives.shapes import Shape, seating_shaped
+from benchmarks.fanout.events import Queue
+from benchmarks.fanout.hosts import Fetch, Host, Parcel
+
+# As in worker/stripe.py, worker/swarm.py and relay/usher.py.
+TICK_S, PATIENCE_S, RESTED_S, PASSED_OVER_S, OFFER_TIMEOUT_S = 0.25, 1.0, 0.5, 20.0, 1.0
+ABSENT_S, RELAY_OFFERS, OFFERS_REGAINED_S, IDLE_S = 3.125, 6, 30.0, 1.0
+
+
+class RelaysOnly:
+    """Says whom the workers of one region fetch from. The other designs improve on it."""
+
+    def __init__(self, relays: Sequence[Host], workers: Sequence[Host]) -> None:
+        self.relays, self.clock = relays, relays[0].clock
+        self.relay_of = {worker: relays[i % len(relays)] for i, worker in enumerate(workers)}
+
+    def choose_source(self, worker: Host, parcel: Parcel) -> None:
+        worker.ask(self.relay_of[worker], parcel)
+
+    def on_arrival(self, fetch: Fetch) -> None: ...
+
+    def on_refusal(self, fetch: Fetch) -> None: ...
+
+    def on_poll(self, worker: Host) -> None: ...
+
+    def on_tick(self, worker: Host) -> None: ...
+
+
+@dataclass
+class _Stripe:
+    peers: list[Host] = field(default_factory=list)
+    passed_over_until_s: dict[Host, float] = field(default_factory=dict)
+    waited_s: float = 0.0
+    # Of the oldest parcel that is wanted.
+    oldest: Parcel | None = None
+    moves: int = 0
+    rounds: int = 0
+
+
+class Rows(RelaysOnly):
+    """Ours. The seating is the real one, and the rule for leaving a feeder is a copy."""
+
+    def __init__(self, shape: Shape, relays: Sequence[Host], workers: Sequence[Host]) -> None:
+        super().__init__(relays, workers)
+        self._seatings = {relay: seating_shaped(shape)() for relay in relays}
+        self._stripes = {worker: [_Stripe() for _ in range(shape.width)] for worker in workers}
+        self._names = {worker: str(number) for number, worker in enumerate(workers)}
+        self._workers = workers
+        self._offers = dict.fromkeys(relays, (float(RELAY_OFFERS), 0.0))  # and as of when
+        for worker in (*workers, *workers):  # The first time, the rows are still filling.
+            self.on_poll(worker)
+
+    def choose_source(self, worker: Host, parcel: Parcel) -> None:
+        worker.ask(self._feeders(worker, self._stripe(worker, parcel))[0], parcel)
+
+    def on_refusal(self, fetch: Fetch) -> None:
+        stripe = self._stripe(fetch.asker, fetch.parcel)
+        stripe.passed_over_until_s[fetch.source] = self.clock.now_s + PASSED_OVER_S
+        self.choose_source(fetch.asker, fetch.parcel)
+
+    def on_poll(self, worker: Host) -> None:
+        seating, name = self._seatings[self.relay_of[worker]], self._names[worker]
+        seating.unseat_absent(self.clock.now_s - ABSENT_S)
+        seating.attend(name, self.clock.now_s, current=True)
+        for stripe, names in zip(self._stripes[worker], seating.guide(name).feeders, strict=True):
+            stripe.peers = [self._workers[int(name)] for name in names]
+
+    def on_tick(self, worker: Host) -> None:
+        for stripe in self._stripes[worker]:
+            wants = self._wants(worker, stripe)
+            for fetch in wants:
+                if fetch.source.role == "worker" and fetch.source not in stripe.peers:
+                    self.choose_source(worker, fetch.parcel)  # It has been seated elsewhere.
+            if wants:
+                if wants[0].parcel is not stripe.oldest:
+                    stripe.oldest, stripe.moves, stripe.rounds = wants[0].parcel, 0, 0
+                stripe.waited_s += TICK_S
+                if stripe.waited_s >= PATIENCE_S * 2**stripe.moves:
+                    stripe.waited_s = 0.0
+                    self._look_elsewhere(worker, stripe, self._wants(worker, stripe))
+
+    def _look_elsewhere(self, worker: Host, stripe: _Stripe, wants: list[Fetch]) -> None:
+        feeder, feeders = wants[0].source, self._feeders(worker, stripe)
+        others = [other for other in feeders if other is not feeder]
+        spares = [other for other in others if not self._passed_over_s(stripe, other)]
+        stripe.rounds += 1
+        if stripe.rounds == 1:
+            spares = [spare for spare in spares if spare.role == "worker"] or spares
+        for spare in spares or (others if stripe.rounds > 2 else []):
+            spare.requests += 1
+            if spare.state == "frozen":
+                stripe.waited_s -= OFFER_TIMEOUT_S
+            elif self._is_offered(spare, wants[0].parcel):
+                stripe.moves += 1
+                stripe.passed_over_until_s.pop(spare, None)
+                for slower in (feeder, *feeders[: feeders.index(spare)]):
+                    stripe.passed_over_until_s[slower] = self.clock.now_s + PASSED_OVER_S
+                for fetch in wants:
+                    if fetch.source is feeder:
+                        self.choose_source(worker, fetch.parcel)
+                return
+
+    def _is_offered(self, spare: Host, parcel: Parcel) -> bool:
+        now_s = self.clock.now_s
+        held_s = now_s - spare.held_since_s.get(parcel, math.inf)
+        if spare.role == "worker" or held_s < 0:
+            return spare.is_running and held_s >= RESTED_S
+        offers, counted_at_s = self._offers[spare]
+        offers += (now_s - counted_at_s) * RELAY_OFFERS / OFFERS_REGAINED_S
+        if offers < 1 and now_s - spare.sent_at_s < IDLE_S:
+            return False
+        self._offers[spare], spare.sent_at_s = (max(min(offers, RELAY_OFFERS) - 1, 0), now_s), now_s
+        return True
+
+    def _stripe(self, worker: Host, parcel: Parcel) -> _Stripe:
+        stripes = self._stripes[worker]
+        return stripes[parcel.number % len(stripes)]
+
+    def _wants(self, worker: Host, stripe: _Stripe) -> list[Fetch]:
+        fetches = filter(None, worker.fetching.values())
+        return [fetch for fetch in fetches if self._stripe(worker, fetch.parcel) is stripe]
+
+    def _feeders(self, worker: Host, stripe: _Stripe) -> list[Host]:
+        own = self.relay_of[worker]
+        feeders = [*stripe.peers, own, *(relay for relay in self.relays if relay is not own)]
+        if stripe.passed_over_until_s:
+            feeders.sort(key=lambda feeder: self._passed_over_s(stripe, feeder))
+        return feeders
+
+    def _passed_over_s(self, stripe: _Stripe, feeder: Host) -> float:
+        until_s = stripe.passed_over_until_s.get(feeder, 0.0)
+        return until_s if until_s > self.clock.now_s else 0.0
+
+
+class Tracker(RelaysOnly):
+    """Like Meta's Owl: a tracker knows who holds what, and names the source for each request.
+
+    It is given every advantage. It pairs a worker with a holder that is free at that moment,
+    rarest parcel first, and a worker's report of one parcel rides on its request for the next.
+    """
+
+    REQUEST_S = 1e-6  # as if it were native code on many cores: our relays take 170 times as long
+    UPLOADS = 2  # at once, by one host
+    RELAY_COPIES = 2
+
+    def __init__(self, relays: Sequence[Host], workers: Sequence[Host]) -> None:
+        super().__init__(relays, workers)
+        self._loop = Queue(self.clock)  # on a machine of its own
+        self._wants: dict[Parcel, deque[Host]] = {}
+        self._holders: defaultdict[Parcel, list[Host]] = defaultdict(list)
+        self._uploads: Counter[Host] = Counter()
+        self._seeded: Counter[tuple[Host, Parcel]] = Counter()
+        for relay in relays:
+            relay.on_arrival = self._on_report
+
+    def choose_source(self, worker: Host, parcel: Parcel) -> None:
+        self.clock.at(self._loop.book(parcel.pieces * self.REQUEST_S), self._want, worker, parcel)
+
+    def on_arrival(self, fetch: Fetch) -> None:
+        self.clock.at(self._loop.book(0), self._on_report, fetch)
+
+    def on_refusal(self, fetch: Fetch) -> None:
+        """The source's upload is never reported done, so it is soon named no more."""
+        fetch.asker.fetching[fetch.parcel] = None
+        self.choose_source(fetch.asker, fetch.parcel)
+
+    def on_tick(self, worker: Host) -> None:
+        for fetch in list(worker.fetching.values()):
+            is_late = fetch and self.clock.now_s - fetch.asked_at_s > PATIENCE_S
+            if fetch and is_late and fetch.source.role == "worker":
+                self.on_refusal(fetch)
+
+    def _want(self, worker: Host, parcel: Parcel) -> None:
+        self._wants.setdefault(parcel, deque()).append(worker)
+        holders = self._holders[parcel]
+        for holder in (*holders[:-17:-1], *holders[: len(self.relays)]):
+            if self._can_send(holder, parcel):
+                return self._pair(holder, parcel)
+        return None
+
+    def _on_report(self, fetch: Fetch) -> None:
+        self._holders[fetch.parcel].append(fetch.asker)
+        if fetch.asker.role == "worker":
+            self._uploads[fetch.source] -= 1
+            self._employ(fetch.source)
+        self._employ(fetch.asker)
+
+    def _employ(self, holder: Host) -> None:
+        while parcels := [parcel for parcel in self._wants if self._can_send(holder, parcel)]:
+            self._pair(holder, min(parcels, key=lambda parcel: len(self._holders[parcel])))
+
+    def _can_send(self, holder: Host, parcel: Parcel) -> bool:
+        if parcel not in holder.held_since_s:
+            return False
+        if holder.role == "relay":
+            return self._seeded[holder, parcel] < self.RELAY_COPIES
+        return self._uploads[holder] < self.UPLOADS
+
+    def _pair(self, holder: Host, parcel: Parcel) -> None:
+        worker = self._wants[parcel].popleft()
+        if not self._wants[parcel]:
+            del self._wants[parcel]
+        if worker.is_running:
+            self._uploads[holder] += 1
+            self._seeded[holder, parcel] += holder.role == "relay"
+            worker.loop.book(parcel.pieces * worker.costs.worker_serve_s)  # asking the tracker
+            worker.ask(holder, parcel)

@@ -1,0 +1,142 @@
+"""Machines, and one request for a parcel of pieces from start to end."""
+
+from collections import defaultdict, deque
+from collections.abc import Callable
+from dataclasses import dataclass
+from functools import partial
+
+from benchmarks.fanout.events import Clock, Pipe, Queue
+from benchmarks.fanout.jobs import Job
+
+WIRE_BYTES_PER_BYTE = 1514 / 1448
+REQUEST_BYTES, REPLY_BYTES = 220, 320  # headers, with the acknowledgements that they draw
+
+
+@dataclass(frozen=True, eq=False)
+class Parcel:
+    number: int
+    size_bytes: float
+    pieces: float  # each of which is a request of its own
+    is_manifest: bool = False
+
+
+@dataclass(eq=False, slots=True)
+class Fetch:
+    asker: "Host"
+    source: "Host"
+    parcel: Parcel
+    asked_at_s: float
+
+    @property
+    def is_wanted(self) -> bool:
+        return self.asker.fetching.get(self.parcel) is self
+
+
+class Host:
+    """A cache that pulls through: asked for a parcel that it lacks, it fetches it and answers."""
+
+    def __init__(self, clock: Clock, job: Job, role: str, speed: float) -> None:
+        self.clock, self.role, self.costs = clock, role, job.costs
+        self.state = "healthy"
+        bits_per_s = job.store_nic_bits_per_s if role == "store" else job.nic_bits_per_s
+        self.up, self.down = Pipe(clock, bits_per_s / 8), Pipe(clock, bits_per_s / 8)
+        self.loop = Queue(clock, speed)
+        self.held_since_s: dict[Parcel, float] = {}
+        self.fetching: dict[Parcel, Fetch | None] = {}  # None until a source has been chosen
+        self.choose_source: Callable[[Host, Parcel], None] = lambda *_: None
+        self.on_arrival: Callable[[Fetch], None] = lambda _: None
+        self.on_refusal: Callable[[Fetch], None] = lambda _: None
+        self.sent_bytes = self.sent_at_s = self.requests = 0.0
+        # What lies between it and the stores, if it is a relay.
+        self.link: Pipe | None = None
+        self.link_delay_s = 0.0
+        self._lan_round_trip_s = job.lan_round_trip_s
+        self._unread: deque[Fetch] = deque()
+        self._waiting: defaultdict[Parcel, list[Fetch]] = defaultdict(list)
+        is_worker, costs = role == "worker", job.costs
+        self._fetch_s = costs.worker_fetch_s if is_worker else costs.relay_fetch_s
+        self._serve_s = costs.worker_serve_s if is_worker else costs.relay_serve_s
+
+    @property
+    def is_running(self) -> bool:
+        return self.state not in ("dead", "frozen")
+
+    def obtain(self, parcel: Parcel) -> None:
+        if parcel not in self.held_since_s and parcel not in self.fetching:
+            self.fetching[parcel] = None
+            self.choose_source(self, parcel)
+
+    def ask(self, source: "Host", parcel: Parcel) -> None:
+        """Gives up any earlier request for the same parcel."""
+        fetch = self.fetching[parcel] = Fetch(self, source, parcel, self.clock.now_s)
+        # The whole round trip is spent here, which saves an event on the way back.
+        round_trip_s = self._lan_round_trip_s + 2 * self.link_delay_s * (source.role == "store")
+        self.clock.after(round_trip_s, source._hear, fetch)
+
+    def take(self, fetch: Fetch) -> None:
+        """The last byte is in. The loop reads one parcel at a time, between its other work."""
+        if fetch.is_wanted and fetch.source.is_running:
+            self._unread.append(fetch)
+            if len(self._unread) == 1:
+                self._read_next()
+
+    def send(self, to: "Host", size_bytes: float, then: Callable[[], None]) -> None:
+        """Ends when the slowest pipe on the way has carried it all."""
+        pipes = [self.up, to.down]
+        if to.link and self.role == "store":
+            pipes.append(to.link)
+        left = len(pipes)
+
+        def carried() -> None:
+            nonlocal left
+            left -= 1
+            if not left:
+                then()
+
+        for pipe in pipes:
+            pipe.carry(size_bytes, carried)
+
+    def _hear(self, fetch: Fetch) -> None:
+        if self.state == "dead" and fetch.is_wanted:
+            fetch.asker.on_refusal(fetch)
+        elif self.is_running:
+            self.requests += fetch.parcel.pieces
+            if fetch.parcel in self.held_since_s:
+                self._answer(fetch)
+            else:
+                self._waiting[fetch.parcel].append(fetch)
+                self.obtain(fetch.parcel)
+
+    def _answer(self, fetch: Fetch) -> None:
+        if fetch.is_wanted and self.state != "withholding":
+            parcel = fetch.parcel
+            work_s = parcel.pieces * self._serve_s + parcel.size_bytes * self.costs.send_s_per_byte
+            self.clock.at(self.loop.book(work_s), self._transmit, fetch)
+
+    def _transmit(self, fetch: Fetch) -> None:
+        if self.is_running:
+            parcel = fetch.parcel
+            self.sent_bytes, self.sent_at_s = self.sent_bytes + parcel.size_bytes, self.clock.now_s
+            # Requests go the other way, but nearly every host both asks and answers.
+            size_bytes = parcel.size_bytes * WIRE_BYTES_PER_BYTE
+            size_bytes += parcel.pieces * (REQUEST_BYTES + REPLY_BYTES)
+            self.send(fetch.asker, size_bytes, partial(fetch.asker.take, fetch))
+
+    def _read_next(self) -> None:
+        parcel = self._unread[0].parcel
+        work_s = parcel.pieces * self._fetch_s + parcel.size_bytes * self.costs.receive_s_per_byte
+        self.clock.at(self.loop.book(work_s), self._on_read)
+
+    def _on_read(self) -> None:
+        fetch = self._unread.popleft()
+        if self._unread:
+            self._read_next()
+        self._keep(fetch)
+
+    def _keep(self, fetch: Fetch) -> None:
+        if fetch.is_wanted and self.is_running:
+            del self.fetching[fetch.parcel]
+            self.held_since_s[fetch.parcel] = self.clock.now_s
+            for waiting in self._waiting.pop(fetch.parcel, ()):
+                self._answer(waiting)
+            self.on_arrival(fetch)
