@@ -1,8 +1,8 @@
 """Full weights through shardcast: an origin on the trainer, and a middle node in each region.
 
-It is set up to do its best. Its HTTP server answers one request at a time, so the origin runs
-several for each region, or the links would take turns. It polls and retries quickly. A worker is
-done once its shards match the checksum, without joining them into one file.
+It is set up to do its best. Its HTTP server answers one request at a time and lets only five wait,
+so each node runs several, with longer queues. It polls and retries quickly. A worker is done once
+its shards match the checksum, without joining them into one file.
 """
 
 import os
@@ -22,7 +22,8 @@ from benchmarks.fleet.report import Figures
 from weightrelay.errors import Corrupt
 
 PORT = 8000
-SERVERS_PER_REGION = 4
+SERVERS_PER_REGION = 4  # on the origin, and again on the middle node
+QUEUE_LENGTH = 1024
 SHARD_BYTES = 50_000_000  # shardcast's default
 MIN_SHARDS = 50
 POLL_S = 0.25  # Each poll starts a wget.
@@ -49,6 +50,9 @@ def measure(conditions: Conditions) -> Figures:
             bed.start_role(host, __name__, upstream, ports, **SETTINGS)
             bed.wait_for(host, "ready")
 
+        def addresses(host: str, region: str) -> list[str]:
+            return [f"{bed.ip(host)}:{port}" for port in ports[region]]
+
         def free_memory() -> None:
             for host in ("trainer", *bed.cache_of.values()):
                 for shard in bed.home(host).glob("shards/v*/*"):
@@ -58,19 +62,16 @@ def measure(conditions: Conditions) -> Figures:
 
         start("trainer", [], [port for each in ports.values() for port in each])
         for region, cache in bed.cache_of.items():
-            start(cache, [f"{bed.ip('trainer')}:{port}" for port in ports[region]], [PORT])
+            start(cache, addresses("trainer", region), ports[region])
         for worker, region in bed.workers.items():
-            start(worker, [f"{bed.ip(bed.cache_of[region])}:{PORT}"], [])
+            start(worker, addresses(bed.cache_of[region], region), [])
         return bed.measure(free_memory)
 
 
 def origin(job: Job) -> None:
     import shardcast
 
-    folder, (first_port, *other_ports) = _served_folder(job), job.ports
-    server = shardcast.OriginServer(folder, first_port)
-    for port in other_ports:
-        shardcast.server.run_server(folder, port)
+    server = shardcast.OriginServer(_serve_on_spare_ports(job), job.ports[0])
     shard_bytes = min(SHARD_BYTES, Path(job.truth).stat().st_size // MIN_SHARDS)
     job.mark("ready")
     for _ in job.requests():
@@ -80,7 +81,7 @@ def origin(job: Job) -> None:
 def middle(job: Job) -> None:
     import shardcast
 
-    shardcast.MiddleNode(_urls(job), _served_folder(job), job.ports[0], POLL_S)
+    shardcast.MiddleNode(_urls(job), _serve_on_spare_ports(job), job.ports[0], POLL_S)
     job.mark("ready")
     threading.Event().wait()
 
@@ -105,9 +106,15 @@ def worker(job: Job) -> None:
         job.mark(f"done-{FIRST_VERSION + broadcasts}")
 
 
-def _served_folder(job: Job) -> str:
+def _serve_on_spare_ports(job: Job) -> str:
+    """Returns the folder that is served, and leaves the first port to the node itself."""
+    from shardcast import server
+
     (folder := job.home / "shards").mkdir()
     (folder / "data1.bin").write_bytes(bytes(100_000))  # Each client first times this file.
+    server.ShardcastServer.request_queue_size = QUEUE_LENGTH
+    for port in job.ports[1:]:
+        server.run_server(str(folder), port)
     return str(folder)
 
 
