@@ -8,6 +8,7 @@ import os
 import signal
 import sys
 from collections.abc import Callable, Sequence
+from operator import ge, le
 from pathlib import Path
 from typing import Annotated
 
@@ -17,6 +18,7 @@ from typer import Argument, Option
 from benchmarks.fleet import report, stages
 from benchmarks.fleet.conditions import Conditions, Skipped
 from benchmarks.fleet.peers import baseline, full_weights, xor_zstd
+from benchmarks.fleet.profiles import PROFILES
 from benchmarks.fleet.report import Figures
 from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 
@@ -30,6 +32,19 @@ HELP = f"Any of {', '.join(PARTS)}, with commas; or all; or none."
 VERSIONS = 3
 # None of the peers' workers forward. With hundreds to a relay, only its NIC would be measured.
 MAX_FAN_OUT = 30
+TARGETS = {
+    "standin": [
+        ("faster_than_full_weights_at_line_rate", ge, 25),
+        ("faster_than_shardcast", ge, 25),
+        ("faster_than_xor_zstd", ge, 2.5),
+        ("median_over_slowest_stage", le, 1.3),
+    ],
+    "slice": [
+        ("share_of_codec_speed", ge, 0.7),
+        ("encode_s_at_140_gb", le, 15),
+        ("apply_s_at_140_gb", le, 15),
+    ],
+}
 _ALIKE = ("size_bytes", "link_bits_per_s", "round_trips_s", "relays", "workers", "cores")
 
 
@@ -88,6 +103,20 @@ def ratios(result: Figures) -> Figures:
         found["median_over_slowest_stage"] = ours / result["slowest_stage_s"]
         found["share_of_codec_speed"] = max(alone["encode_s"], alone["apply_s"]) / ours
     return found | {"worst_over_median": result["time_to_fleet_s"]["worst"] / ours}
+
+
+def limits(result: Figures) -> Figures:
+    """They are promised only for a profile's own size, links and share of changes."""
+    profile, usual = result["profile"], PROFILES[result["profile"]["name"]]
+    if any(profile[k] != getattr(usual, k) for k in ("size_bytes", "link_bits_per_s", "changed")):
+        return {}
+    projected = result.get("stages", {}).get("at_140_gb", {})
+    values = result["ratios"] | {f"{key}_at_140_gb": value for key, value in projected.items()}
+    return {
+        name: {"value": values[name], "limit": target, "met": meets(values[name], target)}
+        for name, meets, target in TARGETS.get(usual.name, [])
+        if name in values
+    }
 
 
 def summary(result: Figures) -> list[str]:
@@ -149,6 +178,9 @@ def _save(result: Figures, path: Path) -> None:
     alone = result.get("stages", {})
     result["slowest_stage_s"] = alone[f"{alone['slowest']}_s"] if "slowest" in alone else None
     result["ratios"] = ratios(result)
+    result["limits"] |= limits(result)
+    met = all(limit["met"] for limit in result["limits"].values())
+    result["within_limits"] = result["all_exact"] and met
     path.write_text(json.dumps(result, indent=2) + "\n")
 
 

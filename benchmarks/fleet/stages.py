@@ -1,7 +1,7 @@
 """Encode, link and apply, each timed alone. No pipeline of them can beat the slowest.
 
-They are what the system can't do without, and nothing else: no HTTP, TLS, disk or log. So they
-call the codec as the publisher and the worker do, but not those roles' own code.
+They are what the system can't do without, and nothing else: no HTTP, TLS, disk or log. Encode and
+apply run the very code that a publisher's and a worker's threads do.
 """
 
 import math
@@ -11,7 +11,7 @@ import socket
 import time
 from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from statistics import median
 from typing import TypeVar
 
@@ -19,14 +19,17 @@ import numpy as np
 
 from benchmarks.fleet.conditions import Conditions, Skipped
 from benchmarks.fleet.report import Figures
-from benchmarks.fleet.weights import SharedWeights
-from weightrelay.codec.chunk import Capture, capture_chunks, decode_chunks, hash_chunks
+from benchmarks.fleet.weights import SharedWeights, tensors_of
+from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.io.rebuild import make_chunks
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
+from weightrelay.publisher.base import Base
+from weightrelay.publisher.tensors import Arrays
 from weightrelay.weights.hashing import hash_weights
-from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout
+from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
 
@@ -102,33 +105,17 @@ def _timed(
 
 
 class Encoder:
-    """Copies, codes and hashes each chunk. The copy becomes the base, and the base a spare."""
+    """Copies, hashes and codes each chunk, and keeps the copy as the next base."""
 
     def __init__(self, weights: SharedWeights) -> None:
-        self._weights = weights
-        self._bases: dict[int, tuple[memoryview, int]] = {}  # with their checksums
-        self._spares: list[memoryview] = []
+        self._arrays = Arrays(tensors_of(weights.layout, weights.data))
+        self._layout = weights.layout
+        self._base = Base()
 
     def encode(self, span: range) -> bytes:
-        jobs = [self._capture(self._weights.layout.chunks[index]) for index in span]
-        results = capture_chunks(jobs)
-        for index, job, (_, _, checksum) in zip(span, jobs, results, strict=True):
-            self._bases[index] = job.copy, checksum
-            if job.base is not None and len(job.base) == CHUNK_BYTES:
-                self._spares.append(job.base)
-        name = PieceName(Attempt(1, 1, 1), span.start)
-        return encode_piece(name, span.start, [coded for coded, _, _ in results])
-
-    def _capture(self, chunk: Chunk) -> Capture:
-        source = self._weights.data[chunk.in_data].data
-        base, checksum = self._bases.get(chunk.index, (None, 0))
-        return Capture(source, self._blank(chunk), base, checksum, chunk.tensor.dtype)
-
-    def _blank(self, chunk: Chunk) -> memoryview:
-        if chunk.size_bytes == CHUNK_BYTES:
-            with suppress(IndexError):
-                return self._spares.pop()
-        return np.empty(chunk.size_bytes, np.uint8).data
+        chunks = self._layout.chunks[span.start : span.stop]
+        coded, _ = self._base.advance(self._arrays, chunks, delta=True)
+        return encode_piece(PieceName(Attempt(1, 1, 1), span.start), span.start, coded)
 
 
 class Applier:
@@ -142,12 +129,11 @@ class Applier:
         """Returns the hashes of the piece's chunks."""
         piece = decode_piece(data)
         chunks = self._layout.chunks[piece.span.start : piece.span.stop]
-        jobs = [
-            (coded, self._active[chunk.in_data], self._standby[chunk.in_data], chunk.tensor.dtype)
-            for chunk, coded in zip(chunks, piece.coded, strict=True)
-        ]
-        decode_chunks(jobs)
-        return b"".join(hash_chunks(out for _, _, out, _ in jobs))
+        chains: Iterator[list[Decoding]] = (
+            [(coded, self._active[c.in_data], self._standby[c.in_data], c.tensor.dtype)]
+            for c, coded in zip(chunks, piece.coded, strict=True)
+        )
+        return b"".join(chunk_hash or b"" for chunk_hash in make_chunks(chains))
 
     def swap(self) -> None:
         self._active, self._standby = self._standby, self._active

@@ -40,6 +40,8 @@ def write_result(path: Path, name: str = "slice", seed: int = 1, kernel: bool = 
         "cores": asdict(plan_cores(profile, sorted(os.sched_getaffinity(0)))),
         "model_bytes": source.weights.capacity_bytes,
         "time_to_fleet_s": {"median": 2.0, "worst": 3.0},
+        "all_exact": True,
+        "limits": {},
         "versions": [
             {"version": n, "hash": source.weights.hash()} for n, _ in enumerate(source, 1)
         ],
@@ -84,6 +86,14 @@ def test_a_peer_that_cannot_run_is_recorded_with_the_reason(
     assert "git" in result["peers"]["baseline"]["skipped"]
     assert result["peers"]["xor_zstd"]["skipped"]
     assert "faster_than_baseline" not in result["ratios"]
+
+
+def test_targets_are_judged_only_at_the_profiles_own_size() -> None:
+    profile = msgspec.to_builtins(PROFILES["standin"])
+    ratios = {"faster_than_xor_zstd": 2.4, "median_over_slowest_stage": 1.2}
+    limits = compare.limits({"profile": profile, "ratios": ratios})
+    assert [limits[name]["met"] for name in ratios] == [False, True]
+    assert not compare.limits({"profile": profile | {"size_bytes": 1}, "ratios": ratios})
 
 
 def test_only_the_same_data_is_compared(tmp_path: Path) -> None:

@@ -1,6 +1,7 @@
 """weightrelay as it first worked: built from the history, and run by its own benchmark.
 
-It stores and forwards, has no TLS or signatures, and codes by planes.
+It stores and forwards, has no TLS or signatures, and codes by planes. It is given today's shaping
+and fleet, and nothing else of today's.
 """
 
 import json
@@ -18,6 +19,13 @@ from weightrelay.errors import Unavailable
 
 COMMIT = "9cd58aa5a00bb7a9238b9365ebdbed90bfd15322"
 _KEPT = ("time_to_fleet_s", "all_exact", "tls", "link_bytes_ratio", "version_bytes", "versions")
+_SHAPING = [f"src/weightrelay/local/{name}.py" for name in ("delay_line", "namespaces", "netns")]
+_WITH_OUR_FLEET = """
+import dataclasses, runpy
+from benchmarks.fleet.profiles import PROFILES
+PROFILES[{name!r}] = dataclasses.replace(PROFILES[{name!r}], **{fleet!r})
+runpy.run_module("benchmarks.fleet", run_name="__main__")
+"""
 
 
 def measure(conditions: Conditions) -> Figures:
@@ -25,15 +33,19 @@ def measure(conditions: Conditions) -> Figures:
     results = conditions.folder / f"fleet-{profile.name}.logs" / "baseline"
     output = results / f"fleet-{profile.name}.json"
     output.unlink(missing_ok=True)
+    for path in _SHAPING:
+        shutil.copyfile(REPOSITORY / path, tree / path)
+    fleet = {key: getattr(profile, key) for key in ("round_trips_s", "relays", "workers", "cores")}
+    script = _WITH_OUR_FLEET.format(name=profile.name, fleet=fleet)
     command = [
         *("setpriv", "--pdeathsig", "TERM"),
         *("taskset", "--cpu-list", ",".join(map(str, conditions.all_cores))),
-        *(str(tree / ".venv/bin/python"), "-m", "benchmarks.fleet", f"--results={results}"),
+        *(str(tree / ".venv/bin/python"), "-c", script, f"--results={results}"),
         *_options(conditions),
     ]
     # Our environment may hold the only etcd.
-    path = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
-    env = os.environ | {"PATH": path, "PYTHONPATH": ""}
+    folders = os.pathsep.join([*os.get_exec_path(), str(Path(sys.executable).parent)])
+    env = os.environ | {"PATH": folders, "PYTHONPATH": ""}
     done = subprocess.run(command, cwd=tree, env=env, capture_output=True, text=True, check=False)
     if not output.exists():
         raise Unavailable(f"its benchmark failed: {_last_line(done.stderr)}")
@@ -56,12 +68,10 @@ def _options(conditions: Conditions) -> list[str]:
 
 
 def _check_is_alike(result: Figures, conditions: Conditions) -> None:
-    """Its profiles, its synthetic weights and its shaping are those of its day."""
+    """Its benchmark and its synthetic weights are those of its day."""
     theirs = Conditions.of(result, len(conditions.hashes), conditions.folder)
     alike = {
         "data": hashes_of(result) == conditions.hashes,
-        "hosts": theirs.hosts == conditions.hosts,
-        "round trips": theirs.profile.round_trips_s == conditions.profile.round_trips_s,
         "shaping": theirs.kernel_shaping == conditions.kernel_shaping,
         "NICs": not conditions.kernel_shaping or _nics_match(result, conditions),
         "cores": _core_counts(theirs) == _core_counts(conditions),

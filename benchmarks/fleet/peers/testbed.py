@@ -20,7 +20,7 @@ from benchmarks.fleet.peers.node import FIRST_VERSION, POLL_S, Job, mapped
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.trainer import REPOSITORY
 from weightrelay.errors import Unavailable
-from weightrelay.local.namespaces import Namespaces
+from weightrelay.local.namespaces import FAST_LINK_BITS_PER_S, FAST_LINK_SYSCTLS, Namespaces
 from weightrelay.local.processes import Processes
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -57,6 +57,7 @@ class Testbed:
             self._folder = Path(tempfile.mkdtemp(prefix="weightrelay-peer-", dir="/dev/shm"))
             self._processes = stack.enter_context(Processes(logs, [self._folder], weights.fd))
             self._merge_relays()
+            self._tune_trainer()
             self._stack = stack.pop_all()
         return self
 
@@ -156,6 +157,12 @@ class Testbed:
             relays = [h for h in self._hosts.values() if h.role == "relay" and h.region == region]
             self.cores[cache] = sorted({core for h in relays for core in self.cores[h.name]})
             self._network.shape_nic(cache, len(relays) * profile.nics_bits_per_s["relay"])
+
+    def _tune_trainer(self) -> None:
+        """A peer may send from there, and must have the TCP buffers that our stores do."""
+        if self.conditions.profile.link_bits_per_s >= FAST_LINK_BITS_PER_S:
+            for name, value in FAST_LINK_SYSCTLS.items():
+                self._network.inside("trainer").sysctl(name, value)
 
 
 def same_bytes(paths: Iterable[Path], truth: NDArray[np.uint8]) -> bool:
