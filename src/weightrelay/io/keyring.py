@@ -93,16 +93,8 @@ class Keyring:
         return loaded.etcd if peer is Role.ETCD and loaded.etcd else loaded.client
 
     def server_context(self) -> ssl.SSLContext | None:
-        """For listening. Each handshake moves on to the credentials of the moment."""
-
-        def use_current(connection: ssl.SSLObject, *_: object) -> None:
-            if current := self._current():
-                connection.context = current.server
-
-        if (loaded := self._current()) is None:
-            return None
-        loaded.server.sni_callback = use_current
-        return loaded.server
+        loaded = self._current()
+        return loaded.server if loaded else None
 
     def role_of(self, certificate: Mapping[str, Any] | None) -> str | None:
         """Of a caller whose handshake succeeded. Its connection may outlast its authority."""

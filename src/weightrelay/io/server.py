@@ -28,6 +28,7 @@ from weightrelay.errors import BadConfig, Corrupt, Forbidden, WeightRelayError
 from weightrelay.io.client import STATUS_OF
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.tasks import logger
+from weightrelay.io.transport import listening
 
 REQUESTS = prometheus_client.Counter(
     "weightrelay_requests", "Requests from callers with a certificate.", ["caller"]
@@ -125,19 +126,11 @@ async def serving(
         shutdown_timeout=0.2,
     )
     await runner.setup()
-    site = web.TCPSite(
-        runner, *split_address(address), ssl_context=keys.server_context(), backlog=2048
-    )
+    assert runner.server is not None
     try:
-        try:
-            await site.start()
-        except OSError as error:
-            reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error
-            raise BadConfig(
-                f"can't listen on {address}: {reason}; free that port, or change the address"
-            ) from None
-        logger.info("listening on %s", address)
-        yield runner.addresses[0][1]
+        async with listening(address, keys, runner.server) as port:
+            logger.info("listening on %s", address)
+            yield port
     finally:
         await runner.cleanup()
 

@@ -1,0 +1,114 @@
+"""TCP and TLS under every connection: aiofastnet, which costs far less than asyncio's own.
+
+Two of its faults (in 1.2) are stepped round here. It crashes on an SNI callback, so callers are
+accepted one by one, each with the credentials of the moment. And what it has received but not yet
+decrypted when reading is paused stays there until more arrives, so it never receives more at once
+than it hands over at once.
+"""
+
+import asyncio
+import contextlib
+import os
+import socket
+import ssl
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+from typing import Any
+
+import aiofastnet
+import aiohappyeyeballs
+
+from weightrelay.config import split_address
+from weightrelay.errors import BadConfig
+from weightrelay.io.keyring import Keyring
+from weightrelay.io.tasks import cancel, forever
+
+_BACKLOG = 2048
+_KEEPALIVE_S = 8
+_RECEIVE_BYTES = 224 << 10  # With one record left over from before, still under 256 KiB.
+# What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
+_UNSENT_BYTES = 2 << 20
+
+
+def take_over_connections() -> None:
+    """Of the running loop, since aiohttp's client can't be handed a transport in any other way."""
+    vars(asyncio.get_running_loop())["create_connection"] = _create_connection
+
+
+async def connect(
+    protocol: asyncio.BaseProtocol, address: str, tls: ssl.SSLContext | None, host_name: str
+) -> None:
+    loop = asyncio.get_running_loop()
+    places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+    await _create_connection(
+        lambda: protocol,
+        sock=await aiohappyeyeballs.start_connection(places, socket_factory=make_socket),
+        ssl=tls,
+        server_hostname=host_name if tls else None,
+    )
+
+
+def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    """A node that lost power and came back answers probes, but never the request that it was
+    holding. Only a packet on that very connection draws the reset that ends the wait."""
+    made = socket.socket(*address[:3])
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        made.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_S)
+    return made
+
+
+@contextlib.asynccontextmanager
+async def listening(
+    address: str, keys: Keyring, make_protocol: Callable[[], asyncio.Protocol]
+) -> AsyncIterator[int]:
+    """Gives the port, for an address that left it to the kernel."""
+    loop = asyncio.get_running_loop()
+    tasks: set[asyncio.Task[None]] = set()
+
+    async def shake_hands(connection: socket.socket) -> None:
+        options = _tls_options(keys.server_context())
+        with contextlib.suppress(OSError):
+            await aiofastnet.connect_accepted_socket(loop, make_protocol, connection, **options)
+
+    async def accept(listener: socket.socket) -> None:
+        connection, _ = await loop.sock_accept(listener)
+        tasks.add(handshake := asyncio.create_task(shake_hands(connection)))
+        handshake.add_done_callback(tasks.discard)
+        await asyncio.sleep(0)  # A flood of callers mustn't stop everything else.
+
+    with contextlib.ExitStack() as stack:
+        listeners = _bind(address, stack)
+        for listener in listeners:
+            tasks.add(asyncio.create_task(forever("accept a caller", partial(accept, listener))))
+        try:
+            yield listeners[0].getsockname()[1]
+        finally:
+            await cancel(tasks)
+
+
+async def _create_connection(*args: Any, **options: Any) -> tuple[asyncio.Transport, Any]:
+    options |= _tls_options(options.get("ssl"))
+    return await aiofastnet.create_connection(asyncio.get_running_loop(), *args, **options)
+
+
+def _tls_options(tls: ssl.SSLContext | None) -> dict[str, Any]:
+    return {"ssl": tls, "ssl_incoming_bio_size": _RECEIVE_BYTES} if tls else {}
+
+
+def _bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
+    try:
+        found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+        listeners = [
+            stack.enter_context(socket.create_server(place, family=family, backlog=_BACKLOG))
+            for family, *_, place in dict.fromkeys(found)
+        ]
+    except OSError as error:
+        reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+        raise BadConfig(
+            f"can't listen on {address}: {reason}; free that port, or change the address"
+        ) from None
+    for listener in listeners:
+        listener.setblocking(False)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+    return listeners
