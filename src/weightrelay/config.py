@@ -35,9 +35,8 @@ class Settings(_Section, frozen=True):
     keyframe_every: Count = 20
     # and once in this many, relays fetch it over the link instead.
     send_keyframe_every: Count = 200
-    # How many pieces each relay asks for over its link at once. Together they should just fill it:
-    # fewer leave it idle, and more overflow its queue.
-    link_width: Count = 16
+    # The most that a region's relays take from its link between them, by the region's name.
+    link_limit_mbit_per_s: dict[Name, Annotated[float, msgspec.Meta(ge=1)]] = {}
     # The most that a store or a relay keeps on its disk.
     disk_limit_bytes: Count = 1 << 40
     # Idle nodes check their disk or their active buffer for rot, and rest this long between passes.
@@ -154,6 +153,9 @@ def _check(cluster: Cluster) -> None:
     ]:
         if not 0 < split_address(address)[1] < 65536:
             raise BadConfig(f"the port of {address} is out of range")
+    for region in cluster.settings.link_limit_mbit_per_s:
+        if not cluster.relays_of(region):
+            raise BadConfig(f"link_limit_mbit_per_s names {region!r}, but no relay is there")
     for region in {worker.region for worker in cluster.workers}:
         if not cluster.relays_of(region):
             raise BadConfig(f"add a relay to region {region!r}, which has workers")

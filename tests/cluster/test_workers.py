@@ -187,8 +187,8 @@ def test_a_worker_that_is_waiting_to_build_still_scrubs(launch: Launch, train: T
 
 
 def test_what_rots_while_a_build_is_stalled_is_never_served(launch: Launch, train: Train) -> None:
-    # One piece at a time crosses, so the first is built long before the last.
-    settings = Settings(cutoff_s=3.0, scrub_pause_s=1.0, link_width=1)
+    # Pieces cross in order, so the first is built long before the last.
+    settings = Settings(cutoff_s=3.0, scrub_pause_s=1.0)
     local = launch(settings=settings, network=ShapedProxy(20e6))
     trainer = train(local, size_bytes=20_000_000)
     trainer.publish()

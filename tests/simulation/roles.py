@@ -31,7 +31,7 @@ from tests.simulation.disks import Disks, flipped
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
 from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
-from tests.simulation.wire import Reply, Request, Server, Wire, serve
+from tests.simulation.wire import Pipeline, Reply, Request, Server, Wire, serve
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
@@ -110,6 +110,7 @@ class RealFleet(Fleet):
             f"{aiohttp.__name__}.ClientSession": lambda **_: self._wire,
             f"{aiohttp.__name__}.TCPConnector": lambda **_: None,
             f"{web.__name__}.StreamResponse": Reply,
+            "weightrelay.io.client.Pipeline": lambda *args: Pipeline(self._wire, *args),
             "os.fsync": self._disks.fsync,
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),

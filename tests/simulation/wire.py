@@ -11,6 +11,7 @@ from aiohttp import web
 
 from tests.simulation.fleet import Fleet
 from tests.simulation.loop import Loop, settle
+from weightrelay.io.pipeline import Pace
 from weightrelay.io.server import Service, _errors_as_statuses
 
 _RESEND_S = 0.7
@@ -43,6 +44,9 @@ class Reply:
 
     status: int = 200
     body: bytes = b""
+    headers: object = None
+
+    def force_close(self) -> None: ...
 
     async def prepare(self, _: Request) -> None: ...
 
@@ -144,3 +148,38 @@ class Wire:
         if receiver.alive and not self._fleet.network.send(sender, receiver, action):
             pause_s = _RESEND_S * (0.3 + 8 * self._world.rng.random() ** 2)
             self._world.after(pause_s, self._world.outside, self._send, sender, receiver, action)
+
+
+class Pipeline:
+    """Replies are read in the order asked, and one request that fails takes the rest with it."""
+
+    def __init__(self, wire: Wire, address: str, tls: None, _host_name: str) -> None:
+        self.address, self.tls = address, tls
+        self.is_closed = False
+        self._wire = wire
+        self._reading = asyncio.Lock()
+
+    async def get(self, path: str, _limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
+        asking = asyncio.ensure_future(self._ask(path))
+        try:
+            async with self._reading:
+                if self.is_closed:
+                    raise ConnectionResetError
+                reply = await asking
+                await pace(len(reply.body))
+                return reply.status, bytearray(reply.body)
+        except BaseException:
+            self.close()
+            asking.cancel()
+            raise
+
+    def set_window(self, _size_bytes: int) -> None: ...
+
+    def retire(self) -> None: ...
+
+    def close(self) -> None:
+        self.is_closed = True
+
+    async def _ask(self, path: str) -> Reply:
+        async with self._wire.request("GET", f"//{self.address}{path}", None) as reply:
+            return reply

@@ -60,6 +60,12 @@ class Archive:
         names = step.manifest.piece_names(folded=step.folded)
         return sum(self._path(name).stat().st_size for name in names)
 
+    def length(self, item: Item) -> int:
+        try:
+            return self._path(item).stat().st_size
+        except (FileNotFoundError, NotADirectoryError):
+            raise Missing(f"{item} is not held") from None
+
     def put(self, item: Item, data: bytes | bytearray, share: float = 1.0) -> None:
         """The caller has checked `data`. It may fill only `share` of the archive's limit."""
         path, partial = self._path(item), self._partial / secrets.token_hex(8)

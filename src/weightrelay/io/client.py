@@ -3,8 +3,8 @@
 import asyncio
 import contextlib
 import math
-import socket
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from typing import Self, TypeVar
 
 import aiohttp
@@ -23,7 +23,9 @@ from weightrelay.errors import (
     WeightRelayError,
 )
 from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.pipeline import Pace, Pipeline
 from weightrelay.io.tasks import SingleFlight, cancel, now_s
+from weightrelay.io.transport import make_socket, take_over_connections
 from weightrelay.protocol.patience import Paces
 
 T = TypeVar("T")
@@ -41,11 +43,10 @@ _ERROR_OF = {status: error for error, status in STATUS_OF.items()}
 _SMALL_REPLY_BYTES = 4 << 20
 _BLOCK_BYTES = 256 << 10
 _QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
-_PROBE_TICKS, _TICK_S = 25, 0.1  # and has this long to say so,
+_PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
 _PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.
 _TRANSFER_TIMEOUT_S = 300.0
 _SECOND_OPINION_S = 2.0
-_KEEPALIVE_S = 8
 _ASK_AGAIN_S = 0.25
 
 
@@ -60,7 +61,9 @@ class Client:
             **dict.fromkeys(cluster.etcd, Role.ETCD),
         }
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=_socket),
+            connector=aiohttp.TCPConnector(
+                limit=0, keepalive_timeout=300, socket_factory=make_socket
+            ),
             timeout=aiohttp.ClientTimeout(),
             skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
             auto_decompress=False,
@@ -70,11 +73,18 @@ class Client:
         self._heard_at_s: dict[str, float] = {}
         self._suspects: set[str] = set()
         self._probes = SingleFlight[str, bool]()
+        self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}  # in the order they began
+        self._watches: dict[str, asyncio.Task[None]] = {}
+        self._pipelines: list[Pipeline] = []
 
     async def __aenter__(self) -> Self:
+        take_over_connections()
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        await cancel(self._watches.values())
+        for pipeline in self._pipelines:
+            pipeline.close()
         await self._session.close()
 
     def introduce(self, address: str, role: Role) -> None:
@@ -91,12 +101,12 @@ class Client:
         path: str,
         body: bytes | None = None,
         *,
-        timeout_s: float,
+        timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
     ) -> bytearray:
         peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
         tls = self.keys.client_context(peer)
-        try:
+        with self._blaming(address):
             async with (
                 asyncio.timeout(timeout_s),
                 self._session.request(
@@ -110,13 +120,8 @@ class Client:
                 ) as response,
             ):
                 if response.status != 200:
-                    reason = _reason(await response.content.read(2048), response.status)
-                    raise _ERROR_OF.get(response.status, Declined)(f"{address}: {reason}")
+                    raise _refusal(address, response.status, await response.content.read(2048))
                 return await self._read(address, response, limit_bytes)
-        except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
-            self._suspects.add(address)
-            reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
-            raise Unavailable(f"{address}: {reason}") from None
 
     async def transfer(
         self,
@@ -131,19 +136,39 @@ class Client:
 
         No one timeout can tell a slow link from a frozen node, so the node is asked.
         """
-        reply = asyncio.create_task(
-            self.request(
-                address, method, path, body, timeout_s=_TRANSFER_TIMEOUT_S, limit_bytes=limit_bytes
+        async with self._watched(address):
+            return await self.request(
+                address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
             )
-        )
-        silence = asyncio.create_task(self._until_silent(address))
-        try:
-            await asyncio.wait([reply, silence], return_when=asyncio.FIRST_COMPLETED)
-            if not reply.done():
-                raise Unavailable(f"{address}: not ready, or not answering")
-            return reply.result()
-        finally:
-            await cancel([reply, silence])
+
+    def pipeline(self, address: str, last: Pipeline | None) -> Pipeline:
+        """`last`, unless it is closed or the keys have changed since it was made."""
+        peer = self._roles[address]
+        tls = self.keys.client_context(peer)
+        if last and not last.is_closed and last.tls is tls:
+            return last
+        if last:
+            last.retire()
+        made = Pipeline(address, tls, peer.host_name)
+        self._pipelines = [*(each for each in self._pipelines if not each.is_closed), made]
+        return made
+
+    async def get_through(
+        self, pipeline: Pipeline, path: str, limit_bytes: int, pace: Pace
+    ) -> bytearray:
+        """A `transfer` that shares its connection with those before and after it."""
+        address = pipeline.address
+
+        def hear_and_pace(size_bytes: int) -> Awaitable[None]:
+            self._hear(address)
+            return pace(size_bytes)
+
+        async with self._watched(address):
+            with self._blaming(address):
+                status, body = await pipeline.get(path, limit_bytes, hear_and_pace)
+        if status != 200:
+            raise _refusal(address, status, bytes(body[:2048]))
+        return body
 
     def is_suspect(self, address: str) -> bool:
         """Whether its last request failed. If so it is probed, so that it can clear its name."""
@@ -168,13 +193,44 @@ class Client:
     def is_quiet(self, address: str) -> bool:
         return now_s() - self._heard_at_s.get(address, -math.inf) > _QUIET_S
 
-    async def _until_silent(self, address: str) -> None:
-        while True:
-            await asyncio.sleep(_QUIET_S)
+    @contextlib.contextmanager
+    def _blaming(self, address: str) -> Iterator[None]:
+        try:
+            yield
+        except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
+            self._suspects.add(address)
+            reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
+            raise Unavailable(f"{address}: {reason}") from None
+
+    @contextlib.asynccontextmanager
+    async def _watched(self, address: str) -> AsyncIterator[None]:
+        """All transfers from one node share a watch, and end together if it falls silent."""
+        transfers = self._transfers.setdefault(address, {})
+        if address not in self._watches or self._watches[address].done():
+            self._watches[address] = asyncio.create_task(self._watch(address))
+        deadline = asyncio.timeout(_TRANSFER_TIMEOUT_S)
+        try:
+            async with deadline:
+                transfers[deadline] = None
+                yield
+        except TimeoutError:
+            self._suspects.add(address)
+            raise Unavailable(f"{address}: not ready, or not answering") from None
+        finally:
+            transfers.pop(deadline, None)
+
+    async def _watch(self, address: str) -> None:
+        transfers = self._transfers[address]
+        await asyncio.sleep(_QUIET_S)
+        while transfers:
             if self.is_quiet(address):
                 ready = await self._probes.join(address, lambda: self._probe(address))
                 if not ready and self.is_quiet(address):
-                    return
+                    break
+            await asyncio.sleep(max(_TICK_S, self._heard_at_s[address] + _QUIET_S - now_s()))
+        for deadline in transfers:
+            if not deadline.expired():
+                deadline.reschedule(asyncio.get_running_loop().time())
 
     async def _probe(self, address: str) -> bool:
         """Counts ticks and not the clock: a node that is short of CPU mustn't blame the other."""
@@ -325,16 +381,6 @@ def summarize(errors: Sequence[WeightRelayError]) -> WeightRelayError:
     return Unavailable("; ".join(map(str, errors)) or "there is nobody to ask")
 
 
-def _socket(address: aiohttp.AddrInfoType) -> socket.socket:
-    """A node that lost power and came back answers probes, but never the request that it was
-    holding. Only a packet on that very connection draws the reset that ends the wait."""
-    made = socket.socket(*address[:3])
-    made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
-    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
-        made.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_S)
-    return made
-
-
 async def _blocks(body: bytes) -> AsyncIterator[memoryview]:
     """TLS encrypts all that it is given at once, and each connection keeps a buffer that large."""
     for start in range(0, len(body), _BLOCK_BYTES):
@@ -345,6 +391,10 @@ class _Failure(msgspec.Struct):
     error: str
 
 
+def _refusal(address: str, status: int, body: bytes) -> WeightRelayError:
+    return _ERROR_OF.get(status, Declined)(f"{address}: {_reason(body, status)}")
+
+
 def _reason(body: bytes, status: int) -> str:
     try:
         return " ".join(msgspec.json.decode(body, type=_Failure).error.split())
@@ -353,7 +403,7 @@ def _reason(body: bytes, status: int) -> str:
 
 
 def _brief(error: Exception) -> str:
-    if isinstance(error, aiohttp.ClientSSLError):
+    if isinstance(error, aiohttp.ClientSSLError | ssl.SSLCertVerificationError):
         return "its certificate is not one that this node trusts for that role"
     if isinstance(error, aiohttp.ClientConnectorError):
         return f"can't connect ({type(error.os_error).__name__})"

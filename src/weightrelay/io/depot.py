@@ -311,14 +311,20 @@ class Depot:
         """A block at a time, so that a slow reader holds little memory and delays nobody."""
         if spilled := self._spilled(item):
             return await send_bytes(request, spilled)
+        left_bytes = self.archive.length(item)
         with contextlib.closing(self.archive.blocks(item)) as blocks:
             block = await in_thread(None, next, blocks)
-            response = web.StreamResponse()
+            if len(block) == left_bytes:
+                SENT_BYTES.inc(len(block))
+                return web.Response(body=block)
+            response = web.StreamResponse(headers={"Content-Length": str(left_bytes)})
             await response.prepare(request)
-            # Once begun, a reply can only be cut short, which its reader's check then refuses.
             with contextlib.suppress(Missing, OSError):
                 while block:
                     await response.write(block)
                     SENT_BYTES.inc(len(block))
+                    left_bytes -= len(block)
                     block = await in_thread(None, next, blocks, b"")
+        if left_bytes:  # Once begun, a reply can only be cut short.
+            response.force_close()
         return response

@@ -91,7 +91,7 @@ async def send_bytes(request: web.Request, data: bytes | bytearray) -> web.Strea
     SENT_BYTES.inc(len(data))
     if len(data) <= _BLOCK_BYTES:
         return web.Response(body=data)
-    response = web.StreamResponse()
+    response = web.StreamResponse(headers={"Content-Length": str(len(data))})
     await response.prepare(request)
     with contextlib.suppress(OSError):
         for start in range(0, len(data), _BLOCK_BYTES):

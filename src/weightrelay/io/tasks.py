@@ -146,6 +146,9 @@ class Changes:
         self._event.set()
         self._event = asyncio.Event()
 
+    async def next(self) -> None:
+        await self._event.wait()
+
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):

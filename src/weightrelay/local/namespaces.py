@@ -36,7 +36,7 @@ MIN_QUEUE_FRAMES = 64
 # Below this rate a link carries single packets, and is acknowledged as a slow wire would be.
 # Above it the delay line could not keep up, so trains of packets stay whole, as in a fast NIC.
 SINGLE_PACKETS_BITS_PER_S = 500e6
-# One delay line carries about this much, so a faster link gets several, each with some of the flows.
+# One delay line carries about this much, so a faster link gets several, which share its flows.
 DELAY_LINE_BITS_PER_S = 2.5e9
 MOST_DELAY_LINES = 4
 # What docs/configuration.md asks of stores and relays on a fast link. Slower links go without.

@@ -4,6 +4,7 @@ A timeout for each request is not enough: a hostile relay would answer each just
 of these keep accounts across requests. journal/security.md has the attacks and the figures.
 """
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -16,6 +17,8 @@ _RATE_MEMORY_S = 10.0
 # Until a relay has crossed. Low, so that one with an empty disk keeps copying from its sibling.
 _ASSUMED_BYTES_PER_S = 8e6
 _DELAY_HALF_LIFE_S = 1.0
+# A delta's pieces come as they are coded. A gap shorter than this is not its end.
+_DELTA_GAP_S = 0.4
 
 
 class LinkRate:
@@ -69,6 +72,37 @@ class Debt:
 
     def deliver(self, size_bytes: int) -> None:
         self._owed_s = max(0.0, self._owed_s - self._rate.allowance_s(size_bytes))
+
+
+class RightOfWay:
+    """Whether deltas have the link, so that a keyframe must wait.
+
+    Not for ever, though: a region that has nothing gains nothing from deltas. After `patience_s`
+    without a break, the keyframe moves on by one piece.
+    """
+
+    def __init__(self, patience_s: float) -> None:
+        self.open_deltas = 0
+        self._patience_s = patience_s
+        self._taken_at_s = self._free_at_s = -math.inf
+
+    def is_taken(self, now_s: float) -> bool:
+        return self._is_wanted(now_s) and now_s - self._taken_at_s < self._patience_s
+
+    def begin_delta(self, now_s: float) -> None:
+        if not self._is_wanted(now_s):
+            self._taken_at_s = now_s
+        self.open_deltas += 1
+
+    def end_delta(self, now_s: float) -> None:
+        self.open_deltas -= 1
+        self._free_at_s = now_s + _DELTA_GAP_S
+
+    def keyframe_moved(self, now_s: float) -> None:
+        self._taken_at_s = now_s
+
+    def _is_wanted(self, now_s: float) -> bool:
+        return self.open_deltas > 0 or now_s < self._free_at_s
 
 
 @dataclass(slots=True)

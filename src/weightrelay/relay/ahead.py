@@ -23,8 +23,11 @@ from weightrelay.relay.drafts import Drafts
 from weightrelay.relay.heads import Heads
 
 # Most of the pieces that are being fetched ahead wait for a sibling, or for their turn on the link.
-_AHEAD_PER_CROSSING = 4
+# A delta's are so small that a fast link holds a thousand.
+_DELTA_WIDTH = 2048
+_SENT_KEYFRAME_WIDTH = 128
 _KEYFRAME_WIDTH = 4
+_NOT_YET_DUE = 64  # Each of these is woken by all news.
 _STREAM_AGAIN_S = 0.25
 _LOOK_AGAIN_S = 5.0
 
@@ -45,7 +48,6 @@ class Ahead:
         siblings = [relay.address for relay in cluster.relays_of(node.region) if relay != node]
         self._siblings = Peers(Sources(client, siblings))
         self._send_every = cluster.settings.send_keyframe_every
-        self._width = _AHEAD_PER_CROSSING * cluster.settings.link_width
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[tuple[Attempt, bool]] = set()
         self._streamed: Attempt | None = None
@@ -69,19 +71,21 @@ class Ahead:
 
     async def _fetch_draft(self) -> None:
         """Each piece as it reaches the stores, unless the link has older deltas to carry."""
+        waiting = asyncio.Semaphore(_NOT_YET_DUE)
 
         def is_due() -> bool:
             draft, level = self._drafts.live, self._level_version == self._heads.state.version
             return draft is not None and level and draft.attempt != self._streamed
 
         async def fetch(item: Item) -> None:
-            await self._drafts.until_due(item)
+            async with waiting:
+                await self._drafts.until_due(item)
             await self._depot.obtain(item)
 
         await self._heads.changes.until(is_due)
         if draft := self._drafts.live:
             try:
-                await each(draft.items, fetch, width=self._width)
+                await each(draft.items, fetch, width=min(_DELTA_WIDTH, len(draft.items)))
                 self._streamed = draft.attempt
             except Missing:  # It has stalled, or will never be committed.
                 await asyncio.sleep(_STREAM_AGAIN_S)
@@ -94,7 +98,7 @@ class Ahead:
         for manifest in await manifests_after(self._depot, state.keyframes[-1].version, head):
             if manifest.version > self._heads.state.keyframes[-1].version:
                 is_new = manifest.version > self._heads.first_version
-                await self._fetch(Step(manifest), self._width, may_cross=is_new)
+                await self._fetch(Step(manifest), _DELTA_WIDTH, may_cross=is_new)
         self._level_version = state.version
         self._heads.changes.announce()
 
@@ -103,7 +107,8 @@ class Ahead:
         step = Step(await named_manifest(self._depot, keyframe.entry), keyframe.folded)
         is_new = keyframe.version > self._heads.first_version
         sent = not keyframe.folded or is_sent(state, keyframe.version, self._send_every)
-        width = _KEYFRAME_WIDTH if keyframe.folded else self._width
+        folded_width = _SENT_KEYFRAME_WIDTH if is_new and sent else _KEYFRAME_WIDTH
+        width = folded_width if keyframe.folded else _DELTA_WIDTH
         await self._fetch(step, width, may_cross=is_new and sent)
 
     async def _fetch(self, step: Step, width: int, *, may_cross: bool) -> None:
@@ -111,7 +116,7 @@ class Ahead:
         if key in self._fetched:
             return
         missing = await in_thread(None, self._depot.archive.missing, step)
-        upstream = None if may_cross else self._siblings
+        upstream, width = None if may_cross else self._siblings, min(width, len(missing))
         with contextlib.suppress(*(() if may_cross else (Missing, Unavailable))):
             await each(missing, lambda item: self._depot.obtain(item, upstream), width=width)
             self._fetched.add(key)

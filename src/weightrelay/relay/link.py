@@ -8,10 +8,13 @@ form a ring, and nobody has to be elected.
 A sibling that looks healthy and doesn't deliver is given up on: see `protocol.patience`. That may
 be a mistake. So a relay that has given up on all before it, and thus waits for none of them, lets
 them wait for it instead, and the piece still crosses once.
+
+Deltas and sent keyframes have lanes of their own, and the keyframes' stops while a delta is about.
 """
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable, Iterator
 
 from prometheus_client import Counter
@@ -19,16 +22,18 @@ from prometheus_client import Counter
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, RegionNode
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.client import Client, Sources, rotated
+from weightrelay.io.client import Client, rotated
 from weightrelay.io.remote import get_item
-from weightrelay.io.tasks import Budget, Changes, cancel, logger, now_s
-from weightrelay.protocol.patience import Debt, LinkRate
+from weightrelay.io.tasks import Budget, cancel, logger, now_s
+from weightrelay.protocol.patience import Debt, LinkRate, RightOfWay
+from weightrelay.protocol.window import RateLimit
+from weightrelay.relay.lane import Lane, Turn
 
 LINK_BYTES = Counter("weightrelay_link_bytes", "Bytes fetched over the region's link.", ["kind"])
 
-_DELTA_LANE_BYTES = 48 << 20
-_KEYFRAME_LANE_BYTES = 32 << 20
-_GRACE_S = 5.0  # A sibling needs 3.5 s to give up on a frozen store.
+_SIBLING_BYTES = 48 << 20
+_SIBLING_REQUESTS = 16
+_GRACE_S = 5.0  # A sibling needs 2.5 s to give up on a frozen store.
 _TICK_S = 0.1
 
 
@@ -69,21 +74,23 @@ class Link:
         self._client = client
         self._address = node.address
         self._relays = [relay.address for relay in cluster.relays_of(node.region)]
-        stores = [store.address for store in cluster.stores]
-        self._stores = Sources(client, stores, first=cluster.relays.index(node))
         self._yield_s = cluster.settings.cutoff_s
-        # Separate lanes, so that a delta never queues behind a keyframe, and waiting for a sibling
-        # never uses up the room that the sibling is waiting for.
-        sizes = {False: _DELTA_LANE_BYTES, True: _KEYFRAME_LANE_BYTES}
-        self._sibling_lanes = {folded: Budget(size) for folded, size in sizes.items()}
-        self._link_lanes = {folded: Budget(size) for folded, size in sizes.items()}
-        # Workers' requests start crossings too, so this is the one place that can bound them all.
-        self._crossings = {
-            folded: asyncio.Semaphore(cluster.settings.link_width) for folded in sizes
+        self._right_of_way = RightOfWay(self._yield_s)
+        limit_mbit_per_s = cluster.settings.link_limit_mbit_per_s.get(node.region, math.inf)
+        self._limit = RateLimit(limit_mbit_per_s * 1e6, len(self._relays))
+        stores = rotated([store.address for store in cluster.stores], cluster.relays.index(node))
+        self._lanes = {
+            False: Lane(client, stores, self._limit),
+            True: Lane(client, stores, self._limit, lambda: self._right_of_way.is_taken(now_s())),
         }
-        self._deltas_in_flight = 0
+        # Apart, so that a delta never queues behind a keyframe, and waiting for a sibling never
+        # uses up the room that the sibling is waiting for.
+        self._sibling_budgets = {
+            (folded, held): Budget(_SIBLING_BYTES)
+            for folded in self._lanes
+            for held in (False, True)
+        }
         self._taken_on: set[Item] = set()
-        self._changes = Changes()
         self._rate = LinkRate()
         self._open_crossings = 0
         self._metered_at_s = 0.0
@@ -99,24 +106,30 @@ class Link:
         """Counts ticks and not the clock, so that a pause of this relay is nobody's debt."""
         await asyncio.sleep(_TICK_S)
         for (sibling, folded), account in self._accounts.items():
-            if account.tick(idle=not (self._open_crossings or (folded and self._deltas_in_flight))):
+            busy = self._open_crossings or (folded and self._right_of_way.open_deltas)
+            if account.tick(idle=not busy):
                 logger.warning("passing over %s, which is far slower than the link", sibling)
+        if self._open_crossings:  # One that is merely slow may still be using its share.
+            self._limit.relays = sum(not self._client.is_suspect(relay) for relay in self._relays)
 
     async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
-        folded = _is_folded(item)
         earlier, later = self._siblings(item)
-        with self._counted(folded):
-            if earlier:
-                async with self._sibling_lanes[folded].claim(size_bytes):
-                    if await self._from_siblings(earlier, item, size_bytes, take, held=False):
+        with self._counted(item):
+            for may_think_again in (True, False):
+                if await self._from_siblings(earlier, item, size_bytes, take, held=False):
+                    return
+                given_up = [sibling for sibling in earlier if not self._trusts(sibling, item)]
+                async with self._lanes[_is_folded(item)].turn(item, size_bytes) as turn:
+                    # The line can be long, and a sibling may have come back meanwhile.
+                    if may_think_again and any(self._trusts(each, item) for each in given_up):
+                        continue
+                    self._taken_on.add(item)
+                    try:
+                        if not await self._from_siblings(later, item, size_bytes, take, held=True):
+                            await self._cross(turn, item, take)
                         return
-            async with self._link_lanes[folded].claim(size_bytes):
-                self._taken_on.add(item)
-                try:
-                    if not await self._from_siblings(later, item, size_bytes, take, held=True):
-                        await self._cross(item, take, folded)
-                finally:
-                    self._taken_on.discard(item)
+                    finally:
+                        self._taken_on.discard(item)
 
     def fetches_alone(self, item: Item) -> bool:
         earlier, _ = self._siblings(item)
@@ -139,27 +152,29 @@ class Link:
         *,
         held: bool,
     ) -> bool:
+        folded = _is_folded(item)
+        claim_bytes = max(size_bytes, _SIBLING_BYTES // _SIBLING_REQUESTS)
         for sibling in siblings:
-            account = self._accounts[sibling, _is_folded(item)]
-            if not (self._client.is_suspect(sibling) or account.debt.is_overdue):
-                with contextlib.suppress(WeightRelayError):
-                    request = get_item(self._client, sibling, item, take, held=held)
-                    await account.await_delivery(request, size_bytes)
-                    return True
+            async with self._sibling_budgets[folded, held].claim(claim_bytes):
+                if self._trusts(sibling, item):
+                    with contextlib.suppress(WeightRelayError):
+                        request = get_item(self._client, sibling, item, take, held=held)
+                        await self._accounts[sibling, folded].await_delivery(request, size_bytes)
+                        return True
         return False
 
-    async def _cross(self, item: Item, take: Callable[[bytearray], None], folded: bool) -> None:
-        def count_and_take(data: bytearray) -> int:
+    def _trusts(self, sibling: str, item: Item) -> bool:
+        debt = self._accounts[sibling, _is_folded(item)].debt
+        return not (self._client.is_suspect(sibling) or debt.is_overdue)
+
+    async def _cross(self, turn: Turn, item: Item, take: Callable[[bytearray], None]) -> None:
+        folded = _is_folded(item)
+
+        def count_and_take(data: bytearray) -> None:
             LINK_BYTES.labels("keyframe" if folded else "version").inc(len(data))
             take(data)
-            return len(data)
 
-        if folded:  # Not for ever, though: a region that has nothing gains nothing from deltas.
-            await self._changes.until(lambda: not self._deltas_in_flight, self._yield_s)
-        async with self._crossings[folded]:
-            await self._metered(
-                self._stores.in_turn(lambda at: get_item(self._client, at, item, count_and_take))
-            )
+        await self._metered(self._lanes[folded].cross(turn, item, count_and_take))
 
     async def _metered(self, crossing: Awaitable[int]) -> None:
         if not self._open_crossings:
@@ -172,13 +187,16 @@ class Link:
             self._open_crossings -= 1
 
     @contextlib.contextmanager
-    def _counted(self, folded: bool) -> Iterator[None]:
-        self._deltas_in_flight += not folded
+    def _counted(self, item: Item) -> Iterator[None]:
+        if _is_folded(item):
+            yield
+            self._right_of_way.keyframe_moved(now_s())
+            return
+        self._right_of_way.begin_delta(now_s())
         try:
             yield
         finally:
-            self._deltas_in_flight -= not folded
-            self._changes.announce()
+            self._right_of_way.end_delta(now_s())
 
 
 def _is_folded(item: Item) -> bool:

@@ -1,0 +1,166 @@
+"""Many GETs on one connection, each sent without waiting for the reply to the last (HTTP/1.1).
+
+A long link holds a thousand small pieces, and aiohttp's client would need a connection for each.
+Here they share one, arrive in order, and are decrypted straight into the buffer that is returned.
+"""
+
+import asyncio
+import contextlib
+import re
+import socket
+import ssl
+from collections.abc import Awaitable, Callable
+from typing import cast
+
+from weightrelay.io.transport import connect
+
+# Told how many bytes have just been read. No more are read until it returns.
+Pace = Callable[[int], Awaitable[None]]
+
+_HEAD = re.compile(rb"HTTP/1\.1 ([0-9]{3}).*?\r\ncontent-length: *([0-9]{1,12})\r\n", re.I | re.S)
+_HEAD_BYTES = 4096
+_LEAST_READ_BYTES, _MOST_READ_BYTES = 16 << 10, 1 << 20
+_SCRATCH_BYTES = 64 << 10
+
+
+class Pipeline:
+    """One connection, made by the first request. A request that fails or is cancelled takes the
+    others with it, since their replies stand behind its own."""
+
+    def __init__(self, address: str, tls: ssl.SSLContext | None, host_name: str) -> None:
+        self.address, self.tls = address, tls
+        self._host_name = host_name
+        self._stream = _Stream()
+        self._connecting = asyncio.Lock()
+        self._reading = asyncio.Lock()  # It is fair, so replies are read in the order asked.
+        self._open_requests = 0
+        self._retired = False
+        self._window_bytes = 0
+
+    @property
+    def is_closed(self) -> bool:
+        return self._stream.is_lost
+
+    async def get(self, path: str, limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
+        """Returns the status and the body, or raises OSError."""
+        self._open_requests += 1
+        try:
+            async with self._connecting:
+                if not (self._stream.transport or self.is_closed):
+                    await connect(self._stream, self.address, self.tls, self._host_name)
+            self._stream.write(f"GET {path} HTTP/1.1\r\nHost: {self.address}\r\n\r\n".encode())
+            async with self._reading:
+                return await self._read_reply(limit_bytes, pace)
+        except BaseException:
+            self.close()
+            raise
+        finally:
+            self._open_requests -= 1
+            if self._retired:
+                self.retire()
+
+    def set_window(self, size_bytes: int) -> None:
+        """Bounds what the other end may have on its way. What it was allowed still comes."""
+        self._window_bytes = size_bytes
+        if self._stream.transport and not self.is_closed:
+            with contextlib.suppress(OSError):
+                connection = self._stream.transport.get_extra_info("socket")
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, size_bytes)
+
+    def retire(self) -> None:
+        """Closes it once its requests have been answered."""
+        self._retired = True
+        if not self._open_requests:
+            self.close()
+
+    def close(self) -> None:
+        self._stream.abort()
+
+    async def _read_reply(self, limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
+        head = _HEAD.match(await self._stream.read_head())
+        if head is None or int(head[2]) > limit_bytes:
+            raise ConnectionAbortedError("its reply is malformed, or too long")
+        body = bytearray(int(head[2]))
+        unread = memoryview(body)
+        while unread:
+            # In small steps beside the window, or a paced flow would come in bursts.
+            step_bytes = min(max(self._window_bytes // 16, _LEAST_READ_BYTES), _MOST_READ_BYTES)
+            size_bytes = await self._stream.read_into(unread[:step_bytes])
+            unread = unread[size_bytes:]
+            await pace(size_bytes)
+        return int(head[1]), body
+
+
+class _Stream(asyncio.BufferedProtocol):
+    """Reads into its caller's buffer. With none given, it reads a little ahead, and stops."""
+
+    def __init__(self) -> None:
+        self.transport: asyncio.Transport | None = None
+        self.is_lost = False
+        self._target: memoryview | None = None
+        self._filled_bytes = 0
+        self._scratch = memoryview(bytearray(_SCRATCH_BYTES))
+        self._early = bytearray()  # what came before anybody asked
+        self._news = asyncio.Event()
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        if self.is_lost:
+            self.transport.abort()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.is_lost = True
+        self._news.set()
+
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._target or self._scratch
+
+    def buffer_updated(self, nbytes: int) -> None:
+        assert self.transport is not None
+        if self._target:
+            self._target = self._target[nbytes:]
+            self._filled_bytes += nbytes
+        else:
+            self._early += self._scratch[:nbytes]
+            if nbytes < _SCRATCH_BYTES:  # Or more may be waiting, which a pause would strand.
+                self.transport.pause_reading()
+        self._news.set()
+
+    def abort(self) -> None:
+        if self.transport and not self.is_lost:
+            self.transport.abort()
+        self.connection_lost(None)
+
+    def write(self, data: bytes) -> None:
+        self._open_transport().write(data)
+
+    async def read_head(self) -> bytes:
+        while (end := self._early.find(b"\r\n\r\n")) < 0 and len(self._early) < _HEAD_BYTES:
+            await self._await_news()
+        head = bytes(self._early[: end + 4])
+        del self._early[: end + 4]
+        return head
+
+    async def read_into(self, target: memoryview) -> int:
+        self._filled_bytes = early_bytes = min(len(target), len(self._early))
+        target[:early_bytes] = self._early[:early_bytes]
+        del self._early[:early_bytes]
+        self._target = target[early_bytes:]
+        try:
+            if self._target:
+                await self._await_news()
+        finally:
+            self._target = None
+        if not (self._early or self.is_lost):
+            self._open_transport().resume_reading()
+        return self._filled_bytes
+
+    async def _await_news(self) -> None:
+        self._news.clear()
+        self._open_transport().resume_reading()
+        await self._news.wait()
+
+    def _open_transport(self) -> asyncio.Transport:
+        if self.is_lost or self.transport is None:
+            raise ConnectionResetError("the connection was lost")
+        return self.transport
