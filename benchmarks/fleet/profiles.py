@@ -42,6 +42,7 @@ class Profile:
     # Links and NICs are this much faster until the fleet has version 1, which is then no figure.
     first_speedup: float = 10.0
     settings: Settings = SETTINGS
+    worst_over_median: float | None = None  # a limit on time-to-fleet, where one is promised
 
     @property
     def nics_bits_per_s(self) -> dict[Role, float]:
@@ -64,7 +65,13 @@ PROFILES = {
     profile.name: profile
     for profile in (
         # One fiftieth of the job, with one core standing for fifty.
-        Profile(name="standin", size_bytes=2_800_000_000, link_bits_per_s=200e6, workers=3),
+        Profile(
+            name="standin",
+            size_bytes=2_800_000_000,
+            link_bits_per_s=200e6,
+            workers=3,
+            worst_over_median=1.5,
+        ),
         # Fan-out and control traffic.
         Profile(
             name="fleet900",

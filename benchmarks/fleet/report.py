@@ -355,8 +355,8 @@ def _limits(run: Run, result: Figures) -> Figures:
     if run.head >= 2 * run.profile.settings.send_keyframe_every:
         sent = result["sent_keyframes"]
         rows["keyframes_that_did_not_cross"] = (int(not (sent and sent["crossed"])), 0)
-    if run.profile.name == "standin":
-        rows["worst_time_over_median"] = (time_s["worst"] / time_s["median"], 1.5)
+    if most := run.profile.worst_over_median:
+        rows["worst_time_over_median"] = (time_s["worst"] / time_s["median"], most)
     return {name: limit(*pair) for name, pair in rows.items()}
 
 

@@ -20,6 +20,7 @@ from benchmarks.fleet.weights import Replay, Synthetic
 from weightrelay.errors import BadConfig, Stale, Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
+from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import LogState
 from weightrelay.worker.attachment import Attachment
 
@@ -134,7 +135,10 @@ class Run:
             inexact.append("trainer")
         if not last:
             self.load_next(number + 1)
-        time.sleep(max(max(serving_since.values()) + self.profile.rest_s - time.monotonic(), 0))
+        # A publish that came sooner after the last would only wait for its turn to commit.
+        turn_at = published.returned_at + self.profile.settings.spacing_s * DRIFT_MARGIN
+        rested_at = max(serving_since.values()) + self.profile.rest_s
+        time.sleep(max(rested_at - time.monotonic(), turn_at - time.monotonic(), 0))
         spent, log = self.read_counters() - before, read_log(self.cluster)
         load = os.getloadavg()[0]
         done = Round(published, event, changed, serving_since, pause_s, inexact, spent, log, load)
