@@ -41,6 +41,7 @@ def _fleet_run(result: Figures) -> Iterator[Case]:
         workers=(profile["workers"],) * regions,
         round_trips_s=tuple(profile["round_trips_s"]),
         relays=profile["relays"],
+        fault="churn" if profile.get("churn") else "healthy",
         window=cores.get("worker", 1) + AHEAD,
         link_bits_per_s=profile["link_bits_per_s"],
         nic_bits_per_s=nics.get("worker", 25e9),

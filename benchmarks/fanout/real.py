@@ -27,7 +27,7 @@ from weightrelay.local.topology import plan_hosts
 
 MODEL_BYTES, CHANGED = 28_000_000, 0.25  # a delta of about 2 MB
 NIC_BITS_PER_S, LINK_BITS_PER_S, ROUND_TRIP_S = 32e6, 1e9, 0.002
-WARM_UPS = 2  # the keyframe, and a delta that opens the connections
+WARM_UPS = 2  # the keyframe, before the NICs are shaped, and one delta after
 REST_S = Settings().spacing_s * 1.05
 TIMEOUT_S = 120.0
 
@@ -48,7 +48,7 @@ def run_workers(
     workers: int, shape: Shape, versions: int, seed: int
 ) -> tuple[Figures, list[bytes]]:
     """Returns the deltas too."""
-    network, synth = _network(), Synth(MODEL_BYTES, CHANGED, seed)
+    network, synth = Namespaces(LINK_BITS_PER_S, (ROUND_TRIP_S,)), Synth(MODEL_BYTES, CHANGED, seed)
     trials, deltas = [], list[bytes]()
     with (
         tempfile.TemporaryDirectory() as folder,
@@ -64,21 +64,27 @@ def run_workers(
             deltas.append(b"".join(p.read_bytes() for p in pieces_of(local, "store-1", number)))
             return done_s - began_s, len(deltas[-1])
 
-        for _ in range(WARM_UPS + versions):
-            trials.append(_trial(network, workers, publish))
+        for index in range(WARM_UPS + versions):
+            if index == 0:
+                publish()
+                _shape_nics(network, workers)
+            else:
+                trials.append(_trial(network, workers, publish))
             rested_s = time.monotonic() + REST_S
             _check_workers(local, synth)
             synth.step()
             time.sleep(max(rested_s - time.monotonic(), 0))
-    return _figures(workers, trials[WARM_UPS:]) | {"shape": asdict(shape)}, deltas[WARM_UPS:]
+    return _figures(workers, trials[-versions:]) | {"shape": asdict(shape)}, deltas[-versions:]
 
 
 def run_torrent(workers: int, deltas: list[bytes], seed: int) -> Figures:
     from benchmarks.alternatives.torrent import Tuning, spread  # libtorrent is optional
 
-    network, chance, hosts = _network(), random.Random(seed), plan_hosts(1, workers)
+    network = Namespaces(LINK_BITS_PER_S, (ROUND_TRIP_S,))
+    chance, hosts = random.Random(seed), plan_hosts(1, workers)
     relays = [host.name for host in hosts if host.role == "relay"]
     with network.open("torrent", hosts) as placements:
+        _shape_nics(network, workers)
         ips = {host.name: placements[host.name].ip for host in hosts if host.region}
 
         def send(delta: bytes) -> Callable[[], tuple[float, int]]:
@@ -88,9 +94,10 @@ def run_torrent(workers: int, deltas: list[bytes], seed: int) -> Figures:
     return _figures(workers, trials) | {"tuning": asdict(Tuning())}
 
 
-def _network() -> Namespaces:
-    nic = NIC_BITS_PER_S
-    return Namespaces(LINK_BITS_PER_S, (ROUND_TRIP_S,), {"relay": nic, "worker": nic})
+def _shape_nics(network: Namespaces, workers: int) -> None:
+    for host in plan_hosts(1, workers):
+        if host.region:
+            network.shape_nic(host.name, NIC_BITS_PER_S)
 
 
 def _trial(network: Namespaces, workers: int, send: Callable[[], tuple[float, int]]) -> Trial:
