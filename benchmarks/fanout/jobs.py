@@ -3,7 +3,7 @@
 from dataclasses import dataclass, replace
 from typing import Literal
 
-from weightrelay.codec.piece import plan_spans
+from weightrelay.codec.piece import plan_delta_pieces
 from weightrelay.local.synth_model import model_layout
 from weightrelay.weights.hashing import HASH_BYTES
 
@@ -63,7 +63,7 @@ class Job:
 def scaled(model_bytes: int, encode_s: float, apply_s: float) -> Job:
     """The full job, with every link and NIC shrunk with the model."""
     layout, link_bits_per_s = model_layout(model_bytes), 10e9 * model_bytes / 140e9
-    pieces = len(plan_spans(layout))
+    pieces = len(plan_delta_pieces(layout))
     return Job(
         delta_bytes=DELTA_SHARE * model_bytes,
         manifest_bytes=HASH_BYTES * layout.chunk_count + 42 * pieces + len(layout.encoded) / 8,

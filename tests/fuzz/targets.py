@@ -33,6 +33,7 @@ from weightrelay.io.etcd import Log
 from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import catchup, freshness, heads, log, messages, retention
+from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
 from weightrelay.weights.arrays import as_array
@@ -237,7 +238,7 @@ def manifest(fuzz: Mutator) -> None:
     decoded = Manifest(forged_manifest(fuzz, real))
     assert messages.decode(messages.encode(decoded.entry), Entry) == decoded.entry
     for each in decoded.layout.chunks:
-        assert each.index in decoded.spans[decoded.piece_of(each.index)]
+        assert each.index in decoded.piece_chunks[Step(decoded).piece_of(each.index)]
         assert decoded.hash_at(each.key)
 
 

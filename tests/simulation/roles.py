@@ -341,7 +341,7 @@ class RealFleet(Fleet):
     def copies(self, step: Step) -> int:
         items = [
             f"{step.manifest.attempt}/manifest",
-            *map(str, step.manifest.piece_names(folded=step.folded)),
+            *map(str, step.pieces()),
         ]
         return min(
             sum(self._disks.is_durable(self._folder(store) / "attempts" / item) for store in STORES)

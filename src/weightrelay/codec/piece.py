@@ -4,6 +4,7 @@ import re
 import struct
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import lru_cache
 from itertools import accumulate, pairwise
 
 import msgspec
@@ -16,10 +17,13 @@ MAGIC = b"WRP1"
 # magic, attempt (version, fence, nonce), index, folded, first chunk, chunk count
 _HEADER = struct.Struct("<4sQQQIBII")
 
-# A piece covers at most this much of the weights, so even a keyframe's is cheap to hold.
+# A span is a run of chunks that a thread codes at one go. A keyframe's piece holds one, so that it
+# is cheap to keep in memory. A delta's holds several, since each piece costs every node a request.
 MAX_SPAN_BYTES = 16 << 20
 MAX_SPAN_CHUNKS = 4096
-MAX_PIECE_BYTES = MAX_SPAN_BYTES + CHUNK_BYTES
+MAX_PIECE_SPANS = 8
+MAX_PIECE_BYTES = MAX_PIECE_SPANS * MAX_SPAN_BYTES + CHUNK_BYTES
+_LEAST_DELTA_PIECES = 64  # With fewer, the stages would overlap less.
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -105,7 +109,7 @@ def decode_piece(data: bytes | memoryview) -> Piece:
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
     _, version, fence, nonce, index, folded, first, count = _HEADER.unpack_from(body)
     table_end = _HEADER.size + 4 * count
-    if folded > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
+    if folded > 1 or count > MAX_PIECE_SPANS * MAX_SPAN_CHUNKS or table_end > len(body):
         raise Corrupt("a piece has a malformed header")
     sizes = struct.unpack_from(f"<{count}I", body, _HEADER.size)
     edges = list(accumulate(sizes, initial=table_end))
@@ -117,7 +121,7 @@ def decode_piece(data: bytes | memoryview) -> Piece:
 
 
 def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
-    """The chunks of each piece. A small model gets smaller pieces, so that stages still overlap."""
+    """A small model gets smaller spans, so that stages still overlap."""
     limit_bytes = min(MAX_SPAN_BYTES, max(2 * CHUNK_BYTES, layout.size_bytes // 32))
     start, stop, _ = within.indices(layout.chunk_count)
     edges, size_bytes = [start], 0
@@ -127,3 +131,16 @@ def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
             edges.append(chunk.index)
             size_bytes = chunk.size_bytes
     return [range(a, b) for a, b in pairwise([*edges, stop]) if a < b]
+
+
+@lru_cache(maxsize=4)
+def all_spans(layout: Layout) -> list[range]:
+    return plan_spans(layout)
+
+
+def plan_delta_pieces(layout: Layout, within: slice = slice(None)) -> list[range]:
+    spans = plan_spans(layout, within)
+    count = layout.size_bytes // (_LEAST_DELTA_PIECES * MAX_SPAN_BYTES)
+    count = min(max(count, 1), MAX_PIECE_SPANS)
+    groups = (spans[start : start + count] for start in range(0, len(spans), count))
+    return [range(group[0].start, group[-1].stop) for group in groups]

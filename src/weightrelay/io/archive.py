@@ -53,11 +53,11 @@ class Archive:
 
     def missing(self, step: Step) -> list[PieceName]:
         held = set(_names_in(self._root / str(step.manifest.attempt)))
-        names = step.manifest.piece_names(folded=step.folded)
+        names = step.pieces()
         return [name for name in names if name.leaf not in held]
 
     def size_bytes(self, step: Step) -> int:
-        names = step.manifest.piece_names(folded=step.folded)
+        names = step.pieces()
         return sum(self._path(name).stat().st_size for name in names)
 
     def length(self, item: Item) -> int:

@@ -115,7 +115,10 @@ class DeltaFile:
         self._file.read_into(data, self._starts_bytes[index])
         with self._blame():
             piece = decode_piece(data)
-            if piece.sealed.checksum != info.checksum or piece.span != self.manifest.spans[index]:
+            if (
+                piece.sealed.checksum != info.checksum
+                or piece.span != self.manifest.piece_chunks[index]
+            ):
                 raise Corrupt("a piece is not the one that its manifest names")
         return piece
 

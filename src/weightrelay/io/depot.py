@@ -6,6 +6,7 @@ must reach the disk.
 
 import asyncio
 import contextlib
+import math
 import threading
 from collections import deque
 from collections.abc import Callable
@@ -48,6 +49,7 @@ from weightrelay.io.remote import (
 from weightrelay.io.server import Handler
 from weightrelay.io.tasks import Budget, SingleFlight, background_pool, core_count, in_thread, now_s
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe
+from weightrelay.protocol.fanout import RESTED_S
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.retention import is_garbage
@@ -57,6 +59,7 @@ T = TypeVar("T")
 FOLD_THREADS = min(4, core_count())
 _SPILL_BYTES = 64 << 20
 _SCRUB_DUTY = 0.05
+_RECENT_ITEMS = 512
 
 
 class Upstream(Protocol):
@@ -124,6 +127,7 @@ class Depot:
         self._may_fold = may_fold
         self._spill = None if archive.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
+        self._kept_at_s: dict[Item, float] = {}  # the last few to be fetched
         self._removing = asyncio.Lock()
         self._flights = SingleFlight[Item, None]()
         self._fold_pool = background_pool(FOLD_THREADS)
@@ -163,11 +167,11 @@ class Depot:
         if not self._holds(item):
             await self._flights.join(item, lambda: self._acquire(item, upstream or self._upstream))
 
-    def is_at_hand(self, item: Item) -> bool:
-        """If not, it is sent for."""
+    def has_rested(self, item: Item) -> bool:
+        """Whether it has been here for a while. If it isn't here, it is sent for."""
         if not (held := self._holds(item)):
             self._flights.start(item, lambda: self._acquire(item, self._upstream))
-        return held
+        return held and now_s() - self._kept_at_s.get(item, -math.inf) >= RESTED_S
 
     # Upkeep.
 
@@ -238,7 +242,7 @@ class Depot:
             size_bytes, check = self._draft_piece_bytes(), partial(self._open_signed_piece, item)
         else:
             step = Step(await self.manifest(item.attempt), item.folded)
-            if item.index >= len(step.manifest.pieces):
+            if item.index >= len(step.piece_chunks):
                 raise Missing(f"there is no piece {item}")
             if item.folded and (route := await self._fold_route(step, item.index)):
                 await self._fold(route, step, item.index)
@@ -256,6 +260,9 @@ class Depot:
         await upstream.fetch(item, size_bytes, take)
         if failures:
             raise failures[0]
+        self._kept_at_s[item] = now_s()
+        if len(self._kept_at_s) > _RECENT_ITEMS:
+            del self._kept_at_s[next(iter(self._kept_at_s))]
 
     async def _fold_route(self, step: Step, index: int) -> Route | None:
         """The way to fold this piece from an older keyframe, if that keyframe is held here."""
@@ -267,7 +274,7 @@ class Depot:
         older = route.steps[0]
         chunks = target.layout.chunks[target.spans[index].start : target.spans[index].stop]
         found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
-        needed = {older.piece(older.manifest.piece_of(chunk.index)) for chunk in found}
+        needed = {older.piece(older.piece_of(chunk.index)) for chunk in found}
         return route if all(map(self._holds, needed)) else None
 
     async def _fold(self, route: Route, step: Step, index: int) -> None:

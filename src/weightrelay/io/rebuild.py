@@ -100,7 +100,12 @@ class Rebuilder:
                 if made != target.chunk_hash(slot.chunk.index)
             ]
 
-        async with self._memory.claim(sum(step.size_bytes(index) for step, index in wanted)):
+        # Fills that go on side by side share a piece that is wider than their slots.
+        size_bytes = sum(
+            step.size_bytes(index) * min(1, len(slots) / len(step.piece_chunks[index]))
+            for step, index in wanted
+        )
+        async with self._memory.claim(int(size_bytes)):
             await each(wanted, fetch, width=min(4, len(wanted)))
             bad = await in_thread(self._pool, apply)
             pieces.clear()

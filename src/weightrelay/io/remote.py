@@ -9,11 +9,19 @@ from aiohttp import web
 from prometheus_client import Counter
 
 from weightrelay.codec.chunk import decode_chunk
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, Piece, PieceName, decode_piece
+from weightrelay.codec.piece import (
+    MAX_PIECE_BYTES,
+    MAX_SPAN_BYTES,
+    Attempt,
+    Item,
+    Piece,
+    PieceName,
+    decode_piece,
+)
 from weightrelay.errors import Corrupt
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring
-from weightrelay.io.tasks import in_thread
+from weightrelay.io.tasks import SingleFlight, in_thread
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, Manifest
 from weightrelay.weights.hashing import hash_chunk
@@ -22,6 +30,8 @@ from weightrelay.weights.layout import CHUNK_BYTES
 T = TypeVar("T")
 
 SENT_BYTES = Counter("weightrelay_sent_bytes", "Bytes of pieces and manifests served.")
+
+_RECENT_BYTES = 128 << 20
 
 ITEM_PATHS = ("/manifests/{attempt}", "/pieces/{attempt}/{leaf}")
 # Would the node send this at once, if it were asked?
@@ -35,12 +45,25 @@ class Remote:
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources
+        # A piece of several spans is asked for once for each.
+        self._flights = SingleFlight[PieceName, Piece]()
+        self._recent: dict[PieceName, Piece] = {}
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         return await self._get(attempt, partial(open_manifest, self._sources.client.keys, attempt))
 
     async def piece(self, step: Step, index: int) -> Piece:
-        return await self._get(step.piece(index), partial(open_piece, step, index))
+        name = step.piece(index)
+
+        async def fetch() -> Piece:
+            return await self._get(name, partial(open_piece, step, index))
+
+        if step.manifest.layout.span_bytes(step.piece_chunks[index]) <= MAX_SPAN_BYTES:
+            return await fetch()
+        piece = self._recent[name] = self._recent.get(name) or await self._flights.join(name, fetch)
+        while sum(len(each.sealed.body) for each in self._recent.values()) > _RECENT_BYTES:
+            del self._recent[next(iter(self._recent))]
+        return piece
 
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         async def ask(address: str) -> memoryview:
@@ -124,7 +147,7 @@ def check_piece(step: Step, index: int, piece: Piece) -> None:
     """A folded piece isn't named by the manifest: only what it decodes to can vouch for it."""
     manifest = step.manifest
     named = step.folded or piece.sealed.checksum == manifest.pieces[index].checksum
-    if not named or piece.name != step.piece(index) or piece.span != manifest.spans[index]:
+    if not named or piece.name != step.piece(index) or piece.span != step.piece_chunks[index]:
         raise Corrupt(f"another piece came in place of {step.piece(index)}")
 
 

@@ -1,7 +1,9 @@
 """The cheapest way from the bits at hand to a version."""
 
+from bisect import bisect_right
 from collections.abc import Container
 from dataclasses import dataclass
+from operator import attrgetter
 from typing import NamedTuple
 
 from weightrelay.codec.piece import PieceName
@@ -18,13 +20,25 @@ class Step:
     manifest: Manifest
     folded: bool = False
 
+    @property
+    def piece_chunks(self) -> list[range]:
+        """Those of each piece. However the trainer cut its own, a folded one holds one span."""
+        return self.manifest.spans if self.folded else self.manifest.piece_chunks
+
+    def piece_of(self, chunk_index: int) -> int:
+        return bisect_right(self.piece_chunks, chunk_index, key=attrgetter("start")) - 1
+
+    def pieces(self) -> list[PieceName]:
+        return list(map(self.piece, range(len(self.piece_chunks))))
+
     def piece(self, index: int) -> PieceName:
         return PieceName(self.manifest.attempt, index, self.folded)
 
     def size_bytes(self, index: int) -> int:
         """Of one piece. A folded one has no recorded size, and is counted as if raw."""
-        manifest = self.manifest
-        return manifest.span_bytes(index) if self.folded else manifest.pieces[index].size_bytes
+        if self.folded:
+            return self.manifest.layout.span_bytes(self.manifest.spans[index])
+        return self.manifest.pieces[index].size_bytes
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,7 +57,7 @@ class Move(NamedTuple):
 
     @property
     def piece_index(self) -> int:
-        return self.step.manifest.piece_of(self.chunk_index)
+        return self.step.piece_of(self.chunk_index)
 
 
 def newest_keyframe(state: LogState, version: int) -> Keyframe:

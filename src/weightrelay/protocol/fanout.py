@@ -22,6 +22,8 @@ TOP_ROWS = 2
 ROWS_BELOW = 3  # each row
 SPARES = 2
 MAX_SEATS = 20_000
+# A node offers only what it has had for this long: a near thing is no reason to change feeders.
+RESTED_S = 0.5
 
 _HOST = r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?|\[[0-9A-Fa-f:.]+\]"
 Address = Annotated[str, msgspec.Meta(max_length=260, pattern=rf"^({_HOST}):[0-9]{{1,5}}\Z")]

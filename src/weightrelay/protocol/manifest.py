@@ -4,7 +4,6 @@ Each manifest names its base's manifest by checksum, so the one that the log nam
 whole chain behind it.
 """
 
-from bisect import bisect_right
 from collections.abc import Sequence
 from functools import cached_property, lru_cache
 from itertools import accumulate, pairwise
@@ -15,10 +14,10 @@ import msgspec
 from weightrelay.codec import envelope, packing
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
-    MAX_SPAN_BYTES,
+    MAX_PIECE_SPANS,
     MAX_SPAN_CHUNKS,
     Attempt,
-    PieceName,
+    all_spans,
 )
 from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES, hash_weights
@@ -81,8 +80,8 @@ class Manifest:
         self.layout: Layout = _decompress_layout(body.layout)
         self.chunk_hashes = body.chunk_hashes
         self.pieces = body.pieces
-        self._edges = list(accumulate((piece.chunk_count for piece in self.pieces), initial=0))
-        self.spans: list[range] = [range(start, end) for start, end in pairwise(self._edges)]
+        edges = accumulate((piece.chunk_count for piece in self.pieces), initial=0)
+        self.piece_chunks: list[range] = [range(start, end) for start, end in pairwise(edges)]
         self.size_bytes = sum(piece.size_bytes for piece in self.pieces)
         self._check()
 
@@ -110,6 +109,10 @@ class Manifest:
         before_bytes = self.base.total_bytes if self.base else 0
         return Entry(self.attempt, self.hash, self.sealed.checksum, before_bytes + self.size_bytes)
 
+    @property
+    def spans(self) -> list[range]:
+        return all_spans(self.layout)
+
     def chunk_hash(self, index: int) -> bytes:
         return self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES]
 
@@ -121,23 +124,15 @@ class Manifest:
         chunk = self.layout.find(key)
         return None if chunk is None else self.chunk_hash(chunk.index)
 
-    def piece_of(self, chunk_index: int) -> int:
-        return bisect_right(self._edges, chunk_index) - 1
-
-    def piece_names(self, *, folded: bool = False) -> list[PieceName]:
-        return [PieceName(self.attempt, index, folded) for index in range(len(self.pieces))]
-
-    def span_bytes(self, piece_index: int) -> int:
-        return self.layout.span_bytes(self.spans[piece_index])
-
     def _check(self) -> None:
-        count = self.layout.chunk_count
-        if len(self.chunk_hashes) != count * HASH_BYTES or self._edges[-1] != count:
+        count, covered = self.layout.chunk_count, sum(piece.chunk_count for piece in self.pieces)
+        if len(self.chunk_hashes) != count * HASH_BYTES or covered != count:
             raise Corrupt("malformed manifest: its chunks do not match its layout")
         if not all(
-            0 < piece.chunk_count <= MAX_SPAN_CHUNKS and 0 < piece.size_bytes <= MAX_PIECE_BYTES
+            0 < piece.chunk_count <= MAX_PIECE_SPANS * MAX_SPAN_CHUNKS
+            and 0 < piece.size_bytes <= MAX_PIECE_BYTES
             for piece in self.pieces
-        ) or any(self.span_bytes(index) > MAX_SPAN_BYTES for index in range(len(self.pieces))):
+        ) or any(self.layout.span_bytes(chunks) > MAX_PIECE_BYTES for chunks in self.piece_chunks):
             raise Corrupt("malformed manifest: a piece is empty or too large")
         if self.base and not (self.base.version < self.version and self.base.total_bytes < 1 << 62):
             raise Corrupt("malformed manifest: its base does not come before it")

@@ -14,7 +14,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from weightrelay.codec.piece import plan_spans
+from weightrelay.codec.piece import plan_delta_pieces, plan_spans
 from weightrelay.errors import BadWeights, Corrupt
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Chunk, Layout, Tensor
@@ -58,8 +58,11 @@ class _Shard(NamedTuple):
     ranks: tuple[int, ...]
 
 
-def make_plan(holdings: Sequence[Sequence[Holding]]) -> Plan:
-    """From each rank's holdings. Raises BadWeights unless they add up to whole tensors."""
+def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> Plan:
+    """From each rank's holdings. Raises BadWeights unless they add up to whole tensors.
+
+    A keyframe has smaller pieces than a delta, but each chunk has the same owner in both.
+    """
     by_name = defaultdict[str, dict[int, Holding]](dict)
     for rank, held in enumerate(holdings):
         for holding in held:
@@ -68,6 +71,9 @@ def make_plan(holdings: Sequence[Sequence[Holding]]) -> Plan:
     shards = {t.name: _tile(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
     parts = [_parts(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
     owners = _choose_owners(layout, parts, len(holdings))
+    if not delta:
+        cuts = ((plan_spans(layout, slice(it.start, it.stop)), owner) for it, owner in owners)
+        owners = [(span, owner) for spans, owner in cuts for span in spans]
 
     assignments = [Assignment(layout.encoded, [], []) for _ in holdings]
     for index, (span, owner) in enumerate(owners):
@@ -143,7 +149,7 @@ def _parts(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
 def _choose_owners(
     layout: Layout, parts: list[list[_Shard]], rank_count: int
 ) -> list[tuple[range, int]]:
-    """The chunks of each piece, and who codes them."""
+    """The chunks of each piece of a delta, and who codes them."""
 
     def holders(index: int) -> tuple[int, ...]:
         turn = index % len(parts[index])  # or the first rank would win every tie
@@ -153,7 +159,7 @@ def _choose_owners(
     candidates: dict[range, tuple[int, ...]] = {}
     for ranks, run in groupby(range(layout.chunk_count), holders):
         indexes = list(run)
-        spans = plan_spans(layout, slice(indexes[0], indexes[-1] + 1))
+        spans = plan_delta_pieces(layout, slice(indexes[0], indexes[-1] + 1))
         candidates |= dict.fromkeys(spans, ranks)
     owners, loads_bytes = {}, [0] * rank_count
     for span in sorted(candidates, key=lambda span: len(candidates[span])):  # least choice first

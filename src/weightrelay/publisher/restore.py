@@ -97,7 +97,7 @@ async def _upload_again(
     stores: Stores, old: Manifest, attempt: Attempt, sign: envelope.Sign
 ) -> Manifest:
     pieces = []
-    for index, span in enumerate(old.spans):
+    for index, span in enumerate(old.piece_chunks):
         name = PieceName(attempt, index)
         data = encode_piece(name, span.start, [UNCHANGED] * len(span), sign)
         pieces.append(PieceInfo(len(span), len(data), envelope.checksum_of(data)))

@@ -26,7 +26,6 @@ from weightrelay.protocol.messages import Secure
 from weightrelay.protocol.retention import fold_has_stalled
 from weightrelay.publisher.group import Group
 from weightrelay.publisher.letters import Offer, Version
-from weightrelay.publisher.ownership import Plan
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.team import Team
 from weightrelay.publisher.tensors import Tensors
@@ -61,28 +60,26 @@ class Session:
         self._share.close()
 
     async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
-        plan = await self._team.plan(Offer(labels.get("step"), tensors.holdings))
+        await self._team.muster(Offer(labels.get("step"), tensors.holdings))
         if not keyframe:
             try:
-                return await self._attempt(plan, tensors, labels, keyframe=False)
+                return await self._attempt(tensors, labels, keyframe=False)
             except Missing as error:
                 logger.warning("sending a keyframe, as the chain can't be had: %s", error)
-        return await self._attempt(plan, tensors, labels, keyframe=True)
+        return await self._attempt(tensors, labels, keyframe=True)
 
-    async def _attempt(
-        self, plan: Plan, tensors: Tensors, labels: dict[str, str], keyframe: bool
-    ) -> Version:
+    async def _attempt(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
         # Asked first, because failing later spoils the base, which then has to be fetched again.
         await self._witness_log()
         if self._fence_is_spent:
             await self._take_fence(self._timeout_s)
         state = await self._check_fence()
-        head = await self._recall(plan, state, keyframe)
+        head = await self._recall(state, keyframe)
 
         self._fence_is_spent = True
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
-            manifest = await self._upload(attempt, plan, tensors, head, labels)
+            manifest = await self._upload(attempt, tensors, head, labels)
             await self._stores.secure(Secure(attempt))
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
@@ -132,21 +129,17 @@ class Session:
         self._seen = state
         return state
 
-    async def _recall(self, plan: Plan, state: LogState, keyframe: bool) -> Entry | None:
+    async def _recall(self, state: LogState, keyframe: bool) -> Entry | None:
         """Returns the base that the ranks are ready to code against, if there is to be one."""
         has_stalled = fold_has_stalled(state, self._settings.keyframe_every)
         head = None if keyframe or has_stalled else state.head
-        await self._team.recall(plan, head)
+        await self._team.recall(head)
         return head
 
     async def _upload(
-        self,
-        attempt: Attempt,
-        plan: Plan,
-        tensors: Tensors,
-        base: Entry | None,
-        labels: dict[str, str],
+        self, attempt: Attempt, tensors: Tensors, base: Entry | None, labels: dict[str, str]
     ) -> Manifest:
+        plan = self._team.plan(delta=base is not None)
         alike = base.attempt if base and self._share.has_head_layout else None
         self._stores.announce(Draft(attempt, alike, plan.order))
         pieces, hashes = await self._team.upload(attempt, tensors)

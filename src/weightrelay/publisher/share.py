@@ -11,12 +11,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName, encode_piece
+from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import Changes, each, in_thread, logger, retry, together
-from weightrelay.protocol.catchup import newest_keyframe
+from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.group import Group
@@ -68,7 +68,8 @@ class Share:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
         own_bytes = sum(map(self._size_bytes, self._pieces))
-        outbox = _Outbox(_ROOM_BYTES + int(_ROOM_SHARE * own_bytes))
+        largest_bytes = int(_CODING_COST * max(map(self._size_bytes, self._pieces), default=0))
+        outbox = _Outbox(max(_ROOM_BYTES + int(_ROOM_SHARE * own_bytes), 3 * largest_bytes))
         report = Report({})
         is_second_try = tensors.released.is_set()  # The base is the only copy left.
 
@@ -77,7 +78,7 @@ class Share:
             await outbox.claim(claim_bytes)
             source = self._base if is_second_try else await self._borrow(index, tensors)
             name = PieceName(attempt, index)
-            data, hashes = await in_thread(self._pool, self._code, name, source)
+            data, hashes = await self._code(name, source)
             info = PieceInfo(len(self._pieces[index]), len(data), envelope.checksum_of(data))
             report.pieces[index] = info, hashes
             outbox.put(index, data, claim_bytes)
@@ -116,10 +117,21 @@ class Share:
         first, last = self._pieces[index][0], self._pieces[index][-1]
         return self._layout.span_bytes(range(first.index, last.index + 1))
 
-    def _code(self, name: PieceName, source: Readable) -> tuple[bytes, bytes]:
+    async def _code(self, name: PieceName, source: Readable) -> tuple[bytes, bytes]:
+        """Its spans are coded side by side, so that pieces are finished one after another."""
         chunks = self._pieces[name.index]
-        coded, hashes = self._base.advance(source, chunks, delta=self._is_delta)
-        return encode_piece(name, chunks[0].index, coded, self._sign), b"".join(hashes)
+        first = chunks[0].index
+        coded, hashes = [b""] * len(chunks), [b""] * len(chunks)
+
+        def advance(span: range) -> None:
+            part = slice(span.start - first, span.stop - first)
+            coded[part], hashes[part] = self._base.advance(
+                source, chunks[part], delta=self._is_delta
+            )
+
+        spans = plan_spans(self._layout, slice(first, first + len(chunks)))
+        await together(*(in_thread(self._pool, advance, span) for span in spans))
+        return await in_thread(None, encode_piece, name, first, coded, self._sign), b"".join(hashes)
 
     # The base.
 
@@ -143,12 +155,12 @@ class Share:
         await each(groups, fill, width=self._threads + 2)
 
     def _drop_all_but(self, head: Manifest) -> list[list[Chunk]]:
-        """Returns the head's chunks that are then lacking, grouped by its pieces."""
+        """Returns the head's chunks that are then lacking, a span at a time."""
         shared = list(filter(None, (head.layout.find(chunk.key) for chunk in self._chunks())))
         self._base.keep_only({chunk.key: head.chunk_hash(chunk.index) for chunk in shared})
-        groups = defaultdict[int, list[Chunk]](list)
+        groups, step = defaultdict[int, list[Chunk]](list), Step(head, folded=True)
         for chunk in filter(self._base.lacks, shared):
-            groups[head.piece_of(chunk.index)].append(chunk)
+            groups[step.piece_of(chunk.index)].append(chunk)
         return list(groups.values())
 
     # Edges. Each rank sends them, and takes them, in the order of the chunks: so none is stuck.

@@ -20,9 +20,10 @@ T = TypeVar("T")
 class Team:
     def __init__(self, group: Group, share: Share) -> None:
         self._group, self._share = group, share
-        self._planned: tuple[list[list[Holding]], Plan] | None = None
+        self._holdings: list[list[Holding]] = []
+        self._plans: dict[bool, Plan] = {}
 
-    async def plan(self, own: Offer) -> Plan:
+    async def muster(self, own: Offer) -> None:
         offers = [own, *await self._unless_one_fails(self._replies(Offer))]
         for rank, offer in enumerate(offers):
             if offer.step != own.step:
@@ -31,12 +32,18 @@ class Team:
                     " have every rank call publish each time"
                 )
         holdings = [offer.holdings for offer in offers]
-        if self._planned is None or self._planned[0] != holdings:
-            self._planned = holdings, make_plan(holdings)
-        return self._planned[1]
+        if holdings != self._holdings:
+            self._plans = {True: make_plan(holdings, delta=True)}
+            self._holdings = holdings
 
-    async def recall(self, plan: Plan, head: Entry | None) -> None:
+    def plan(self, *, delta: bool) -> Plan:
+        if delta not in self._plans:
+            self._plans[delta] = make_plan(self._holdings, delta=delta)
+        return self._plans[delta]
+
+    async def recall(self, head: Entry | None) -> None:
         """Raises Missing unless each rank then holds the head's bits of its own chunks."""
+        plan = self.plan(delta=head is not None)
         own, *orders = (Recall(assignment, head) for assignment in plan.assignments)
         for ready in await self._order(orders, lambda: self._share.recall(own), Ready):
             if ready.missing is not None:

@@ -34,6 +34,11 @@ class Drafts:
         draft = self._arrivals.draft
         return draft if may_commit(draft.attempt, self._heads.state) else None
 
+    @property
+    def for_workers(self) -> Draft | None:
+        """They can't build a keyframe ahead, and it has a great many pieces to list."""
+        return live if (live := self.live) and live.base else None
+
     def typical_piece_bytes(self) -> int:
         return self._arrivals.size_bytes // max(1, self._arrivals.count) if self._arrivals else 0
 
@@ -43,9 +48,9 @@ class Drafts:
         reply = await self._heads.listen(f"/draft/{known}")
         arrivals = messages.decode(reply, Arrivals | None) if reply else None  # type: ignore[arg-type]
         if arrivals and arrivals.mark != known:
-            was_live = self.live
+            told = self.for_workers
             self._arrivals, self._gained_at_s = arrivals, now_s()
-            if self.live and self.live != was_live:
+            if self.for_workers not in (None, told):
                 self._heads.hurry()  # Workers hear of it with the next read.
             self._heads.changes.announce()
 

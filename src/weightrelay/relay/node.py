@@ -92,16 +92,16 @@ class Relay:
 
     async def _get_offer(self, request: web.Request) -> web.Response:
         item = item_of(request)
-        if self._drafts.is_due(item) and self._depot.is_at_hand(item) and self._usher.take_offer():
+        if self._drafts.is_due(item) and self._depot.has_rested(item) and self._usher.take_offer():
             return web.Response()
         raise Missing(f"{item} is not on offer")
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
-        if (draft := self._drafts.live) and draft.attempt != query.known_draft:
+        if (draft := self._drafts.for_workers) and draft.attempt != query.known_draft:
             self._heads.hurry()
         answer = await self._heads.answer(query)
         guide = self._usher.seat(query, self._heads.state.version)
         return web.Response(
-            body=messages.encode(replace(answer, guide=guide, draft=self._drafts.live))
+            body=messages.encode(replace(answer, guide=guide, draft=self._drafts.for_workers))
         )

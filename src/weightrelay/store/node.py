@@ -8,7 +8,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName
+from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, PieceName
 from weightrelay.config import Cluster, StoreNode, find_node
 from weightrelay.errors import Corrupt, NoSpace
 from weightrelay.io.archive import Archive
@@ -59,7 +59,7 @@ class Store:
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than folding.
             may_fold=lambda state, version: version > state.keyframes[-1].version,
-            draft_piece_bytes=lambda: MAX_PIECE_BYTES,
+            draft_piece_bytes=lambda: MAX_SPAN_BYTES,
         )
         self._drafts = Drafts(self._witness)
         self._keeper = Keeper(cluster, client, self._depot, self._log, self._reader.read)

@@ -6,6 +6,7 @@ on the event loop, which is also the only place where pins are taken, so no roll
 
 import asyncio
 import errno
+import math
 import mmap
 import os
 import secrets
@@ -32,7 +33,7 @@ class Buffer:
         self._file = memoryview(_allocate(self.path, len(self.header) + layout.size_bytes))
         self.data = self._file[len(self.header) :]
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
-        self.hashed_at_s: dict[range, float] = {}  # the spans written since it was last active
+        self.hashed_at_s = [-math.inf] * layout.chunk_count  # if since it was last active
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # or hashed by its activation, which is as good
         self.pins: set[Pin] = set()
@@ -54,11 +55,14 @@ class Buffer:
     def close(self, span: range, hashes: list[bytes | None]) -> None:
         """After it has been written, and hashed where it lies."""
         self.holds[span.start : span.stop] = hashes
-        self.hashed_at_s[span] = now_s()
+        self.hashed_at_s[span.start : span.stop] = [now_s()] * len(span)
 
     def has(self, manifest: Manifest, span: range) -> bool:
         held = b"".join(filter(None, self.holds[span.start : span.stop]))
         return held == manifest.span_hashes(span) and self.layout == manifest.layout
+
+    def has_fresh(self, manifest: Manifest, span: range, since_s: float) -> bool:
+        return self.has(manifest, span) and min(self.hashed_at_s[span.start : span.stop]) > since_s
 
     def held(self, key: ChunkKey) -> dict[bytes, memoryview]:
         chunk = self.layout.find(key)
@@ -151,8 +155,8 @@ class Buffers:
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
         self._standby.manifest = manifest
-        self._standby.scrubbed_at_s = min(self._standby.hashed_at_s.values(), default=now_s())
-        self._standby.hashed_at_s = {}
+        self._standby.scrubbed_at_s = min(self._standby.hashed_at_s, default=now_s())
+        self._standby.hashed_at_s = [-math.inf] * manifest.layout.chunk_count
         self.active, self._standby = self._standby, self.active
         self.manifest, self.damaged = manifest, False
         if self._pin_timer:

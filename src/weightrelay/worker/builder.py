@@ -13,11 +13,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from weightrelay.codec.chunk import Decoding
-from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, Corrupt, NoSpace, WeightRelayError, WrongBase
 from weightrelay.io.rebuild import Rebuilder, Slot, find_route, make_chunks, named_manifest
-from weightrelay.io.tasks import core_count, each, first_of, in_thread, logger, now_s
+from weightrelay.io.tasks import core_count, each, first_of, in_thread, logger, now_s, together
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
 from weightrelay.protocol.drafts import Draft
@@ -32,7 +32,7 @@ from weightrelay.worker.scrubber import Scrubber
 from weightrelay.worker.swarm import Swarm
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
-_WIDTH = _THREADS + 7  # pieces at once: the rest are being fetched
+_WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _STAGE_AGAIN_S = 0.25
 _BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
 
@@ -106,19 +106,26 @@ class Builder:
         self, attempt: Attempt, active: Buffer, standby: Buffer, index: int
     ) -> None:
         piece = await self._swarm.signed_piece(PieceName(attempt, index))
-        span = piece.span
-        if span.stop > standby.layout.chunk_count:
+        if piece.span.stop > standby.layout.chunk_count:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
 
-        def apply() -> None:
+        def apply(span: range) -> None:
             standby.open(span)
             chains: Iterator[list[Decoding]] = (
-                [(coded, active.data[c.in_data], standby.data[c.in_data], c.tensor.dtype)]
-                for c, coded in zip(standby.chunks(span), piece.coded, strict=True)
+                [
+                    (
+                        piece.chunk(c.index),
+                        active.data[c.in_data],
+                        standby.data[c.in_data],
+                        c.tensor.dtype,
+                    )
+                ]
+                for c in standby.chunks(span)
             )
             standby.close(span, list(make_chunks(chains)))
 
-        await in_thread(self._pool, apply)
+        spans = plan_spans(standby.layout, slice(piece.span.start, piece.span.stop))
+        await together(*(in_thread(self._pool, apply, span) for span in spans))
         self._unstaged.pop(index, None)
 
     # After it.
@@ -139,11 +146,7 @@ class Builder:
         async def build_all_but_fresh() -> int:
             # Nothing scrubs the standby buffer, so what was made long ago is hashed again.
             due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
-            spans = [
-                span
-                for span in target.spans
-                if not (standby.has(target, span) and standby.hashed_at_s.get(span, due_s) > due_s)
-            ]
+            spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
             build = partial(self._build, standby, route, target)
             await each(spans, build, width=min(len(spans), _WIDTH))
             return len(spans)
@@ -166,7 +169,7 @@ class Builder:
             else "a keyframe and chain"
         )
         logger.info(
-            "serving version %d, by %s of %d, after %.2f s (%d of %d pieces were built ahead)",
+            "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
             *(target.version, way, len(route.steps), now_s() - began_s),
             *(len(target.spans) - built, len(target.spans)),
         )

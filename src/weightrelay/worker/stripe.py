@@ -19,6 +19,7 @@ from weightrelay.io.tasks import Changes, cancel, now_s
 T = TypeVar("T")
 
 _TICK_S = 0.25
+_PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
 _PATIENCE_S = 1.0
 _BULK_PATIENCE_S = 10.0  # while bytes are flowing: leaving would waste those of a large piece
 _PASSED_OVER_S = 20.0
@@ -30,7 +31,9 @@ class Want:
     item: Item
     bulk: bool  # part of a keyframe
     peers_only: bool
+    is_newest: bool
     feeder: str = ""
+    asked_at_s: float = 0.0
     request: asyncio.Future[object] | None = None
     moves: int = 0
     rounds: int = 0  # of asking the spares
@@ -52,7 +55,7 @@ class Stripe:
         self._changes.announce()
         try:
             while untried := [f for f in self._feeders(want) if f not in errors]:
-                want.feeder = untried[0]
+                want.feeder, want.asked_at_s = untried[0], now_s()
                 request = asyncio.ensure_future(self._ask(want.feeder, ask))
                 want.request = request  # type: ignore[assignment]
                 try:
@@ -77,9 +80,9 @@ class Stripe:
         """Counts ticks and not the clock, so that a pause of this worker is nobody's fault."""
         await self._changes.until(lambda: self._wants)
         await asyncio.sleep(_TICK_S)
-        self._waited_s += _TICK_S
-        if not self._wants:
+        if all(now_s() - want.asked_at_s < _PROMPT_S for want in self._wants.values()):
             return
+        self._waited_s += _TICK_S
         for want in self._wants.values():
             if want.request and want.feeder not in self._feeders(want):
                 want.request.cancel()  # The relay has seated it elsewhere.
@@ -116,7 +119,8 @@ class Stripe:
         feeders = self._feeders(want)
         spares = [f for f in feeders if f != feeder and not self._passed_over_s(f)]
         peers = [spare for spare in spares if spare not in self._relays.addresses]
-        if peers and want.rounds == 1:  # A relay's help is rationed, so it comes last.
+        # A relay's help is rationed. It has the newest long before the lowest rows rightly do.
+        if peers and want.rounds <= (3 if want.is_newest else 1):
             spares = peers
         if not spares:  # All have let it down before, and still one may do better than this one.
             spares = [f for f in feeders if f != feeder and want.rounds > 2]

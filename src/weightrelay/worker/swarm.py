@@ -28,7 +28,7 @@ from weightrelay.io.remote import (
 )
 from weightrelay.io.tasks import SingleFlight, forever, in_thread, now_s, together
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.fanout import STRIPES, stripe_of
+from weightrelay.protocol.fanout import RESTED_S, STRIPES, stripe_of
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.donor import Donor
@@ -38,7 +38,6 @@ from weightrelay.worker.stripe import Stripe, Want
 # Room for two or three usual deltas. Peers ask within moments, and what is gone is fetched again.
 _CACHE_BYTES, _CACHE_SHARE = 48 << 20, 0.025
 _MOST_FLIGHTS = 256
-_RESTED_S = 0.5  # Only what has been here this long is offered: a near thing is no reason to move.
 _TIMEOUT_S, _GIFT_TIMEOUT_S = 300.0, 60.0
 _INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
 
@@ -126,7 +125,8 @@ class Swarm:
                 return self._keep(item, data, await in_thread(None, decode_piece, data))
             if patient:
                 raise Missing(f"{item} can't be made from this worker's buffers")
-        want = Want(item, self._is_bulk(item), peers_only=self._is_gift(item))
+        is_newest = attempt_of(item).version >= self._heads.version
+        want = Want(item, self._is_bulk(item), self._is_gift(item), is_newest)
         return await self._stripes[stripe_of(item)].fetch(want, partial(self._ask, want, step))
 
     async def _ask(self, want: Want, step: Step | None, feeder: str) -> _Held:
@@ -140,7 +140,7 @@ class Swarm:
         )
         check = partial(self._open, item, step, data)
         opened = await in_thread(None, check) if step or len(data) > _INLINE_BYTES else check()
-        if not want.bulk and attempt_of(item).version >= self._heads.version:
+        if want.is_newest and not want.bulk:
             self._delta_at_s = now_s()
         return self._keep(item, data, opened)
 
@@ -185,7 +185,7 @@ class Swarm:
     async def _get_offer(self, request: web.Request) -> web.Response:
         item = item_of(request)
         held = self._at_hand(item)
-        if held and now_s() - held.since_s >= _RESTED_S:
+        if held and now_s() - held.since_s >= RESTED_S:
             return web.Response()
         active = self._buffers.manifest
         if (
