@@ -3,7 +3,6 @@
 import json
 import secrets
 from concurrent.futures import ProcessPoolExecutor
-from dataclasses import asdict
 from importlib.util import find_spec
 from pathlib import Path
 from typing import Annotated
@@ -15,7 +14,7 @@ from benchmarks.alternatives.shapes import ONE_TREE, OURS
 from benchmarks.fanout import studies
 from benchmarks.fanout.calibrate import calibrate as measure_costs
 from benchmarks.fanout.check import check as check_file
-from benchmarks.fanout.jobs import Costs
+from benchmarks.fanout.jobs import Cost, Costs
 from benchmarks.fanout.real import run_torrent, run_workers
 from benchmarks.fanout.studies import Figures
 from benchmarks.fleet.report import machine
@@ -40,13 +39,15 @@ def simulate(
     with ProcessPoolExecutor(processes) as pool:
         for name in only or STUDIES:
             rows = studies.run(STUDIES[name](_costs(output), seed), pool)
-            _report(output, name, rows, seed=seed, costs=asdict(_costs(output)))
+            _report(output, name, rows, seed=seed, costs=_costs(output)._asdict())
 
 
 @app.command()
 def calibrate(seed: Seed, output: Output = OUTPUT) -> None:
     """Measures what requests cost real nodes. Needs 15 GB of memory."""
-    _report(output, "costs", [asdict(measure_costs(seed))], seed=seed)
+    costs = measure_costs(seed)._asdict()
+    rows = [{"what": what, **cost._asdict()} for what, cost in costs.items()]
+    _report(output, "costs", rows, seed=seed)
 
 
 @app.command()
@@ -85,7 +86,7 @@ def _read(output: Path) -> Figures:
 
 
 def _costs(output: Path) -> Costs:
-    return Costs(**_read(output).get("costs", [{}])[0])
+    return Costs(**{row.pop("what"): Cost(**row) for row in _read(output).get("costs", [])})
 
 
 def _report(output: Path, part: str, rows: list[Figures], **conditions: object) -> None:

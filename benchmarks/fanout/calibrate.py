@@ -1,7 +1,7 @@
 """Measures the simulator's costs on real nodes: the CPU time of each one's event loop.
 
-One relay and one worker run on loopback, with TLS. The model is large enough to have pieces of the
-same size as those of 140 GB.
+One relay and one worker run on loopback, with TLS. Deltas come in pieces of one span, and then in
+pieces as large as those of 140 GB, which tells the cost of a request from that of its bytes.
 """
 
 import asyncio
@@ -11,9 +11,11 @@ import tempfile
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
+from unittest.mock import patch
 
 import weightrelay
-from benchmarks.fanout.jobs import Costs
+from benchmarks.fanout.jobs import Cost, Costs
+from weightrelay.codec import piece
 from weightrelay.config import Settings
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
@@ -24,20 +26,21 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery
 
 MODEL_BYTES = 2_000_000_000
-DELTAS = 5
+DELTAS = 3  # of each kind
 POLLERS, POLLS = 625, 6
 RELAY, WORKER = "us-relay-1", "us-worker-1"
-PACKET_BYTES = 66
 
 
 def calibrate(seed: int) -> Costs:
-    settings = Settings(scrub_pause_s=3600)
+    settings = Settings(cutoff_s=9, scrub_pause_s=3600)
     with (
         tempfile.TemporaryDirectory() as folder,
         LocalCluster(folder, regions=1, workers=1, relays=1, settings=settings) as local,
     ):
-        keyframe, *deltas = _publish(local, Synth(MODEL_BYTES, 0.03, seed))
-        return asyncio.run(_measure(local, keyframe, deltas))
+        synth = Synth(MODEL_BYTES, 0.03, seed)
+        small = _publish(local, synth, least_pieces=MODEL_BYTES // piece.MAX_SPAN_BYTES)
+        large = _publish(local, synth, least_pieces=1)
+        return asyncio.run(_measure(local, small, large))
 
 
 class Spent:
@@ -58,64 +61,64 @@ def _loop_s(local: LocalCluster, name: str) -> float:
     return int(Path(f"/proc/{local.pid(name)}/schedstat").read_text().split()[0]) / 1e9
 
 
-def _publish(local: LocalCluster, synth: Synth) -> list[Spent]:
+def _publish(local: LocalCluster, synth: Synth, least_pieces: int) -> list[Spent]:
+    """Leaves out a publisher's first version, which is a keyframe or waits for its fence."""
     spent = []
-    with weightrelay.Publisher(local.config_path) as publisher:
-        for step in range(1 + DELTAS):
+    with (
+        patch.object(piece, "_LEAST_DELTA_PIECES", least_pieces),
+        weightrelay.Publisher(local.config_path) as publisher,
+    ):
+        for _ in range(1 + DELTAS):
             before_s = {name: _loop_s(local, name) for name in (RELAY, WORKER)}
-            number = publisher.publish(synth.tensors, step=step).number
-            while f"serving version {number}" not in local.log_path(WORKER).read_text():
+            number = publisher.publish(synth.tensors).number
+            while f"serving version {number}," not in local.log_path(WORKER).read_text():
                 time.sleep(0.05)  # Asking the worker would cost its loop something.
             loop_s = {name: _loop_s(local, name) - before_s[name] for name in before_s}
             spent.append(Spent(local, number, loop_s))
             synth.step()
-    return spent
+            time.sleep(local.cluster.settings.spacing_s)  # or `publish` would, and be counted
+    return spent[1:]
 
 
-async def _measure(local: LocalCluster, keyframe: Spent, deltas: list[Spent]) -> Costs:
+async def _measure(local: LocalCluster, small: list[Spent], large: list[Spent]) -> Costs:
     async def cost_s(node: str, count: int, work: Callable[[], Awaitable[object]]) -> float:
         await work()  # opens the connections
         before_s = _loop_s(local, node)
         await work()
         return (_loop_s(local, node) - before_s) / count
 
-    async def serve_s(node: str, paths: list[str]) -> float:
+    async def serve_s(node: str, delta: Spent) -> float:
         async def get(path: str) -> None:
             await client.transfer(local.address(node), "GET", path, limit_bytes=1 << 25)
 
         # Few at once: a version at full size comes as a trickle, and little work is batched.
+        paths = delta.paths * 10
         return await cost_s(node, len(paths), lambda: each(paths, get, width=4))
 
     async def poll(number: int) -> None:
-        head, address = 1 + DELTAS, f"127.0.0.1:{10_000 + number}"  # Nobody is sent there.
+        head, address = 2 * (1 + DELTAS), f"127.0.0.1:{10_000 + number}"  # Nobody is sent there.
         for _ in range(POLLS):
-            query = messages.encode(
-                HeadQuery(secrets.token_bytes(NONCE_BYTES), head, False, address, head)
-            )
-            answer = await client.request(
-                local.address(RELAY), "POST", "/head", query, timeout_s=60
-            )
-            answers_bytes.append(len(answer))
+            query = HeadQuery(secrets.token_bytes(NONCE_BYTES), head, False, address, head)
+            body = messages.encode(query)
+            await client.request(local.address(RELAY), "POST", "/head", body, timeout_s=60)
 
-    delta, answers_bytes = deltas[-1], list[int]()
+    def line(small_s: float, large_s: float) -> Cost:
+        byte_s = (large_s - small_s) / (large[-1].piece_bytes - small[-1].piece_bytes)
+        return Cost(small_s - byte_s * small[-1].piece_bytes, byte_s)
+
+    def spent(node: str) -> Cost:
+        return line(*(statistics.median(d.piece_s[node] for d in kind) for kind in (small, large)))
+
     async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
-        relay_serve_s = await serve_s(RELAY, delta.paths * 10)
-        large_serve_s = await serve_s(RELAY, keyframe.paths[:30])
-        worker_serve_s = await serve_s(WORKER, delta.paths * 10)
+        relay_serve, worker_serve = [
+            line(await serve_s(node, small[-1]), await serve_s(node, large[-1]))
+            for node in (RELAY, WORKER)
+        ]
         polls = POLLERS * POLLS
         poll_s = await cost_s(RELAY, polls, lambda: each(range(POLLERS), poll, width=POLLERS))
-
-    fetch_s = {n: statistics.median(d.piece_s[n] for d in deltas) for n in (RELAY, WORKER)}
-    more_bytes = keyframe.piece_bytes - delta.piece_bytes
-    send_s = (large_serve_s - relay_serve_s) / more_bytes
-    receive_s = (keyframe.piece_s[WORKER] - fetch_s[WORKER]) / more_bytes
+    relay_fetch = Cost(
+        *(both - serve for both, serve in zip(spent(RELAY), relay_serve, strict=True))
+    )
     return Costs(
-        worker_fetch_s=fetch_s[WORKER] - receive_s * delta.piece_bytes,
-        worker_serve_s=worker_serve_s - send_s * delta.piece_bytes,
-        relay_fetch_s=fetch_s[RELAY] - relay_serve_s - receive_s * delta.piece_bytes,
-        relay_serve_s=relay_serve_s - send_s * delta.piece_bytes,
-        receive_s_per_byte=receive_s,
-        send_s_per_byte=send_s,
-        poll_s=poll_s,
-        poll_bytes=statistics.mean(answers_bytes) + 150 + 2 * PACKET_BYTES,  # with HTTP and TLS
+        spent(WORKER), worker_serve, relay_fetch, relay_serve, Cost(poll_s, worker_serve.byte_s)
     )

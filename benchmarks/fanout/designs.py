@@ -1,16 +1,17 @@
 """The ways to spread a version through a region."""
 
-import math
 from collections import Counter, defaultdict, deque
 from collections.abc import Sequence
 from dataclasses import dataclass, field
 
 from benchmarks.alternatives.shapes import Shape, seating_shaped
 from benchmarks.fanout.events import Queue
-from benchmarks.fanout.hosts import Fetch, Host, Parcel
+from benchmarks.fanout.hosts import Fetch, Host, Piece
+from weightrelay.protocol.fanout import RESTED_S
 
-# As in worker/stripe.py, worker/swarm.py and relay/usher.py.
-TICK_S, PATIENCE_S, RESTED_S, PASSED_OVER_S, OFFER_TIMEOUT_S = 0.25, 1.0, 0.5, 20.0, 1.0
+# As in worker/stripe.py and relay/usher.py.
+TICK_S, PROMPT_S, PATIENCE_S, PASSED_OVER_S, OFFER_TIMEOUT_S = 0.25, 0.1, 1.0, 20.0, 1.0
+ROUNDS_OF_PEERS = 3
 ABSENT_S, RELAY_OFFERS, OFFERS_REGAINED_S, IDLE_S = 3.125, 6, 30.0, 1.0
 
 
@@ -21,8 +22,8 @@ class RelaysOnly:
         self.relays, self.clock = relays, relays[0].clock
         self.relay_of = {worker: relays[i % len(relays)] for i, worker in enumerate(workers)}
 
-    def choose_source(self, worker: Host, parcel: Parcel) -> None:
-        worker.ask(self.relay_of[worker], parcel)
+    def choose_source(self, worker: Host, piece: Piece) -> None:
+        worker.ask(self.relay_of[worker], piece)
 
     def on_arrival(self, fetch: Fetch) -> None: ...
 
@@ -38,8 +39,8 @@ class _Stripe:
     peers: list[Host] = field(default_factory=list)
     passed_over_until_s: dict[Host, float] = field(default_factory=dict)
     waited_s: float = 0.0
-    # Of the oldest parcel that is wanted.
-    oldest: Parcel | None = None
+    # Of the oldest piece that is wanted.
+    oldest: Piece | None = None
     moves: int = 0
     rounds: int = 0
 
@@ -57,13 +58,13 @@ class Rows(RelaysOnly):
         for worker in (*workers, *workers):  # The first time, the rows are still filling.
             self.on_poll(worker)
 
-    def choose_source(self, worker: Host, parcel: Parcel) -> None:
-        worker.ask(self._feeders(worker, self._stripe(worker, parcel))[0], parcel)
+    def choose_source(self, worker: Host, piece: Piece) -> None:
+        worker.ask(self._feeders(worker, self._stripe(worker, piece))[0], piece)
 
     def on_refusal(self, fetch: Fetch) -> None:
-        stripe = self._stripe(fetch.asker, fetch.parcel)
+        stripe = self._stripe(fetch.asker, fetch.piece)
         stripe.passed_over_until_s[fetch.source] = self.clock.now_s + PASSED_OVER_S
-        self.choose_source(fetch.asker, fetch.parcel)
+        self.choose_source(fetch.asker, fetch.piece)
 
     def on_poll(self, worker: Host) -> None:
         seating, name = self._seatings[self.relay_of[worker]], self._names[worker]
@@ -75,43 +76,44 @@ class Rows(RelaysOnly):
     def on_tick(self, worker: Host) -> None:
         for stripe in self._stripes[worker]:
             wants = self._wants(worker, stripe)
+            if all(self.clock.now_s - fetch.asked_at_s < PROMPT_S for fetch in wants):
+                continue
             for fetch in wants:
                 if fetch.source.role == "worker" and fetch.source not in stripe.peers:
-                    self.choose_source(worker, fetch.parcel)  # It has been seated elsewhere.
-            if wants:
-                if wants[0].parcel is not stripe.oldest:
-                    stripe.oldest, stripe.moves, stripe.rounds = wants[0].parcel, 0, 0
-                stripe.waited_s += TICK_S
-                if stripe.waited_s >= PATIENCE_S * 2**stripe.moves:
-                    stripe.waited_s = 0.0
-                    self._look_elsewhere(worker, stripe, self._wants(worker, stripe))
+                    self.choose_source(worker, fetch.piece)  # It has been seated elsewhere.
+            if wants[0].piece is not stripe.oldest:
+                stripe.oldest, stripe.moves, stripe.rounds = wants[0].piece, 0, 0
+            stripe.waited_s += TICK_S
+            if stripe.waited_s >= PATIENCE_S * 2**stripe.moves:
+                stripe.waited_s = 0.0
+                self._look_elsewhere(worker, stripe, self._wants(worker, stripe))
 
     def _look_elsewhere(self, worker: Host, stripe: _Stripe, wants: list[Fetch]) -> None:
         feeder, feeders = wants[0].source, self._feeders(worker, stripe)
         others = [other for other in feeders if other is not feeder]
         spares = [other for other in others if not self._passed_over_s(stripe, other)]
         stripe.rounds += 1
-        if stripe.rounds == 1:
+        if stripe.rounds <= ROUNDS_OF_PEERS:
             spares = [spare for spare in spares if spare.role == "worker"] or spares
         for spare in spares or (others if stripe.rounds > 2 else []):
             spare.requests += 1
             if spare.state == "frozen":
                 stripe.waited_s -= OFFER_TIMEOUT_S
-            elif self._is_offered(spare, wants[0].parcel):
+            elif self._is_offered(spare, wants[0].piece):
                 stripe.moves += 1
                 stripe.passed_over_until_s.pop(spare, None)
                 for slower in (feeder, *feeders[: feeders.index(spare)]):
                     stripe.passed_over_until_s[slower] = self.clock.now_s + PASSED_OVER_S
                 for fetch in wants:
                     if fetch.source is feeder:
-                        self.choose_source(worker, fetch.parcel)
+                        self.choose_source(worker, fetch.piece)
                 return
 
-    def _is_offered(self, spare: Host, parcel: Parcel) -> bool:
+    def _is_offered(self, spare: Host, piece: Piece) -> bool:
         now_s = self.clock.now_s
-        held_s = now_s - spare.held_since_s.get(parcel, math.inf)
-        if spare.role == "worker" or held_s < 0:
-            return spare.is_running and held_s >= RESTED_S
+        has_rested = spare.is_running and now_s - spare.held_since_s.get(piece, now_s) >= RESTED_S
+        if spare.role == "worker" or not has_rested:
+            return has_rested
         offers, counted_at_s = self._offers[spare]
         offers += (now_s - counted_at_s) * RELAY_OFFERS / OFFERS_REGAINED_S
         if offers < 1 and now_s - spare.sent_at_s < IDLE_S:
@@ -119,13 +121,13 @@ class Rows(RelaysOnly):
         self._offers[spare], spare.sent_at_s = (max(min(offers, RELAY_OFFERS) - 1, 0), now_s), now_s
         return True
 
-    def _stripe(self, worker: Host, parcel: Parcel) -> _Stripe:
+    def _stripe(self, worker: Host, piece: Piece) -> _Stripe:
         stripes = self._stripes[worker]
-        return stripes[parcel.number % len(stripes)]
+        return stripes[piece.number % len(stripes)]
 
     def _wants(self, worker: Host, stripe: _Stripe) -> list[Fetch]:
         fetches = filter(None, worker.fetching.values())
-        return [fetch for fetch in fetches if self._stripe(worker, fetch.parcel) is stripe]
+        return [fetch for fetch in fetches if self._stripe(worker, fetch.piece) is stripe]
 
     def _feeders(self, worker: Host, stripe: _Stripe) -> list[Host]:
         own = self.relay_of[worker]
@@ -143,7 +145,7 @@ class Tracker(RelaysOnly):
     """Like Meta's Owl: a tracker knows who holds what, and names the source for each request.
 
     It is given every advantage. It pairs a worker with a holder that is free at that moment,
-    rarest parcel first, and a worker's report of one parcel rides on its request for the next.
+    rarest piece first, and a worker's report of one piece rides on its request for the next.
     """
 
     REQUEST_S = 1e-6  # as if it were native code on many cores: our relays take 170 times as long
@@ -153,23 +155,23 @@ class Tracker(RelaysOnly):
     def __init__(self, relays: Sequence[Host], workers: Sequence[Host]) -> None:
         super().__init__(relays, workers)
         self._loop = Queue(self.clock)  # on a machine of its own
-        self._wants: dict[Parcel, deque[Host]] = {}
-        self._holders: defaultdict[Parcel, list[Host]] = defaultdict(list)
+        self._wants: dict[Piece, deque[Host]] = {}
+        self._holders: defaultdict[Piece, list[Host]] = defaultdict(list)
         self._uploads: Counter[Host] = Counter()
-        self._seeded: Counter[tuple[Host, Parcel]] = Counter()
+        self._seeded: Counter[tuple[Host, Piece]] = Counter()
         for relay in relays:
             relay.on_arrival = self._on_report
 
-    def choose_source(self, worker: Host, parcel: Parcel) -> None:
-        self.clock.at(self._loop.book(parcel.pieces * self.REQUEST_S), self._want, worker, parcel)
+    def choose_source(self, worker: Host, piece: Piece) -> None:
+        self.clock.at(self._loop.book(self.REQUEST_S), self._want, worker, piece)
 
     def on_arrival(self, fetch: Fetch) -> None:
         self.clock.at(self._loop.book(0), self._on_report, fetch)
 
     def on_refusal(self, fetch: Fetch) -> None:
         """The source's upload is never reported done, so it is soon named no more."""
-        fetch.asker.fetching[fetch.parcel] = None
-        self.choose_source(fetch.asker, fetch.parcel)
+        fetch.asker.fetching[fetch.piece] = None
+        self.choose_source(fetch.asker, fetch.piece)
 
     def on_tick(self, worker: Host) -> None:
         for fetch in list(worker.fetching.values()):
@@ -177,38 +179,38 @@ class Tracker(RelaysOnly):
             if fetch and is_late and fetch.source.role == "worker":
                 self.on_refusal(fetch)
 
-    def _want(self, worker: Host, parcel: Parcel) -> None:
-        self._wants.setdefault(parcel, deque()).append(worker)
-        holders = self._holders[parcel]
+    def _want(self, worker: Host, piece: Piece) -> None:
+        self._wants.setdefault(piece, deque()).append(worker)
+        holders = self._holders[piece]
         for holder in (*holders[:-17:-1], *holders[: len(self.relays)]):
-            if self._can_send(holder, parcel):
-                return self._pair(holder, parcel)
+            if self._can_send(holder, piece):
+                return self._pair(holder, piece)
         return None
 
     def _on_report(self, fetch: Fetch) -> None:
-        self._holders[fetch.parcel].append(fetch.asker)
+        self._holders[fetch.piece].append(fetch.asker)
         if fetch.asker.role == "worker":
             self._uploads[fetch.source] -= 1
             self._employ(fetch.source)
         self._employ(fetch.asker)
 
     def _employ(self, holder: Host) -> None:
-        while parcels := [parcel for parcel in self._wants if self._can_send(holder, parcel)]:
-            self._pair(holder, min(parcels, key=lambda parcel: len(self._holders[parcel])))
+        while pieces := [piece for piece in self._wants if self._can_send(holder, piece)]:
+            self._pair(holder, min(pieces, key=lambda piece: len(self._holders[piece])))
 
-    def _can_send(self, holder: Host, parcel: Parcel) -> bool:
-        if parcel not in holder.held_since_s:
+    def _can_send(self, holder: Host, piece: Piece) -> bool:
+        if piece not in holder.held_since_s:
             return False
         if holder.role == "relay":
-            return self._seeded[holder, parcel] < self.RELAY_COPIES
+            return self._seeded[holder, piece] < self.RELAY_COPIES
         return self._uploads[holder] < self.UPLOADS
 
-    def _pair(self, holder: Host, parcel: Parcel) -> None:
-        worker = self._wants[parcel].popleft()
-        if not self._wants[parcel]:
-            del self._wants[parcel]
+    def _pair(self, holder: Host, piece: Piece) -> None:
+        worker = self._wants[piece].popleft()
+        if not self._wants[piece]:
+            del self._wants[piece]
         if worker.is_running:
             self._uploads[holder] += 1
-            self._seeded[holder, parcel] += holder.role == "relay"
-            worker.loop.book(parcel.pieces * worker.costs.worker_serve_s)  # asking the tracker
-            worker.ask(holder, parcel)
+            self._seeded[holder, piece] += holder.role == "relay"
+            worker.loop.book(worker.costs.worker_serve.each_s)  # asking the tracker
+            worker.ask(holder, piece)

@@ -1,4 +1,4 @@
-"""Machines, and one request for a parcel of pieces from start to end."""
+"""Machines, and one request for a piece from start to end."""
 
 from collections import defaultdict, deque
 from collections.abc import Callable
@@ -13,10 +13,9 @@ REQUEST_BYTES, REPLY_BYTES = 220, 320  # headers, with the acknowledgements that
 
 
 @dataclass(frozen=True, eq=False)
-class Parcel:
+class Piece:
     number: int
     size_bytes: float
-    pieces: float  # each of which is a request of its own
     is_manifest: bool = False
 
 
@@ -24,16 +23,16 @@ class Parcel:
 class Fetch:
     asker: "Host"
     source: "Host"
-    parcel: Parcel
+    piece: Piece
     asked_at_s: float
 
     @property
     def is_wanted(self) -> bool:
-        return self.asker.fetching.get(self.parcel) is self
+        return self.asker.fetching.get(self.piece) is self
 
 
 class Host:
-    """A cache that pulls through: asked for a parcel that it lacks, it fetches it and answers."""
+    """A cache that pulls through: asked for a piece that it lacks, it fetches it and answers."""
 
     def __init__(self, clock: Clock, job: Job, role: str, speed: float) -> None:
         self.clock, self.role, self.costs = clock, role, job.costs
@@ -41,40 +40,41 @@ class Host:
         bits_per_s = job.store_nic_bits_per_s if role == "store" else job.nic_bits_per_s
         self.up, self.down = Pipe(clock, bits_per_s / 8), Pipe(clock, bits_per_s / 8)
         self.loop = Queue(clock, speed)
-        self.held_since_s: dict[Parcel, float] = {}
-        self.fetching: dict[Parcel, Fetch | None] = {}  # None until a source has been chosen
-        self.choose_source: Callable[[Host, Parcel], None] = lambda *_: None
+        self.held_since_s: dict[Piece, float] = {}
+        self.fetching: dict[Piece, Fetch | None] = {}  # None until a source has been chosen
+        self.choose_source: Callable[[Host, Piece], None] = lambda *_: None
         self.on_arrival: Callable[[Fetch], None] = lambda _: None
         self.on_refusal: Callable[[Fetch], None] = lambda _: None
-        self.sent_bytes = self.sent_at_s = self.requests = 0.0
+        self.sent_bytes = self.sent_at_s = 0.0
+        self.requests = 0
         # What lies between it and the stores, if it is a relay.
         self.link: Pipe | None = None
         self.link_delay_s = 0.0
         self._lan_round_trip_s = job.lan_round_trip_s
         self._unread: deque[Fetch] = deque()
-        self._waiting: defaultdict[Parcel, list[Fetch]] = defaultdict(list)
+        self._waiting: defaultdict[Piece, list[Fetch]] = defaultdict(list)
         is_worker, costs = role == "worker", job.costs
-        self._fetch_s = costs.worker_fetch_s if is_worker else costs.relay_fetch_s
-        self._serve_s = costs.worker_serve_s if is_worker else costs.relay_serve_s
+        self._fetch = costs.worker_fetch if is_worker else costs.relay_fetch
+        self._serve = costs.worker_serve if is_worker else costs.relay_serve
 
     @property
     def is_running(self) -> bool:
         return self.state not in ("dead", "frozen")
 
-    def obtain(self, parcel: Parcel) -> None:
-        if parcel not in self.held_since_s and parcel not in self.fetching:
-            self.fetching[parcel] = None
-            self.choose_source(self, parcel)
+    def obtain(self, piece: Piece) -> None:
+        if piece not in self.held_since_s and piece not in self.fetching:
+            self.fetching[piece] = None
+            self.choose_source(self, piece)
 
-    def ask(self, source: "Host", parcel: Parcel) -> None:
-        """Gives up any earlier request for the same parcel."""
-        fetch = self.fetching[parcel] = Fetch(self, source, parcel, self.clock.now_s)
+    def ask(self, source: "Host", piece: Piece) -> None:
+        """Gives up any earlier request for the same piece."""
+        fetch = self.fetching[piece] = Fetch(self, source, piece, self.clock.now_s)
         # The whole round trip is spent here, which saves an event on the way back.
         round_trip_s = self._lan_round_trip_s + 2 * self.link_delay_s * (source.role == "store")
         self.clock.after(round_trip_s, source._hear, fetch)
 
     def take(self, fetch: Fetch) -> None:
-        """The last byte is in. The loop reads one parcel at a time, between its other work."""
+        """The last byte is in. The loop reads one piece at a time, between its other work."""
         if fetch.is_wanted and fetch.source.is_running:
             self._unread.append(fetch)
             if len(self._unread) == 1:
@@ -100,31 +100,28 @@ class Host:
         if self.state == "dead" and fetch.is_wanted:
             fetch.asker.on_refusal(fetch)
         elif self.is_running:
-            self.requests += fetch.parcel.pieces
-            if fetch.parcel in self.held_since_s:
+            self.requests += 1
+            if fetch.piece in self.held_since_s:
                 self._answer(fetch)
             else:
-                self._waiting[fetch.parcel].append(fetch)
-                self.obtain(fetch.parcel)
+                self._waiting[fetch.piece].append(fetch)
+                self.obtain(fetch.piece)
 
     def _answer(self, fetch: Fetch) -> None:
         if fetch.is_wanted and self.state != "withholding":
-            parcel = fetch.parcel
-            work_s = parcel.pieces * self._serve_s + parcel.size_bytes * self.costs.send_s_per_byte
+            work_s = self._serve.of(fetch.piece.size_bytes)
             self.clock.at(self.loop.book(work_s), self._transmit, fetch)
 
     def _transmit(self, fetch: Fetch) -> None:
         if self.is_running:
-            parcel = fetch.parcel
-            self.sent_bytes, self.sent_at_s = self.sent_bytes + parcel.size_bytes, self.clock.now_s
+            piece = fetch.piece
+            self.sent_bytes, self.sent_at_s = self.sent_bytes + piece.size_bytes, self.clock.now_s
             # Requests go the other way, but nearly every host both asks and answers.
-            size_bytes = parcel.size_bytes * WIRE_BYTES_PER_BYTE
-            size_bytes += parcel.pieces * (REQUEST_BYTES + REPLY_BYTES)
+            size_bytes = piece.size_bytes * WIRE_BYTES_PER_BYTE + REQUEST_BYTES + REPLY_BYTES
             self.send(fetch.asker, size_bytes, partial(fetch.asker.take, fetch))
 
     def _read_next(self) -> None:
-        parcel = self._unread[0].parcel
-        work_s = parcel.pieces * self._fetch_s + parcel.size_bytes * self.costs.receive_s_per_byte
+        work_s = self._fetch.of(self._unread[0].piece.size_bytes)
         self.clock.at(self.loop.book(work_s), self._on_read)
 
     def _on_read(self) -> None:
@@ -135,8 +132,8 @@ class Host:
 
     def _keep(self, fetch: Fetch) -> None:
         if fetch.is_wanted and self.is_running:
-            del self.fetching[fetch.parcel]
-            self.held_since_s[fetch.parcel] = self.clock.now_s
-            for waiting in self._waiting.pop(fetch.parcel, ()):
+            del self.fetching[fetch.piece]
+            self.held_since_s[fetch.piece] = self.clock.now_s
+            for waiting in self._waiting.pop(fetch.piece, ()):
                 self._answer(waiting)
             self.on_arrival(fetch)

@@ -1,7 +1,7 @@
 """What is simulated: one version, its fleet, and what each step costs."""
 
 from dataclasses import dataclass, replace
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from weightrelay.codec.piece import plan_delta_pieces
 from weightrelay.local.synth_model import model_layout
@@ -14,21 +14,28 @@ AHEAD = 7  # the pieces that a worker fetches while each of its threads applies 
 ENCODE_BYTES_PER_S, APPLY_BYTES_PER_S = 0.87e9, 1.74e9  # on one thread (journal/threads.md)
 
 
-@dataclass(frozen=True)
-class Costs:
-    """Seconds of a node's one event loop, with TLS. `calibrate` measures them."""
+class Cost(NamedTuple):
+    """Seconds of a node's one event loop, with TLS."""
 
-    worker_fetch_s: float = 1430e-6  # for each piece, with handing it to the threads that apply it
-    worker_serve_s: float = 300e-6
-    relay_fetch_s: float = 860e-6  # or a store's, for each piece that it is sent
-    relay_serve_s: float = 750e-6
-    receive_s_per_byte: float = 2.8e-9
-    send_s_per_byte: float = 1.7e-9
-    poll_s: float = 170e-6  # a relay's, for one question about the head and its answer
-    poll_bytes: float = 1020  # an answer, on the wire
+    each_s: float
+    byte_s: float
+
+    def of(self, size_bytes: float) -> float:
+        return self.each_s + self.byte_s * size_bytes
 
 
-FREE = Costs(*[0.0] * 8)
+class Costs(NamedTuple):
+    """`calibrate` measures them. A store is taken to cost what a relay does."""
+
+    worker_fetch: Cost = Cost(1.5e-3, 4.5e-9)  # with handing it to the threads that apply it
+    worker_serve: Cost = Cost(0.2e-3, 1.2e-9)
+    relay_fetch: Cost = Cost(2.4e-3, 4.6e-9)
+    relay_serve: Cost = Cost(0.65e-3, 1.2e-9)
+    poll: Cost = Cost(0.26e-3, 1.2e-9)  # a relay's, with the bytes of any draft in its answer
+
+
+MEASURED = Costs()
+FREE = Costs(*[Cost(0, 0)] * 5)
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -47,13 +54,10 @@ class Job:
     apply_s: float
     commit_s: float = 0.05  # from the last piece's being stored
     window: int = 16 + AHEAD  # the pieces that a worker fetches or applies at once
-    costs: Costs = Costs()
+    costs: Costs = MEASURED
     machine_spread: float = 0.05  # the deviation of the logarithm of a machine's speed
     piece_spread: float = 0.4  # and of a piece's size
     fault: Fault = "healthy"
-    # More pieces than this travel in parcels, each with the bytes and costs of all that it holds.
-    # That makes each hop slower than it is, and the simulation many times quicker.
-    most_parcels: int = 2048
     seed: int = 0
 
     def with_workers(self, count: int) -> "Job":

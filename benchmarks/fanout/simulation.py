@@ -8,7 +8,7 @@ from functools import partial
 
 from benchmarks.fanout.designs import TICK_S, RelaysOnly
 from benchmarks.fanout.events import Clock, Pipe, Queue
-from benchmarks.fanout.hosts import Fetch, Host, Parcel
+from benchmarks.fanout.hosts import Fetch, Host, Piece
 from benchmarks.fanout.jobs import Job
 from weightrelay.config import Settings
 from weightrelay.local.topology import STORES
@@ -16,6 +16,7 @@ from weightrelay.protocol.freshness import read_period_s
 
 READ_PERIOD_S = read_period_s(Settings().cutoff_s)
 READ_GAP_S, NOTICE_GAP_S = 0.02, 0.01
+POLL_BYTES = 1220  # of an answer on the wire, among 625 pollers
 INDEX_BYTES = 3  # of each piece, in a draft
 SLOW_TIMES = 10  # A slow worker's NIC sends at a tenth of its rate.
 CHURN_SHARE = 0.05
@@ -46,8 +47,8 @@ class Simulation:
     def __init__(self, job: Job, design: MakeDesign) -> None:
         self.job, self.clock = job, Clock()
         self.random = random.Random(job.seed)
-        self.parcels = _pack(job, random.Random(job.seed + 1))
-        self.manifest = Parcel(len(self.parcels), job.manifest_bytes, 1, is_manifest=True)
+        self.pieces = _cut(job, random.Random(job.seed + 1))
+        self.manifest = Piece(len(self.pieces), job.manifest_bytes, is_manifest=True)
         self.stores = [self.new_host("store") for _ in range(STORES)]
         self._trainer = self.new_host("store")
         self._regions = [
@@ -55,7 +56,7 @@ class Simulation:
             for workers, round_trip_s in zip(job.workers, job.round_trips_s, strict=True)
         ]
         self._builders = [builder for region in self._regions for builder in region.builders]
-        self._unstored = len(self.parcels)
+        self._unstored = len(self.pieces)
 
     def new_host(self, role: str) -> Host:
         speed = self.random.lognormvariate(0, self.job.machine_spread)
@@ -66,27 +67,27 @@ class Simulation:
             relay.store = self.stores[index % STORES]
         self._trainer.loop.speed = math.inf  # Its costs are in `encode_s`.
         self.stores[0].on_arrival = self._on_stored
-        for parcel in self.parcels:
-            coded_s = self.job.encode_s * (parcel.number + 1) / len(self.parcels)
-            self.clock.at(coded_s, self._upload, parcel)
+        for piece in self.pieces:
+            coded_s = self.job.encode_s * (piece.number + 1) / len(self.pieces)
+            self.clock.at(coded_s, self._upload, piece)
         self._tell(DRAFT)
         self._tick()
         self.clock.run()
         return self._outcome()
 
-    def _upload(self, parcel: Parcel) -> None:
-        self._trainer.held_since_s[parcel] = self.clock.now_s
+    def _upload(self, piece: Piece) -> None:
+        self._trainer.held_since_s[piece] = self.clock.now_s
         for store in self.stores:
-            store.ask(self._trainer, parcel)
+            store.ask(self._trainer, piece)
 
     def _on_stored(self, fetch: Fetch) -> None:
         for region in self._regions:
             for relay in region.relays:
-                relay.announce(fetch.parcel)
+                relay.announce(fetch.piece)
         self._unstored -= 1
         if self._unstored == 0:
             self._upload(self.manifest)
-        elif fetch.parcel.is_manifest:
+        elif fetch.piece.is_manifest:
             self.clock.after(self.job.commit_s, self._tell, COMMITTED)
 
     def _tell(self, news: int) -> None:
@@ -120,8 +121,8 @@ class Simulation:
             median_worker_s=times_s[len(times_s) // 2],
             relay_copies=max(host.sent_bytes for host in relays) / self.job.delta_bytes,
             worker_copies=max(host.sent_bytes for host in workers) / self.job.delta_bytes,
-            relay_requests=round(max(host.requests for host in relays)),
-            worker_requests=round(max(host.requests for host in workers)),
+            relay_requests=max(host.requests for host in relays),
+            worker_requests=max(host.requests for host in workers),
             slowest_poll_s=max(builder.slowest_poll_s for builder in self._builders),
             busy_s=busy_s,
         )
@@ -169,7 +170,7 @@ class Relay:
         self.host = host = world.new_host("relay")
         host.link, host.link_delay_s = region.link, round_trip_s / 2
         host.choose_source = self._choose_source
-        self._due: set[Parcel] = set()
+        self._due: set[Piece] = set()
         self._draft_bytes = INDEX_BYTES * world.job.pieces
         self.polls: list[Builder] = []
         self._region, self._clock, self._costs = region, world.clock, world.job.costs
@@ -182,22 +183,22 @@ class Relay:
         self._news = news
         self._read_if_due()
 
-    def announce(self, parcel: Parcel) -> None:
+    def announce(self, piece: Piece) -> None:
         """A store says what it holds once in each round trip."""
         now_s, delay_s = self._clock.now_s, self.host.link_delay_s
-        self._clock.after(-now_s % (2 * delay_s + NOTICE_GAP_S) + delay_s, self._on_due, parcel)
+        self._clock.after(-now_s % (2 * delay_s + NOTICE_GAP_S) + delay_s, self._on_due, piece)
 
-    def _on_due(self, parcel: Parcel) -> None:
-        self._due.add(parcel)
-        self.host.fetching.pop(parcel, None)
-        self.host.obtain(parcel)
+    def _on_due(self, piece: Piece) -> None:
+        self._due.add(piece)
+        self.host.fetching.pop(piece, None)
+        self.host.obtain(piece)
 
-    def _choose_source(self, _: Host, parcel: Parcel) -> None:
-        if parcel not in self._due:
+    def _choose_source(self, _: Host, piece: Piece) -> None:
+        if piece not in self._due:
             return
         relays = self._region.relays
-        crosser = relays[parcel.number % len(relays)]
-        self.host.ask(self.store if crosser is self else crosser.host, parcel)
+        crosser = relays[piece.number % len(relays)]
+        self.host.ask(self.store if crosser is self else crosser.host, piece)
 
     def _read_if_due(self) -> None:
         is_due = self._clock.now_s >= self._next_read_s
@@ -208,10 +209,8 @@ class Relay:
     def _answer(self, polls: list["Builder"], news: int) -> None:
         draft_bytes = self._draft_bytes * (news == DRAFT)
         for builder in polls:
-            send = partial(self.host.send, builder.host, self._costs.poll_bytes + draft_bytes)
-            done_s = self.host.loop.book(
-                self._costs.poll_s + draft_bytes * self._costs.send_s_per_byte
-            )
+            send = partial(self.host.send, builder.host, POLL_BYTES + draft_bytes)
+            done_s = self.host.loop.book(self._costs.poll.of(draft_bytes))
             self._clock.at(done_s, send, partial(self._answered, builder, news))
         self._next_read_s = self._clock.now_s + READ_GAP_S + READ_PERIOD_S
         self._clock.at(self._next_read_s, self._read_if_due)
@@ -230,7 +229,7 @@ class Relay:
 
 
 class Builder:
-    """A worker's own wants: a window of parcels at a time, and then the manifest."""
+    """A worker's own wants: a window of pieces at a time, and then the manifest."""
 
     def __init__(self, world: Simulation, host: Host, design: RelaysOnly) -> None:
         self.host, self.design = host, design
@@ -240,7 +239,7 @@ class Builder:
         self.done_s = math.inf
         self.slowest_poll_s = self._heard_at_s = 0.0
         self.threads = Queue(world.clock, host.loop.speed)
-        # After what share of the parcels it strikes.
+        # After what share of the pieces it strikes.
         self.fault: tuple[float, Callable[[], None]] | None = None
         self._world = world
         self._started = self._applied = 0
@@ -251,34 +250,33 @@ class Builder:
         self._heard_at_s = now_s
         self.design.on_poll(self.host)
         if self.news == NOTHING < news:
-            job, parcels = self._world.job, self._world.parcels
-            for _ in range(max(6, round(job.window / parcels[0].pieces))):
+            for _ in range(self._world.job.window):
                 self._start_next()
         self.news = max(self.news, news)
         self._swap_if_whole()
 
     def _start_next(self) -> None:
-        if self._started < len(self._world.parcels):
-            parcel = self._world.parcels[self._started]
+        if self._started < len(self._world.pieces):
+            piece = self._world.pieces[self._started]
             self._started += 1
-            if parcel in self.host.held_since_s:
+            if piece in self.host.held_since_s:
                 self._apply()
             else:
-                self.host.obtain(parcel)
+                self.host.obtain(piece)
         else:
             self.host.obtain(self._world.manifest)
 
     def _on_arrival(self, fetch: Fetch) -> None:
         self.design.on_arrival(fetch)
-        if fetch.parcel.number < self._started:
+        if fetch.piece.number < self._started:
             self._apply()
         self._swap_if_whole()
-        if self.fault and len(self.host.held_since_s) > self.fault[0] * len(self._world.parcels):
+        if self.fault and len(self.host.held_since_s) > self.fault[0] * len(self._world.pieces):
             strike, self.fault = self.fault[1], None
             strike()
 
     def _apply(self) -> None:
-        work_s = self._world.job.apply_s / len(self._world.parcels)
+        work_s = self._world.job.apply_s / len(self._world.pieces)
         self._world.clock.at(self.threads.book(work_s), self._on_applied)
 
     def _on_applied(self) -> None:
@@ -288,14 +286,12 @@ class Builder:
             self._swap_if_whole()
 
     def _swap_if_whole(self) -> None:
-        is_whole = self._applied == len(self._world.parcels) and self.news == COMMITTED
+        is_whole = self._applied == len(self._world.pieces) and self.news == COMMITTED
         if is_whole and self._world.manifest in self.host.held_since_s:
             self.done_s = min(self.done_s, self._world.clock.now_s)
 
 
-def _pack(job: Job, chance: random.Random) -> list[Parcel]:
-    count = min(job.pieces, job.most_parcels)
-    pieces = job.pieces / count
-    weights = [chance.lognormvariate(0, job.piece_spread / math.sqrt(pieces)) for _ in range(count)]
+def _cut(job: Job, chance: random.Random) -> list[Piece]:
+    weights = [chance.lognormvariate(0, job.piece_spread) for _ in range(job.pieces)]
     unit_bytes = job.delta_bytes / sum(weights)
-    return [Parcel(number, weight * unit_bytes, pieces) for number, weight in enumerate(weights)]
+    return [Piece(number, weight * unit_bytes) for number, weight in enumerate(weights)]

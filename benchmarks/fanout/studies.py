@@ -80,12 +80,11 @@ def growth(costs: Costs, seed: int) -> Iterator[Case]:
         return Case({"what": what, "workers": count}, changed)
 
     yield case("all eight regions peopled", 1250, workers=(1250,) * 8)
-    yield case("every piece on its own", 125, most_parcels=job.pieces)
     for workers in (10_000, 5000, 2500, 1250, 300, 125, 10):
         yield case("as built", workers)
     yield case("four relays", 1250, relays=4)
-    yield case("pieces four times as large", 1250, pieces=job.pieces // 4)
-    yield case("loops that cost nothing", 1250, costs=replace(FREE, poll_bytes=costs.poll_bytes))
+    yield case("pieces an eighth as large", 1250, pieces=job.pieces * 8)
+    yield case("loops that cost nothing", 1250, costs=FREE)
     for regions in (1, 3, 16):
         trips_s, counts = (0.150,) * regions, (0,) * (regions - 1) + (1250,)
         yield case(f"regions: {regions}", 1250, round_trips_s=trips_s, workers=counts)

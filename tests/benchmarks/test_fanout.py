@@ -3,8 +3,9 @@ from functools import partial
 
 import pytest
 
+from benchmarks.alternatives.shapes import OURS
 from benchmarks.fanout.events import Clock, Pipe
-from benchmarks.fanout.jobs import FREE, Fault, Job, fleet900
+from benchmarks.fanout.jobs import FREE, Cost, Fault, Job, fleet900
 from benchmarks.fanout.simulation import simulate
 from benchmarks.fanout.studies import DESIGNS, FAULTS
 
@@ -33,7 +34,7 @@ def test_relays_alone_take_as_long_as_their_nics_need_for_a_copy_each() -> None:
     outcome = simulate(job, DESIGNS["relays only"])
     copies_s = 50 * job.delta_bytes * 8 / job.nic_bits_per_s
     assert 50 < outcome.relay_copies < 52
-    assert copies_s < outcome.time_to_fleet_s < 1.2 * copies_s
+    assert copies_s < outcome.time_to_fleet_s < 1.3 * copies_s  # headers, manifests and polls
 
 
 @pytest.mark.parametrize("stage", ["encode_s", "apply_s"])
@@ -43,13 +44,10 @@ def test_streaming_takes_little_longer_than_its_slowest_stage(stage: str) -> Non
     assert 40 < simulate(job, DESIGNS["striped trees"]).time_to_fleet_s < 44
 
 
-def test_parcels_cost_a_loop_what_their_pieces_would() -> None:
-    job = replace(small_job(10), pieces=256)
-    alone, packed = (
-        simulate(replace(job, most_parcels=count), DESIGNS["relays only"]) for count in (256, 32)
-    )
-    assert packed.relay_requests == pytest.approx(alone.relay_requests, rel=0.02)
-    assert packed.busy_s["worker loop"] == pytest.approx(alone.busy_s["worker loop"], rel=0.05)
+def test_a_relay_whose_loop_is_slow_holds_up_the_fleet_for_each_copy_it_serves() -> None:
+    job = replace(small_job(100), costs=FREE._replace(relay_serve=Cost(each_s=1.0, byte_s=0)))
+    outcome = simulate(job, DESIGNS["striped trees"])
+    assert outcome.time_to_fleet_s > OURS.top * job.pieces
 
 
 @pytest.mark.parametrize("fault", FAULTS)
