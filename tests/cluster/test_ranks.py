@@ -18,6 +18,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.weights.layout import CHUNK_BYTES
 
 STORES = ["store-1", "store-2", "store-3"]
 IMPATIENT = replace(QUICK, publish_timeout_s=6.0)
@@ -65,8 +66,8 @@ def publish(local: LocalCluster, ranks: list[Rank], step: int, number: int) -> A
 
 
 def is_small(version: Any) -> bool:
-    """Too small for one full chunk to have been coded without its base."""
-    return not version["keyframe"] and bool(version["size_bytes"] < version["raw_bytes"] / 500)
+    """Too small for one full chunk to have been coded without its base, at 9 bits a weight."""
+    return not version["keyframe"] and bool(version["size_bytes"] < CHUNK_BYTES / 4)
 
 
 def test_any_number_of_ranks_carries_on_with_a_delta_and_the_same_hash(

@@ -13,9 +13,6 @@ from weightrelay.codec.planes import WIDTHS, scratch
 from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DType
 
-if not hasattr(_kernel, "hash_chunks"):
-    raise ImportError("the C kernel is older than its sources: run `make setup`")
-
 UNCHANGED = b""
 
 Decoding = tuple[bytes | memoryview, memoryview | None, memoryview, DType]

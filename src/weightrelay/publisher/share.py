@@ -1,33 +1,28 @@
-"""One rank's part of a publish: it holds the base of its own chunks, and codes and stores them.
+"""One rank's part of a publish: the base of its own chunks, and their coding and storing."""
 
-Coding doesn't wait for the stores while the coded pieces fit in a small share of the model's size.
-A delta does, so the trainer gets its tensors back at the coder's pace. A keyframe doesn't.
-"""
-
-import asyncio
 from collections import defaultdict
-from collections.abc import Awaitable, Iterator
+from collections.abc import Awaitable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from functools import partial
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
 from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import Changes, each, in_thread, logger, retry, together
+from weightrelay.io.tasks import each, in_thread, logger, retry, together
 from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.group import Group
 from weightrelay.publisher.letters import Ready, Recall, Report
+from weightrelay.publisher.outbox import Outbox
 from weightrelay.publisher.ownership import Assignment, Edge
 from weightrelay.publisher.tensors import Readable, Tensors
 from weightrelay.weights.layout import Chunk, Layout
 
-# For pieces that are being coded or waiting for the stores.
-_ROOM_BYTES, _ROOM_SHARE = 64 << 20, 0.07
-_CODING_COST = 1.5  # of a piece's chunks: a keyframe's coding is in memory twice for a moment
+_PUTS_AT_ONCE = 8
 
 
 class Share:
@@ -40,7 +35,7 @@ class Share:
         self._base = Base()
         self._assignment: Assignment | None = None
         self._layout = Layout([])
-        self._pieces: dict[int, tuple[Chunk, ...]] = {}
+        self._pieces: dict[int, list[range]] = {}  # the spans of each
         self._edges: dict[int, list[Edge]] = {}  # by chunk
         # The attempt whose bits the base is, in every chunk. None unless that is known.
         self._holds: Attempt | None = None
@@ -67,43 +62,50 @@ class Share:
     async def upload(self, attempt: Attempt, tensors: Tensors) -> Report:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
-        own_bytes = sum(map(self._size_bytes, self._pieces))
-        largest_bytes = int(_CODING_COST * max(map(self._size_bytes, self._pieces), default=0))
-        outbox = _Outbox(max(_ROOM_BYTES + int(_ROOM_SHARE * own_bytes), 3 * largest_bytes))
-        report = Report({})
-        is_second_try = tensors.released.is_set()  # The base is the only copy left.
-
-        async def code(index: int) -> None:
-            claim_bytes = int(_CODING_COST * self._size_bytes(index))
-            await outbox.claim(claim_bytes)
-            source = self._base if is_second_try else await self._borrow(index, tensors)
-            name = PieceName(attempt, index)
-            data, hashes = await self._code(name, source)
-            info = PieceInfo(len(self._pieces[index]), len(data), envelope.checksum_of(data))
-            report.pieces[index] = info, hashes
-            outbox.put(index, data, claim_bytes)
-
-        async def read() -> None:
-            loans = [] if is_second_try else self._loans(tensors)
-            await together(each(self._pieces, code, width=self._threads + 2), *loans)
-            tensors.release()
+        outbox, report = Outbox(self._layout, self._pieces), Report({})
 
         async def store(_: int) -> None:
-            index, data = await outbox.take()
-            try:
-                await self._stores.put(PieceName(attempt, index), data)
-            except Missing as error:  # It would be taken to mean that the head is lost.
-                raise Unavailable(str(error)) from None
-            outbox.free(len(data))
+            async with outbox.take() as (index, coded, hashes):
+                name, first = PieceName(attempt, index), self._pieces[index][0].start
+                data = await in_thread(None, encode_piece, name, first, coded, self._sign)
+                info = PieceInfo(len(coded), len(data), envelope.checksum_of(data))
+                coded.clear()
+                try:
+                    await self._stores.put(name, data)
+                except Missing as error:  # It would be taken to mean that the head is lost.
+                    raise Unavailable(str(error)) from None
+            report.pieces[index] = info, hashes
 
-        await together(read(), each(self._pieces, store, width=self._threads + 4))
+        await together(self._code(tensors, outbox), each(self._pieces, store, width=_PUTS_AT_ONCE))
         self._holds = attempt
         return report
 
+    async def _code(self, tensors: Tensors, outbox: Outbox) -> None:
+        """Threads share the spans of one piece, so that pieces are finished one after another."""
+        is_second_try = tensors.released.is_set()  # The base is the only copy left.
+        advance = partial(self._base.advance, delta=self._is_delta)
+
+        async def code(job: tuple[int, range]) -> None:
+            index, span = job
+            chunks = self._layout.chunks[span.start : span.stop]
+            async with outbox.room_to_code(span):
+                source = self._base if is_second_try else await self._borrow(chunks, tensors)
+                coded, hashes = await in_thread(self._pool, advance, source, chunks)
+                outbox.put(index, span, coded, hashes)
+
+        jobs = ((index, span) for index, spans in self._pieces.items() for span in spans)
+        loans = [] if is_second_try else self._loans(tensors)
+        await together(each(jobs, code, width=2 * self._threads + 1), *loans)
+        tensors.release()
+
     def _take_on(self, assignment: Assignment) -> None:
-        self._holds, self._layout = None, Layout.decode(assignment.layout)
-        chunks = self._layout.chunks
-        self._pieces = {index: chunks[start:stop] for index, start, stop in assignment.pieces}
+        self._holds = None
+        if assignment.layout != self._layout.encoded:
+            self._layout = Layout.decode(assignment.layout)
+        self._pieces = {
+            index: plan_spans(self._layout, slice(start, stop))
+            for index, start, stop in assignment.pieces
+        }
         self._edges = defaultdict(list)
         for edge in assignment.edges:
             self._edges[edge.chunk].append(edge)
@@ -111,27 +113,8 @@ class Share:
         self._assignment = assignment
 
     def _chunks(self) -> Iterator[Chunk]:
-        return (chunk for chunks in self._pieces.values() for chunk in chunks)
-
-    def _size_bytes(self, index: int) -> int:
-        first, last = self._pieces[index][0], self._pieces[index][-1]
-        return self._layout.span_bytes(range(first.index, last.index + 1))
-
-    async def _code(self, name: PieceName, source: Readable) -> tuple[bytes, bytes]:
-        """Its spans are coded side by side, so that pieces are finished one after another."""
-        chunks = self._pieces[name.index]
-        first = chunks[0].index
-        coded, hashes = [b""] * len(chunks), [b""] * len(chunks)
-
-        def advance(span: range) -> None:
-            part = slice(span.start - first, span.stop - first)
-            coded[part], hashes[part] = self._base.advance(
-                source, chunks[part], delta=self._is_delta
-            )
-
-        spans = plan_spans(self._layout, slice(first, first + len(chunks)))
-        await together(*(in_thread(self._pool, advance, span) for span in spans))
-        return await in_thread(None, encode_piece, name, first, coded, self._sign), b"".join(hashes)
+        chunks = self._layout.chunks
+        return (chunks[i] for spans in self._pieces.values() for span in spans for i in span)
 
     # The base.
 
@@ -177,9 +160,9 @@ class Share:
                 by_owner[edges[0].owner] += edges
         return [each(edges, lend, width=1) for edges in by_owner.values()]
 
-    async def _borrow(self, index: int, tensors: Tensors) -> Readable:
+    async def _borrow(self, chunks: Sequence[Chunk], tensors: Tensors) -> Readable:
         joined: dict[int, memoryview] = {}
-        for chunk in self._pieces[index]:
+        for chunk in chunks:
             if chunk.index in self._edges:
                 joined[chunk.index] = memoryview(bytearray(chunk.size_bytes))
                 for edge in self._edges[chunk.index]:
@@ -203,29 +186,3 @@ class _WithEdges:
 
     def view(self, chunk: Chunk) -> memoryview | None:
         return self._joined.get(chunk.index) or self._own.view(chunk)
-
-
-class _Outbox:
-    """Coded pieces, lowest index first, and the room for them."""
-
-    def __init__(self, room_bytes: int) -> None:
-        self._room_bytes = room_bytes
-        self._pieces = asyncio.PriorityQueue[tuple[int, bytes]]()
-        self._line = asyncio.Lock()
-        self._changes = Changes()
-
-    async def claim(self, size_bytes: int) -> None:
-        async with self._line:
-            await self._changes.until(lambda: size_bytes <= self._room_bytes)
-            self._room_bytes -= size_bytes
-
-    def put(self, index: int, data: bytes, claimed_bytes: int) -> None:
-        self._pieces.put_nowait((index, data))
-        self.free(claimed_bytes - len(data))
-
-    async def take(self) -> tuple[int, bytes]:
-        return await self._pieces.get()
-
-    def free(self, size_bytes: int) -> None:
-        self._room_bytes += size_bytes
-        self._changes.announce()

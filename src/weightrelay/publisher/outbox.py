@@ -1,0 +1,64 @@
+"""Coded chunks on their way to the stores, and the memory that they may take.
+
+Coding doesn't wait for the stores while what is coded fits in a small share of the weights' size.
+A delta does, so the trainer gets its tensors back at the coder's pace. A keyframe doesn't.
+"""
+
+import asyncio
+import contextlib
+from collections import defaultdict
+from collections.abc import AsyncIterator, Mapping
+
+from weightrelay.io.tasks import Changes
+from weightrelay.weights.layout import Layout
+
+_ROOM_BYTES, _ROOM_SHARE = 64 << 20, 0.06
+_CODING_COST = 1.5  # times a span: a keyframe's coding is in memory twice for a moment
+
+_Coded = tuple[list[bytes], list[bytes]]  # the codings of a span's chunks, and their hashes
+
+
+class Outbox:
+    def __init__(self, layout: Layout, pieces: Mapping[int, list[range]]) -> None:
+        """`pieces` gives each one's spans, which are to be coded in that order."""
+        self._layout, self._spans = layout, pieces
+        sizes_bytes = [sum(map(layout.span_bytes, spans)) for spans in pieces.values()]
+        # With less than the largest piece, one that is half coded might never be finished.
+        self._room_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
+        self._coded = defaultdict[int, dict[range, _Coded]](dict)
+        self._whole = asyncio.PriorityQueue[int]()
+        self._line = asyncio.Lock()
+        self._changes = Changes()
+
+    @contextlib.asynccontextmanager
+    async def room_to_code(self, span: range) -> AsyncIterator[None]:
+        size_bytes = int(_CODING_COST * self._layout.span_bytes(span))
+        async with self._line:
+            await self._changes.until(lambda: size_bytes <= self._room_bytes)
+            self._room_bytes -= size_bytes
+        yield
+        self._free(size_bytes)
+
+    def put(self, index: int, span: range, coded: list[bytes], hashes: list[bytes]) -> None:
+        self._room_bytes -= sum(map(len, coded))
+        self._coded[index][span] = coded, hashes
+        if len(self._coded[index]) == len(self._spans[index]):
+            self._whole.put_nowait(index)
+
+    @contextlib.asynccontextmanager
+    async def take(self) -> AsyncIterator[tuple[int, list[bytes], bytes]]:
+        """The lowest piece that is whole: its index, its chunks' codings, and their hashes."""
+        index = await self._whole.get()
+        coded, hashes = self._join(index)
+        size_bytes = sum(map(len, coded))
+        yield index, coded, b"".join(hashes)
+        self._free(size_bytes)
+
+    def _join(self, index: int) -> _Coded:
+        by_span = self._coded.pop(index)
+        parts = [by_span[span] for span in self._spans[index]]
+        return [c for coded, _ in parts for c in coded], [h for _, hashes in parts for h in hashes]
+
+    def _free(self, size_bytes: int) -> None:
+        self._room_bytes += size_bytes
+        self._changes.announce()
