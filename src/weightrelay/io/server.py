@@ -85,7 +85,9 @@ def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
     closed_twice = "._call_connection_lost(" in context["message"] and (
         str(context.get("exception")) == "'NoneType' object has no attribute 'close'"
     )
-    if not closed_twice:
+    # Any stranger can cause one, as can a caller that gave up while this process was paused.
+    failed_handshake = context["message"].startswith("SSL handshake failed")
+    if not (closed_twice or failed_handshake):
         loop.default_exception_handler(context)
 
 
