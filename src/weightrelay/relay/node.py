@@ -7,7 +7,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, find_node
-from weightrelay.errors import Missing
+from weightrelay.errors import Declined, Missing
 from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client
 from weightrelay.io.depot import Depot
@@ -92,9 +92,11 @@ class Relay:
 
     async def _get_offer(self, request: web.Request) -> web.Response:
         item = item_of(request)
-        if self._drafts.is_due(item) and self._depot.has_rested(item) and self._usher.take_offer():
-            return web.Response()
-        raise Missing(f"{item} is not on offer")
+        if not (self._drafts.is_due(item) and self._depot.has_rested(item)):
+            raise Missing(f"{item} is not held")
+        if not self._usher.take_offer():
+            raise Declined(f"{item} is held, but too many are being helped")
+        return web.Response()
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)

@@ -27,7 +27,8 @@ class Donor:
         """If `patient`, it waits a while for this worker to build that version."""
         span, began_s = manifest.spans[index], now_s()
         while not self._buffers.holding(manifest, span):
-            if not patient or now_s() - began_s > _PATIENCE_S:
+            is_past = self._buffers.version >= manifest.version
+            if not patient or is_past or now_s() - began_s > _PATIENCE_S:
                 return None
             await asyncio.sleep(_TICK_S)
         while now_s() - self._delta_at_s() < _LULL_S and now_s() - began_s < _YIELD_S:

@@ -50,6 +50,11 @@ class Heads:
         return self.state.version if self.state else 0
 
     @property
+    def is_current(self) -> bool:
+        """If not, it is a joiner."""
+        return self._active_version() >= max(1, self.version - MAX_BEHIND)
+
+    @property
     def draft(self) -> Draft | None:
         live = self._draft and self.state and may_commit(self._draft.attempt, self.state)
         return self._draft if live else None
@@ -75,7 +80,7 @@ class Heads:
 
     async def find_seed(self) -> None:
         """A joiner moves to another relay, if that one has current workers and its own has none."""
-        if self.guide.seeded or self._active_version() >= max(1, self.version - MAX_BEHIND):
+        if self.guide.seeded:
             return
         for relay in self._relays.addresses[1:]:
             query = HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent=True)
@@ -84,6 +89,11 @@ class Heads:
                     self._relays.prefer(relay)
                     await self._read(urgent=True)
                     return
+
+    async def change_relay(self) -> None:
+        self._relays.prefer(self._relays.addresses[-1])
+        with contextlib.suppress(WeightRelayError):
+            await self._read(urgent=True)
 
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]

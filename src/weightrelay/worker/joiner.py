@@ -9,13 +9,15 @@ from functools import partial
 
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.rebuild import Supply, named_manifest
-from weightrelay.io.tasks import each, logger
+from weightrelay.io.tasks import each, logger, now_s
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.heads import Heads
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
+
+_FRUITLESS_S = 50.0
 
 
 class Joiner:
@@ -27,10 +29,14 @@ class Joiner:
         self._standby: Buffer | None = None
         self._oldest: Manifest | None = None
         self._gathered: set[int] = set()  # chunks
+        self._gained_at_s = 0.0
 
     async def gather(self, width: int) -> Manifest | None:
         """Returns the oldest version that went into it, or None if the peers can't give it all."""
+        if self._heads.is_current:  # whatever its relay says
+            return None
         await self._heads.find_seed()
+        self._gained_at_s = now_s()
         while self._heads.guide.seeded:
             assert self._heads.state and self._heads.state.head
             target = await named_manifest(self._supply, self._heads.state.head)
@@ -42,7 +48,11 @@ class Joiner:
             try:
                 await each(spans, partial(self._take, standby, target, spans[0]), width=width)
             except WeightRelayError as error:
-                if self._heads.version == target.version:
+                # A head that has moved may be the reason, but it can't be the excuse for ever.
+                is_fruitless = now_s() - self._gained_at_s > _FRUITLESS_S
+                if is_fruitless:
+                    await self._heads.change_relay()  # The peers may be its inventions.
+                if self._heads.version == target.version or is_fruitless:
                     logger.warning("joining from a keyframe, as peers didn't deliver: %s", error)
                     break
         return None
@@ -58,3 +68,4 @@ class Joiner:
         if self._heads.version == target.version or span == first:
             await self._build(standby, Route(None, (Step(target, folded=True),)), target, span)
             self._gathered.update(span)
+            self._gained_at_s = now_s()

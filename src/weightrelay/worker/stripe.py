@@ -6,7 +6,7 @@ for a while. If one has, the feeder is behind it, whether dead, frozen, slow or 
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Container
 from dataclasses import dataclass
 from typing import TypeVar
 
@@ -24,6 +24,7 @@ _PATIENCE_S = 1.0
 _BULK_PATIENCE_S = 10.0  # while bytes are flowing: leaving would waste those of a large piece
 _PASSED_OVER_S = 20.0
 _OFFER_TIMEOUT_S = 1.0
+_CHANGE_RELAY_S = 8.0
 
 
 @dataclass(slots=True)
@@ -35,18 +36,31 @@ class Want:
     feeder: str = ""
     asked_at_s: float = 0.0
     request: asyncio.Future[object] | None = None
+    home: str = ""  # the relay that this worker had when it made the request
     moves: int = 0
+    left: str = ""  # the feeder before the last move
     rounds: int = 0  # of asking the spares
+    spares_lack_it: bool = False  # One said so in this round. Silence says nothing.
 
 
 class Stripe:
-    def __init__(self, relays: Sources, peers: Callable[[], list[str]]) -> None:
+    def __init__(
+        self, relays: Sources, peers: Callable[[Want], list[str]], own: Container[Item]
+    ) -> None:
+        """`own` is what this worker is waiting for itself. The rest, only peers have asked for."""
         self._client: Client = relays.client
         self._relays = relays
         self._peers = peers
+        self._own = own
         self._wants: dict[Item, Want] = {}  # oldest first
         self._passed_over_until_s: dict[str, float] = {}
+        self._chosen, self._chosen_until_s = (
+            "",
+            0.0,
+        )  # It comes first, whatever the relay says next.
         self._waited_s = 0.0
+        self._held_by: dict[str, float] = {}  # since when each other relay has had what didn't come
+        self._was_refused = False  # A refusal ends a want before its rounds can reach a relay.
         self._changes = Changes()
 
     async def fetch(self, want: Want, ask: Callable[[str], Awaitable[T]]) -> T:
@@ -56,6 +70,7 @@ class Stripe:
         try:
             while untried := [f for f in self._feeders(want) if f not in errors]:
                 want.feeder, want.asked_at_s = untried[0], now_s()
+                want.home = self._relays.addresses[0]
                 request = asyncio.ensure_future(self._ask(want.feeder, ask))
                 want.request = request  # type: ignore[assignment]
                 try:
@@ -84,11 +99,12 @@ class Stripe:
             return
         self._waited_s += _TICK_S
         for want in self._wants.values():
-            if want.request and want.feeder not in self._feeders(want):
-                want.request.cancel()  # The relay has seated it elsewhere.
-        # A draft that has stalled mustn't hide a delay to an older version, nor the reverse.
-        oldest = next(iter(self._wants.values()))
-        newest = max(self._wants.values(), key=lambda want: attempt_of(want.item))
+            has_left = want.feeder == want.home != self._relays.addresses[0]
+            if want.request and (has_left or want.feeder not in self._feeders(want)):
+                want.request.cancel()  # It has been seated elsewhere.
+        # What will never come, be it a stalled draft's or a peer's invention, mustn't hide a delay.
+        wants = [w for w in self._wants.values() if w.item in self._own] or [*self._wants.values()]
+        oldest, newest = wants[0], max(wants, key=lambda want: attempt_of(want.item))
         if self._waited_s >= min(map(self._patience_s, (oldest, newest))):
             self._waited_s = 0.0
             for want in (oldest,) if newest is oldest else (oldest, newest):
@@ -96,51 +112,88 @@ class Stripe:
 
     async def _ask(self, feeder: str, ask: Callable[[str], Awaitable[T]]) -> T:
         try:
-            return await ask(feeder)
+            answer = await ask(feeder)
         except WeightRelayError as error:
             if self._is_from_upstream(feeder, error):  # It may be a lie, which `watch` can show.
                 await asyncio.sleep(_PATIENCE_S + 2 * _TICK_S)
+                self._was_refused = True
             raise
+        self._held_by, self._was_refused = {}, False
+        return answer
 
     def _is_from_upstream(self, feeder: str, error: WeightRelayError) -> bool:
         """A peer that answers has tried its own feeders. Trying ours too would multiply that."""
         return feeder not in self._relays.addresses and isinstance(error, Missing | Declined)
 
     def _feeders(self, want: Want) -> list[str]:
-        feeders = [*self._peers(), *([] if want.peers_only else self._relays.addresses)]
-        return sorted(feeders, key=self._passed_over_s)
+        feeders = [*self._peers(want), *([] if want.peers_only else self._relays.addresses)]
+        chosen = self._chosen if now_s() < self._chosen_until_s else None
+        return sorted(feeders, key=lambda feeder: (self._passed_over_s(feeder), feeder != chosen))
 
     def _patience_s(self, want: Want) -> float:
-        flowing = want.bulk and not self._client.is_quiet(want.feeder)
-        return (_BULK_PATIENCE_S if flowing else _PATIENCE_S) * (1 << want.moves)
+        """It grows with each move, so that some transfer ends. False offers mustn't add to it."""
+        if self._client.is_quiet(want.feeder):
+            return _PATIENCE_S * (1 << min(want.moves, 2 if want.bulk else 0))
+        return (_BULK_PATIENCE_S if want.bulk else _PATIENCE_S) * (1 << want.moves)
 
     async def _look_elsewhere(self, want: Want) -> None:
         feeder, want.rounds = want.feeder, want.rounds + 1
         feeders = self._feeders(want)
         spares = [f for f in feeders if f != feeder and not self._passed_over_s(f)]
-        peers = [spare for spare in spares if spare not in self._relays.addresses]
-        # A relay's help is rationed. It has the newest long before the lowest rows rightly do.
-        if peers and want.rounds <= (3 if want.is_newest else 1):
-            spares = peers
+        if want.moves == 1 and want.left in feeders and self._client.is_quiet(feeder):
+            spares.append(want.left)  # The offer was a lure, and the first may have caught up.
         if not spares:  # All have let it down before, and still one may do better than this one.
             spares = [f for f in feeders if f != feeder and want.rounds > 2]
-        for spare in spares:
-            if await self._offers(spare, want.item):
-                want.moves += 1
-                self._passed_over_until_s.pop(spare, None)
-                for slower in {feeder, *feeders[: feeders.index(spare)]}:
-                    self._pass_over(slower)
-                for other in self._wants.values():
-                    if other.request and other.feeder == feeder:
-                        other.request.cancel()
-                return
+        peers = [spare for spare in spares if spare not in self._relays.addresses]
+        want.spares_lack_it = False
+        spare = await self._first_to_offer(peers, want)
+        # A relay's help is rationed. It has the newest long before the lowest rows rightly do.
+        is_early = want.spares_lack_it and want.rounds <= (3 if want.is_newest else 1)
+        if self._was_refused or not is_early:
+            for relay in (spare for spare in spares if spare not in peers):
+                spare = spare or await self._first_to_offer([relay], want)
+        if spare:
+            want.moves, want.left = want.moves + 1, feeder
+            self._move(feeder, feeders[: feeders.index(spare)], spare)
 
-    async def _offers(self, spare: str, item: Item) -> bool:
+    def _move(self, feeder: str, slower: list[str], spare: str) -> None:
+        for other in (feeder, *slower):
+            self._pass_over(other)
+        self._passed_over_until_s.pop(spare, None)
+        self._chosen, self._chosen_until_s = spare, now_s() + _PASSED_OVER_S
+        for want in self._wants.values():
+            if want.request and want.feeder == feeder:
+                want.request.cancel()
+
+    async def _first_to_offer(self, spares: list[str], want: Want) -> str | None:
+        """All are asked at once, since any of them may be silent."""
+        asked = [asyncio.ensure_future(self._offer(spare, want)) for spare in spares]
         try:
-            await self._client.request(spare, "GET", offer_path(item), timeout_s=_OFFER_TIMEOUT_S)
-        except WeightRelayError:
-            return False
-        return True
+            for answer in asyncio.as_completed(asked):
+                if spare := await answer:
+                    return spare
+        finally:
+            await cancel(asked)
+        return None
+
+    async def _offer(self, spare: str, want: Want) -> str | None:
+        path = offer_path(want.item)
+        try:
+            await self._client.request(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S)
+        except WeightRelayError as error:
+            want.spares_lack_it |= isinstance(error, Missing)
+            if isinstance(error, Declined) and spare in self._relays.addresses[1:]:
+                self._note_held_by(spare, want)
+            return None
+        return spare
+
+    def _note_held_by(self, relay: str, want: Want) -> None:
+        """It has no help to spare. But it can give a seat, if this worker's own relay is lying."""
+        held_at_s = self._held_by.setdefault(relay, now_s())
+        silent = want.feeder in self._relays.addresses or self._client.is_quiet(want.feeder)
+        if silent and not want.bulk and now_s() - held_at_s > _CHANGE_RELAY_S:
+            self._held_by = {}
+            self._relays.prefer(relay)
 
     def _pass_over(self, feeder: str) -> None:
         ends_s = self._passed_over_until_s

@@ -4,7 +4,9 @@ It fetches what a peer asks for whether or not it wants that itself. So a worker
 or whose standby buffer is pinned, keeps nobody beneath it waiting.
 """
 
+import asyncio
 import math
+from collections import Counter
 from functools import partial
 from typing import NamedTuple
 
@@ -54,10 +56,8 @@ class Swarm:
         self._heads = heads
         self._buffers = buffers
         self._donor = Donor(buffers, lambda: self._delta_at_s)
-        self._stripes = [
-            Stripe(relays, partial(lambda stripe: heads.guide.feeders_of(stripe), stripe))
-            for stripe in range(STRIPES)
-        ]
+        self._own = Counter[Item]()  # what the worker's builds are waiting for
+        self._stripes = [Stripe(relays, self._peers, self._own) for _ in range(STRIPES)]
         self._flights = SingleFlight[Item, _Held]()
         self._cache: dict[Item, _Held] = {}  # oldest first
         self._cache_bytes = 0
@@ -76,12 +76,12 @@ class Swarm:
     # What it supplies to the worker's own builds.
 
     async def manifest(self, attempt: Attempt) -> Manifest:
-        manifest = (await self._obtain(attempt)).opened
+        manifest = (await self._obtain_own(attempt)).opened
         assert isinstance(manifest, Manifest)
         return manifest
 
     async def signed_piece(self, name: PieceName) -> Piece:
-        piece = (await self._obtain(name)).opened
+        piece = (await self._obtain_own(name)).opened
         assert isinstance(piece, Piece)
         return piece
 
@@ -103,6 +103,19 @@ class Swarm:
                 self._drop(item)
 
     # Getting what is missing.
+
+    async def _obtain_own(self, item: Item) -> _Held:
+        if attempt_of(item).version > self._heads.version:  # A relay may invent drafts without end.
+            self._check_room(item)
+        self._own[item] += 1
+        try:
+            return await self._obtain(item)
+        finally:
+            self._own -= Counter([item])
+
+    def _check_room(self, item: Item) -> None:
+        if len(self._flights) >= _MOST_FLIGHTS and not self._at_hand(item):
+            raise Unavailable("too many pieces are being fetched")
 
     async def _obtain(self, item: Item) -> _Held:
         return self._at_hand(item) or await self._flights.join(item, lambda: self._acquire(item))
@@ -127,7 +140,18 @@ class Swarm:
                 raise Missing(f"{item} can't be made from this worker's buffers")
         is_newest = attempt_of(item).version >= self._heads.version
         want = Want(item, self._is_bulk(item), self._is_gift(item), is_newest)
-        return await self._stripes[stripe_of(item)].fetch(want, partial(self._ask, want, step))
+        try:  # A gift has no relay to fall back on, however often its feeders are changed.
+            async with asyncio.timeout(_GIFT_TIMEOUT_S if want.peers_only else None):
+                stripe = self._stripes[stripe_of(item)]
+                return await stripe.fetch(want, partial(self._ask, want, step))
+        except TimeoutError:
+            raise Unavailable(f"no peer gave {item} in time") from None
+
+    def _peers(self, want: Want) -> list[str]:
+        """Anyone can give any gift, so for those the other stripes' feeders are spares too."""
+        guide = self._heads.guide
+        others = [feeders[0] for feeders in guide.feeders if feeders and want.peers_only]
+        return list(dict.fromkeys([*guide.feeders_of(stripe_of(want.item)), *others]))
 
     async def _ask(self, want: Want, step: Step | None, feeder: str) -> _Held:
         item = want.item
@@ -135,7 +159,7 @@ class Swarm:
             feeder,
             "GET",
             path_of(item) + "?wait",
-            timeout_s=_GIFT_TIMEOUT_S if want.peers_only else _TIMEOUT_S,
+            timeout_s=_TIMEOUT_S,
             limit_bytes=limit_of(item),
         )
         check = partial(self._open, item, step, data)
@@ -178,8 +202,7 @@ class Swarm:
 
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
         item = item_of(request)
-        if not self._at_hand(item) and len(self._flights) >= _MOST_FLIGHTS:
-            raise Unavailable("too many pieces are being fetched for peers")
+        self._check_room(item)
         return await send_bytes(request, (await self._obtain(item)).data)
 
     async def _get_offer(self, request: web.Request) -> web.Response:
