@@ -15,6 +15,7 @@ from tests.simulation.runs import TIERS, run
 _CAMPAIGN = [
     *("protocol:100000", "protocol:100:900", "roles:2000"),
     *("service:300", "ambush:200", "roles:2:900"),
+    *("crowd:500", "peer:300", "hostile:100"),
 ]
 
 
@@ -66,7 +67,7 @@ def _run(spec: str, first_seed: int, jobs: int, *, stop: bool) -> dict[str, Any]
     )
     return {
         "tier": tier,
-        "workers": workers or "1 to 4",
+        "workers": workers or "drawn",
         "first_seed": first_seed,
         "schedules": schedules,
         "violations": len(failures),

@@ -14,6 +14,7 @@ from tests.simulation.runs import run
 
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
+_MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100}
 
 
 class Mutation(NamedTuple):
@@ -87,6 +88,26 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "Read(max(self.version, other.version),", "Read(other.version,"),
     ("a store vouches alone after a break", "protocol", "protocol/freshness.py",
      "self._breaks += 1", "pass"),
+    ("staged chunks are trusted without comparing hashes", "roles", "worker/buffers.py",
+     "return self.has(manifest, span) and min(", "return min("),
+    ("what was staged long ago is not hashed again", "roles", "worker/buffers.py",
+     "span.stop]) > since_s", "span.stop]) > -math.inf"),
+    ("a draft is staged in a pinned buffer", "roles", "worker/buffers.py",
+     "await self._changes.until(lambda: not standby.pins)", "standby.pins.clear()"),
+    ("nobody forwards", "peer", "worker/heads.py",
+     "= answer.guide, answer.draft", "= Guide(), answer.draft"),
+    ("nobody leaves a feeder", "peer", "worker/stripe.py",
+     "await self._look_elsewhere(want)", "pass"),
+    ("a peer's inventions hide a delay", "peer", "worker/stripe.py",
+     " if w.item in self._own]", "]"),
+    ("a relay's advice overrides a worker's choice", "hostile", "worker/stripe.py",
+     "if now_s() < self._chosen_until_s else", "if False else"),
+    ("a worker never changes its relay", "hostile", "worker/stripe.py",
+     "self._relays.prefer(relay)", "pass"),
+    ("a gift is awaited for ever", "hostile", "worker/swarm.py",
+     "_GIFT_TIMEOUT_S if want.peers_only else None", "None"),
+    ("invented drafts are fetched without limit", "hostile", "worker/swarm.py",
+     "if attempt_of(item).version > self._heads.version:", "if False:"),
 ]]
 # fmt: on
 

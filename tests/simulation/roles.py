@@ -9,6 +9,7 @@ import contextlib
 import errno
 import itertools
 import logging
+import math
 import os
 import secrets
 import tempfile
@@ -17,7 +18,7 @@ from collections.abc import Coroutine, Iterator
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
-from typing import Any, cast
+from typing import Any, Self, cast
 from unittest.mock import patch
 
 import aiohttp
@@ -42,6 +43,7 @@ from weightrelay.io.keyring import Keyring
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.heads import HeadAnswer, HeadQuery
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -57,6 +59,8 @@ _ELEMENTS = 1024
 
 
 class RealFleet(Fleet):
+    tensors = "abcde"  # their names
+
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape)
         self._root = root
@@ -64,6 +68,8 @@ class RealFleet(Fleet):
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
+        # Bytes that rotted after their chunk was staged: when, where, and what they became.
+        self._staged_rot: dict[Buffer, list[tuple[float, int, int]]] = {}
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
         self._cluster = self._clusters[TRAINERS[0]]
@@ -75,7 +81,7 @@ class RealFleet(Fleet):
 
     @classmethod
     @contextlib.contextmanager
-    def running(cls, world: World, shape: Shape) -> Iterator["RealFleet"]:
+    def running(cls, world: World, shape: Shape) -> Iterator[Self]:
         with contextlib.ExitStack() as stack:
             root = stack.enter_context(tempfile.TemporaryDirectory())
             fleet = cls(world, shape, Path(root))
@@ -123,6 +129,8 @@ class RealFleet(Fleet):
             "weightrelay.io.depot.FOLD_THREADS": 2,
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.builder._THREADS": 1,
+            "weightrelay.worker.builder._WIDTH": 8,
+            "weightrelay.worker.donor._THREADS": 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,
         }
 
@@ -200,7 +208,18 @@ class RealFleet(Fleet):
             await relay.run()
         else:
             cluster.shm_dir(name).mkdir(parents=True, exist_ok=True)
-            await self._work(name, Worker(cluster, find_node(cluster.workers, name), client))
+            worker = Worker(cluster, find_node(cluster.workers, name), client)
+            servers[name] = self._starvable(self._forwarding(serve(worker)))
+            await self._work(name, worker)
+
+    def _forwarding(self, worker: Server) -> Server:
+        return worker
+
+    def _starvable(self, worker: Server) -> Server:
+        async def handle(request: Request) -> Reply:
+            return Reply(503) if request.sender in self.starved else await worker(request)
+
+        return handle
 
     def _watched(self, store: Server) -> Server:
         async def handle(request: Request) -> Reply:
@@ -259,15 +278,16 @@ class RealFleet(Fleet):
     async def _train(self, cluster: Cluster, client: Client) -> None:
         """Starts again, as a new publisher, whenever it is fenced off."""
         draws = default_rng(self.rng.getrandbits(32))
-        bits = {name: draws.integers(0x3C00, 0x3E00, _ELEMENTS, np.uint16) for name in "abcde"}
+        bits = {name: draws.integers(0x3C00, 0x3E00, _ELEMENTS, np.uint16) for name in self.tensors}
         while self.publishing:
             session = Session(cluster, client, threads=1)
             with contextlib.suppress(WeightRelayError):
                 await session.open()
                 while self.publishing:
-                    for name in self.rng.sample("abcde", self.rng.choice((0, 1, 2, 5))):
+                    for name in self.rng.sample(self.tensors, self.rng.choice((0, 1, 2, 5))):
                         bits[name] ^= draws.random(_ELEMENTS) < self.rng.choice((0.03, 0.5))
-                    names = "abcd" if self.rng.random() < 0.85 else "bde"
+                    usual = self.rng.random() < 0.85
+                    names = self.tensors[:-1] if usual else self.tensors[1] + self.tensors[3:]
                     await self._publish(session, {name: bits[name].copy() for name in names})
                     await asyncio.sleep(self.shape.step_s * self.rng.random())
             await session.close()
@@ -302,7 +322,8 @@ class RealFleet(Fleet):
             swap(manifest)
             assert buffers.active is not None
             self._rotten.discard(buffers.active)
-            self.ledger.activated(name, manifest, _tensors(buffers.active))
+            with self._forgiving_fresh_rot(buffers.active):
+                self.ledger.activated(name, manifest, _tensors(buffers.active))
 
         buffers.swap = watched_swap  # type: ignore[method-assign]
         self._workers[name] = worker
@@ -310,6 +331,20 @@ class RealFleet(Fleet):
         while True:
             await asyncio.sleep(self.rng.expovariate(5 / self.shape.cutoff_s))
             self._spawn(self._roll_out(name, worker))
+
+    @contextlib.contextmanager
+    def _forgiving_fresh_rot(self, buffer: Buffer) -> Iterator[None]:
+        """A staged chunk is not hashed again unless a scrub of it is due (guarantee 2)."""
+        since_s = self.world.now_s - self._cluster.settings.scrub_pause_s * DRIFT_MARGIN
+        rot = self._staged_rot.pop(buffer, [])
+        fresh = [at for at_s, at, byte in rot if at_s > since_s and buffer.data[at] == byte]
+        for at in fresh:
+            buffer.data[at] ^= 1
+        yield
+        for at in fresh:
+            buffer.data[at] ^= 1
+            self._rotten.add(buffer)
+            self.ledger.counts["activations of fresh rot"] += 1
 
     async def _roll_out(self, name: str, worker: Worker) -> None:
         head = self.ledger.true_head
@@ -375,8 +410,16 @@ class RealFleet(Fleet):
         elif worker and not worker._builder._is_needed():
             for buffer in (worker._buffers.active, worker._buffers._standby):
                 if buffer and self.rng.random() < 0.7:
-                    buffer.data[self.rng.randrange(len(buffer.data))] ^= 1
+                    buffer.data[at := self.rng.randrange(len(buffer.data))] ^= 1
                     self._rotten.add(buffer)
+                    if _is_staged(buffer, at):
+                        rot = self.world.now_s, at, buffer.data[at]
+                        self._staged_rot.setdefault(buffer, []).append(rot)
+
+
+def _is_staged(buffer: Buffer, offset: int) -> bool:
+    chunks = (c for c in buffer.layout.chunks if buffer.hashed_at_s[c.index] > -math.inf)
+    return any(chunk.in_data.start <= offset < chunk.in_data.stop for chunk in chunks)
 
 
 def _tensors(buffer: Buffer) -> dict[str, bytes]:

@@ -1,6 +1,8 @@
 """The tiers, and how seeds of one are run."""
 
+import contextlib
 import gc
+import math
 import multiprocessing
 import os
 import resource
@@ -13,6 +15,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
+from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.fleet import STORES, Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule
@@ -20,6 +23,7 @@ from tests.simulation.sketch import SketchedFleet
 from tests.simulation.world import World
 
 _PROTOCOL_BATCH = 100
+_PEER_DELAY_S, _RELAY_COPIES = 3.0, 4
 
 
 @dataclass(frozen=True)
@@ -70,11 +74,82 @@ def _ambush(world: World, shape: Shape) -> Counter[str]:
     return fleet.ledger.counts
 
 
+def _crowded(world: World, shape: Shape) -> Shape:
+    """One region, with from one row under each relay to three levels of them."""
+    if shape.workers > 4:
+        return replace(shape, regions=1)
+    return replace(shape, regions=1, workers=world.rng.choice((5, 8, 10, 13, 19, 26, 44)))
+
+
+def _crowd(world: World, shape: Shape) -> Counter[str]:
+    with Crowd.running(world, _crowded(world, shape)) as fleet:
+        CrowdSchedule(fleet).storm()
+    return fleet.ledger.counts
+
+
+@contextlib.contextmanager
+def _calm_crowd(world: World, shape: Shape) -> Iterator[tuple[Crowd, float]]:
+    """Yields the worst lag so far too. No pin and no wait to commit hides a delay, or adds one."""
+    with Crowd.running(world, replace(_crowded(world, shape), cutoff_s=15.0, step_s=15.0)) as fleet:
+        fleet.has_rollouts = False
+        Schedule(fleet).settle()
+        world.run(8)
+        fleet.sent.clear()
+        calm_s = worst_lag_s(fleet, fleet.workers, 25)
+        for (sender, attempt), count in fleet.sent.items():
+            copies = count / -(-len(fleet.tensors) // 2)
+            world.require(copies <= _RELAY_COPIES, f"9: {sender} sent {attempt} {copies} times")
+        yield fleet, calm_s
+
+
+def one_bad_peer(world: World, shape: Shape, how: str = "") -> Counter[str]:
+    """One worker dies, freezes or lies, for good. It costs the others 3 s at most."""
+    with _calm_crowd(world, shape) as (fleet, calm_s):
+        bad = world.rng.choice((fleet.busiest_worker(), world.rng.choice(fleet.workers)))
+        how = how or world.rng.choice(("dies", "freezes", *PEER_LIES))
+        if how == "dies":
+            fleet.kill(bad)
+        elif how == "freezes":
+            fleet.processes[bad].freezes += 1
+        else:
+            fleet.peer_lies[bad] = how
+        delay_s = worst_lag_s(fleet, [w for w in fleet.workers if w != bad], 60) - calm_s
+    world.require(delay_s <= _PEER_DELAY_S, f"9: {bad} {how}, which costs {delay_s:.2f} s")
+    fleet.ledger.counts.update(["faults", f"{how}: under {math.ceil(max(delay_s, 0.1))} s"])
+    return fleet.ledger.counts
+
+
+def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
+    """One relay gives false advice, or half the workers lie. All are still in time, joiners too."""
+    with _calm_crowd(world, shape) as (fleet, _):
+        how = how or world.rng.choice((*FALSE_ADVICE, *FALSE_ADVICE, *PEER_LIES))
+        joiner, *others = world.rng.sample(fleet.workers, len(fleet.workers))
+        if how in FALSE_ADVICE:
+            fleet.false_advice[world.rng.choice(fleet.relays)] = how
+        else:
+            fleet.peer_lies = dict.fromkeys(others[::2], how)
+            others = others[1::2]
+        fleet.kill(joiner)
+        fleet.start(joiner)
+        head = fleet.ledger.head
+        fleet.ledger.active[joiner] = 0
+        lag_s = worst_lag_s(fleet, others, 90)
+        flights = max(len(worker._swarm._flights) for worker in fleet._workers.values())
+    world.require(flights <= 300, f"8: with {how!r}, a worker has {flights} requests open")
+    world.require(lag_s <= 30, f"6: with {how!r}, a worker is {lag_s:.0f} s late")
+    world.require(fleet.ledger.active[joiner] >= head, f"6: with {how!r}, {joiner} can't join")
+    fleet.ledger.counts.update(["faults", f"{how}: under {5 * math.ceil(lag_s / 5)} s"])
+    return fleet.ledger.counts
+
+
 TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "protocol": _protocol,
     "roles": _roles,
     "service": _service,
     "ambush": _ambush,
+    "crowd": _crowd,
+    "peer": one_bad_peer,
+    "hostile": hostile,
 }
 
 

@@ -24,13 +24,8 @@ class Schedule:
         self._doomed_store = self._rng.choice((*STORES, None, None))
 
     def storm(self) -> None:
-        """Overlapping faults, of a few kinds: with all kinds at once little would get done."""
-        kinds = [
-            *(self._crash, self._freeze, self._partition, self._isolate, self._noise),
-            *(self._replace_disk, self._rot, self._late_writes, self._second_trainer),
-            *(self._lie, self._starve, self._fill_disk, self._lose_log),
-        ]
-        kinds = self._rng.sample(kinds, self._rng.randint(2, 7))
+        """Overlapping faults, and then a demand that the fleet converges."""
+        kinds = self._choose_kinds()
         if self._lose_log in kinds and self._rng.random() < 0.8:
             self._doomed_store = None
         cutoff_s = self._fleet.shape.cutoff_s
@@ -67,6 +62,15 @@ class Schedule:
                 world.require(is_level, f"6: {worker} is late with version {due[-1:]}")
             is_publishing = max(ledger.returned_s.values(), default=0) > world.now_s - _DUE_S
             world.require(is_publishing, "1: one failure stopped the trainer")
+
+    def _choose_kinds(self) -> list[Callable[[], Undo | None]]:
+        """A few: with all kinds at once little would get done."""
+        kinds = [
+            *(self._crash, self._freeze, self._partition, self._isolate, self._noise),
+            *(self._replace_disk, self._rot, self._late_writes, self._second_trainer),
+            *(self._lie, self._starve, self._fill_disk, self._lose_log),
+        ]
+        return self._rng.sample(kinds, self._rng.randint(2, 7))
 
     def _start(self) -> None:
         for name in (*self._servers, TRAINERS[0]):

@@ -1,14 +1,20 @@
 """A short campaign. `make simulate` runs a long one."""
 
+from pathlib import Path
+
 import pytest
 
+import weightrelay
 from tests.simulation.mutations import MUTATIONS, hunt
 from tests.simulation.runs import run
 
 
 @pytest.mark.parametrize(
     ("tier", "schedules", "workers"),
-    [("protocol", 500, None), ("protocol", 1, 900), ("roles", 10, None), ("service", 6, None)],
+    [
+        *(("protocol", 500, None), ("protocol", 1, 900), ("roles", 10, None), ("service", 6, None)),
+        ("crowd", 2, 10),
+    ],
 )
 def test_no_schedule_breaks_a_rule(tier: str, schedules: int, workers: int | None) -> None:
     outcomes = list(run(tier, range(schedules), workers, jobs=2))
@@ -21,6 +27,11 @@ def test_a_seed_repeats_its_run_exactly(tier: str) -> None:
     forwards = list(run(tier, range(3), None, jobs=1))
     assert list(run(tier, range(2, -1, -1), None, jobs=1)) == forwards[::-1]
     assert len({outcome.next_draw for outcome in forwards}) == 3
+
+
+def test_every_planted_bug_still_fits_the_code() -> None:
+    package = Path(weightrelay.__file__).parent
+    assert [m.name for m in MUTATIONS if (package / m.file).read_text().count(m.right) != 1] == []
 
 
 @pytest.mark.parametrize("name", ["the nonce is not checked", "commits are not spaced"])

@@ -109,6 +109,8 @@ class Wire:
     ) -> AsyncIterator[Reply]:
         client, (address, _slash, target) = self._world.current, url.split("//")[1].partition("/")
         name, (path, _mark, query) = address.split(":")[0], target.partition("?")
+        if name not in self._fleet.processes:  # A relay's advice may name any address.
+            await asyncio.Event().wait()
         request = Request(client.name, name, method, f"/{path}", query, bytes(data or b""))
         answer: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
         server, loop = self.servers.get(name), self.loops.get(name)
