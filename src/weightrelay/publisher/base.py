@@ -4,6 +4,7 @@ It is known for each chunk which bits it holds. Those that aren't the head's are
 delta is coded, so a failed publish or a flipped bit can cost bytes, but can't make a wrong delta.
 """
 
+from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple
 
@@ -13,7 +14,9 @@ from weightrelay.codec.chunk import Capture, capture_chunks, checksum
 from weightrelay.errors import Unavailable
 from weightrelay.io.rebuild import Slot
 from weightrelay.publisher.tensors import Readable
-from weightrelay.weights.layout import CHUNK_BYTES, Chunk, ChunkKey
+from weightrelay.weights.layout import Chunk, ChunkKey
+
+_SPARE_SIZES = 8  # Fresh memory costs a page fault for every 4 kB. Most models have few sizes.
 
 
 class _Held(NamedTuple):
@@ -27,10 +30,11 @@ class Base:
 
     def __init__(self) -> None:
         self._chunks: dict[ChunkKey, _Held] = {}
-        self._spares: list[memoryview] = []
+        self._spares: dict[int, list[memoryview]] = {}  # by size
 
     def keep_only(self, hashes: Mapping[ChunkKey, bytes | None]) -> None:
         """The chunks with these keys, and where a hash is given, with that hash."""
+        self._spares = {}
         self._chunks = {
             key: held
             for key, held in self._chunks.items()
@@ -63,28 +67,28 @@ class Base:
         keys = [chunk.key for chunk in chunks]
         jobs: list[Capture] = []
         # The jobs run in order, so each may copy into a base that an earlier one is done with.
-        spent: list[memoryview] = []
+        spent = defaultdict[int, list[memoryview]](list)
         for chunk, key in zip(chunks, keys, strict=True):
-            source, is_full = weights.view(chunk), chunk.size_bytes == CHUNK_BYTES
+            source, fitting = weights.view(chunk), spent[chunk.size_bytes]
             # Hashing and coding one private copy keeps them in step even if the trainer writes on.
-            copy = spent.pop() if source and spent and is_full else self._blank(chunk)
+            copy = fitting.pop() if source and fitting else self._blank(chunk)
             if source is None:
                 weights.read(chunk, source := copy)
             old = self._chunks.pop(key, None)
             base, base_checksum = (old.bits, old.checksum) if old and delta else (None, 0)
             jobs.append(Capture(source, copy, base, base_checksum, chunk.tensor.dtype))
-            if old and is_full:
-                spent.append(old.bits)
+            if old:
+                fitting.append(old.bits)
         made = capture_chunks(jobs)
         for key, job, (_, chunk_hash, summed) in zip(keys, jobs, made, strict=True):
             self._chunks[key] = _Held(job.copy, chunk_hash, summed)
-        self._spares += spent
+        for size_bytes, buffers in spent.items():
+            if size_bytes in self._spares or len(self._spares) < _SPARE_SIZES:
+                self._spares.setdefault(size_bytes, []).extend(buffers)
         return [coded for coded, _, _ in made], [chunk_hash for _, chunk_hash, _ in made]
 
     def _blank(self, chunk: Chunk) -> memoryview:
-        if chunk.size_bytes == CHUNK_BYTES:
-            try:
-                return self._spares.pop()
-            except IndexError:
-                pass
-        return np.empty(chunk.size_bytes, np.uint8).data
+        try:
+            return self._spares[chunk.size_bytes].pop()
+        except LookupError:
+            return np.empty(chunk.size_bytes, np.uint8).data
