@@ -63,18 +63,20 @@ def main() -> None:
             rows.append((alone_s, *map(max, times_s)))
         for rank in ranks:
             rank.send(False)
+        peak_bytes = sum(rank.recv() for rank in ranks)
     alone_s, blocked_s, whole_s = map(statistics.median, zip(*rows, strict=True))
     print(
         f"codec with hashing alone {alone_s:.2f} s, tensors free after {blocked_s:.2f} s,"
         f" published after {whole_s:.2f} s: {shared.size / whole_s / 1e9:.2f} GB/s,"
-        f" {alone_s / whole_s:.0%} of the codec's speed (load {os.getloadavg()[0]:.0f})"
+        f" {alone_s / whole_s:.0%} of the codec's speed, in"
+        f" {peak_bytes / shared.size:.3f} times the model's memory (load {os.getloadavg()[0]:.0f})"
     )
 
 
 def _start(config: Path, rank: int, count: int, cores: list[int], synth: Synth, shared: Any) -> Any:
     def serve(pipe: Connection) -> None:
         os.sched_setaffinity(0, cores[rank::count])
-        tensors = {}
+        before_bytes, tensors = _memory_bytes("VmRSS"), {}
         for name, like in synth.tensors.items():
             data = shared[synth.layout.starts_bytes[name] :][: like.nbytes]
             start, stop = (len(like) * edge // count for edge in (rank, rank + 1))
@@ -87,11 +89,17 @@ def _start(config: Path, rank: int, count: int, cores: list[int], synth: Synth, 
                 future = publisher.submit(tensors)
                 blocked_s = time.monotonic() - began_s
                 pipe.send((future.result().hash, blocked_s, time.monotonic() - began_s))
+        pipe.send(_memory_bytes("VmHWM") - _memory_bytes("RssShmem") - before_bytes)
 
     ours, theirs = multiprocessing.Pipe()
     multiprocessing.get_context("fork").Process(target=serve, args=[theirs], daemon=True).start()
     theirs.close()
     return ours
+
+
+def _memory_bytes(kind: str) -> int:
+    fields = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
+    return 1024 * int(fields[kind].split()[0])
 
 
 def _publish(ranks: list[Connection]) -> list[tuple[str, float, float]]:

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 import pytest
 
-from weightrelay.codec.chunk import checksum, hash_chunks
+from weightrelay.codec.chunk import UNCHANGED, Capture, capture_chunks, checksum, hash_chunks
 from weightrelay.codec.isa import Isa, use_isa
+from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -33,6 +34,14 @@ def test_the_checksum_is_the_same_with_any_instructions() -> None:
     sums = [checksum(NOISE[:size]) for size in range(0, 5000, 37)]
     use_isa(Isa.PORTABLE)
     assert sums == [checksum(NOISE[:size]) for size in range(0, 5000, 37)]
+
+
+@pytest.mark.usefixtures("isa")
+@pytest.mark.parametrize("size", [1, 255, 1024, 1025, 16_384, 50_001, CHUNK_BYTES - 1, CHUNK_BYTES])
+def test_a_capture_finds_the_same_in_its_one_pass(size: int) -> None:
+    source, copy = NOISE[:size], memoryview(bytearray(size))
+    [made] = capture_chunks([Capture(source, copy, source, checksum(source), DTYPES["U8"])])
+    assert (copy, made) == (source, (UNCHANGED, hash_chunk(source), checksum(source)))
 
 
 def test_more_than_a_chunk_is_refused() -> None:

@@ -11,10 +11,18 @@
 #define MAX_HASHED_BYTES (1 << 20)
 
 typedef struct {
+    byte hash[HASH_BYTES];
+    uint64_t checksum, base_checksum;
+} Survey;
+
+typedef struct {
     void (*hash)(const byte *bytes, size_t size, byte hash[HASH_BYTES]);
     /* Tells whether memory has rotted, several times faster than a hash. It resists no adversary,
      * and never leaves the process. */
     uint64_t (*checksum)(const byte *bytes, size_t size);
+    /* Fills `copy`, unless that is `source`. Finds its hash and checksum, and the checksum of
+     * `base` if there is one, all in one pass. */
+    void (*survey)(const byte *source, byte *copy, const byte *base, size_t size, Survey *);
 } Digests;
 
 extern const Digests portable_digests, avx2_digests, avx512_digests;

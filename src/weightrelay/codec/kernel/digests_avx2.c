@@ -14,5 +14,5 @@
 #define BYTE_PICKS(count) (uint32_t)(0x0302010003020100 >> 8 * (count))
 #include "digests_lanes.h"
 
-const Digests avx2_digests = {hash, checksum};
+const Digests avx2_digests = {hash, checksum, survey};
 #endif

@@ -7,5 +7,5 @@
 #define HIGH_HALVES 8, 24, 9, 25, 10, 26, 11, 27, 12, 28, 13, 29, 14, 30, 15, 31
 #include "digests_lanes.h"
 
-const Digests avx512_digests = {hash, checksum};
+const Digests avx512_digests = {hash, checksum, survey};
 #endif

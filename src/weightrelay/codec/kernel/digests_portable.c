@@ -6,4 +6,4 @@
 #define HIGH_HALVES 2, 6, 3, 7
 #include "digests_lanes.h"
 
-const Digests portable_digests = {hash, checksum};
+const Digests portable_digests = {hash, checksum, survey};

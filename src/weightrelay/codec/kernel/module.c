@@ -70,8 +70,8 @@ typedef struct {
     Chunk chunk;
     Py_buffer in, base, out; /* Zeroed ones are safe to release. */
     bool succeeded;
-    unsigned long long base_checksum, checksum;
-    byte hash[HASH_BYTES];
+    unsigned long long base_checksum;
+    Survey found;
     char *coded;
     Py_ssize_t coded_bytes;
 } Job;
@@ -133,10 +133,10 @@ static bool open_hash(Job *job, PyObject *bytes, const Py_buffer *Py_UNUSED(scra
     return PyErr_SetString(PyExc_ValueError, "a chunk is 1 MiB at most"), false;
 }
 
-static void run_hash(Job *job) { digests()->hash(job->in.buf, job->in.len, job->hash); }
+static void run_hash(Job *job) { digests()->hash(job->in.buf, job->in.len, job->found.hash); }
 
 static PyObject *hash_result(const Job *job) {
-    return PyBytes_FromStringAndSize((const char *)job->hash, HASH_BYTES);
+    return PyBytes_FromStringAndSize((const char *)job->found.hash, HASH_BYTES);
 }
 
 static bool open_capture(Job *job, PyObject *args, const Py_buffer *scratch) {
@@ -151,20 +151,17 @@ static bool open_capture(Job *job, PyObject *args, const Py_buffer *scratch) {
 
 static void run_capture(Job *job) {
     Chunk *chunk = &job->chunk;
-    byte *copy = job->out.buf;
-    if (copy != job->in.buf) memmove(copy, job->in.buf, chunk->size_bytes);
-    digests()->hash(copy, chunk->size_bytes, job->hash);
-    job->checksum = digests()->checksum(copy, chunk->size_bytes);
-    if (chunk->base && digests()->checksum(chunk->base, chunk->size_bytes) != job->base_checksum)
-        chunk->base = NULL;
-    job->coded_bytes = encode_chunk(chunk, copy);
+    digests()->survey(job->in.buf, job->out.buf, chunk->base, chunk->size_bytes, &job->found);
+    if (job->found.base_checksum != job->base_checksum) chunk->base = NULL;
+    job->coded_bytes = encode_chunk(chunk, job->out.buf);
     if ((job->coded = malloc(job->coded_bytes + 1)))
         memcpy(job->coded, chunk->scratch->coded, job->coded_bytes);
 }
 
 static PyObject *capture_result(const Job *job) {
     if (!job->coded) return PyErr_NoMemory();
-    return Py_BuildValue("y#NK", job->coded, job->coded_bytes, hash_result(job), job->checksum);
+    return Py_BuildValue("y#NK", job->coded, job->coded_bytes, hash_result(job),
+                         (unsigned long long)job->found.checksum);
 }
 
 static PyObject *checksum(PyObject *Py_UNUSED(module), PyObject *args) {
