@@ -10,8 +10,8 @@ from benchmarks.fanout.hosts import Fetch, Host, Piece
 from weightrelay.protocol.fanout import RESTED_S
 
 # As in worker/stripe.py and relay/usher.py.
-TICK_S, PROMPT_S, PATIENCE_S, PASSED_OVER_S, OFFER_TIMEOUT_S = 0.25, 0.1, 1.0, 20.0, 1.0
-ROUNDS_OF_PEERS = 3
+TICK_S, PROMPT_S, PATIENCE_S, QUIET_S, PASSED_OVER_S = 0.25, 0.1, 1.0, 1.0, 20.0
+ROUNDS_OF_PEERS, OFFER_TIMEOUT_S = 3, 1.0
 ABSENT_S, RELAY_OFFERS, OFFERS_REGAINED_S, IDLE_S = 3.125, 6, 30.0, 1.0
 
 
@@ -38,11 +38,14 @@ class RelaysOnly:
 class _Stripe:
     peers: list[Host] = field(default_factory=list)
     passed_over_until_s: dict[Host, float] = field(default_factory=dict)
+    chosen: Host | None = None
     waited_s: float = 0.0
+    heard_at_s: float = 0.0
     # Of the oldest piece that is wanted.
     oldest: Piece | None = None
     moves: int = 0
     rounds: int = 0
+    left: Host | None = None
 
 
 class Rows(RelaysOnly):
@@ -60,6 +63,9 @@ class Rows(RelaysOnly):
 
     def choose_source(self, worker: Host, piece: Piece) -> None:
         worker.ask(self._feeders(worker, self._stripe(worker, piece))[0], piece)
+
+    def on_arrival(self, fetch: Fetch) -> None:
+        self._stripe(fetch.asker, fetch.piece).heard_at_s = self.clock.now_s
 
     def on_refusal(self, fetch: Fetch) -> None:
         stripe = self._stripe(fetch.asker, fetch.piece)
@@ -84,30 +90,38 @@ class Rows(RelaysOnly):
             if wants[0].piece is not stripe.oldest:
                 stripe.oldest, stripe.moves, stripe.rounds = wants[0].piece, 0, 0
             stripe.waited_s += TICK_S
-            if stripe.waited_s >= PATIENCE_S * 2**stripe.moves:
+            moves = 0 if self._is_quiet(stripe, wants) else stripe.moves
+            if stripe.waited_s >= PATIENCE_S * 2**moves:
                 stripe.waited_s = 0.0
                 self._look_elsewhere(worker, stripe, self._wants(worker, stripe))
 
     def _look_elsewhere(self, worker: Host, stripe: _Stripe, wants: list[Fetch]) -> None:
         feeder, feeders = wants[0].source, self._feeders(worker, stripe)
+        stripe.rounds += 1
         others = [other for other in feeders if other is not feeder]
         spares = [other for other in others if not self._passed_over_s(stripe, other)]
-        stripe.rounds += 1
-        if stripe.rounds <= ROUNDS_OF_PEERS:
-            spares = [spare for spare in spares if spare.role == "worker"] or spares
-        for spare in spares or (others if stripe.rounds > 2 else []):
+        if stripe.moves == 1 and stripe.left in others and self._is_quiet(stripe, wants):
+            spares.append(stripe.left)
+        spares = spares or (others if stripe.rounds > 2 else [])
+        peers = [spare for spare in spares if spare.role == "worker"]
+        is_early = stripe.rounds <= ROUNDS_OF_PEERS and any(peer.is_running for peer in peers)
+        relays = [] if is_early else [spare for spare in spares if spare not in peers]
+        for spare in (*peers, *relays):
             spare.requests += 1
-            if spare.state == "frozen":
-                stripe.waited_s -= OFFER_TIMEOUT_S
-            elif self._is_offered(spare, wants[0].piece):
-                stripe.moves += 1
-                stripe.passed_over_until_s.pop(spare, None)
+            if self._is_offered(spare, wants[0].piece):
+                stripe.moves, stripe.left, stripe.chosen = stripe.moves + 1, feeder, spare
                 for slower in (feeder, *feeders[: feeders.index(spare)]):
                     stripe.passed_over_until_s[slower] = self.clock.now_s + PASSED_OVER_S
+                stripe.passed_over_until_s.pop(spare, None)
                 for fetch in wants:
                     if fetch.source is feeder:
                         self.choose_source(worker, fetch.piece)
                 return
+        stripe.waited_s -= OFFER_TIMEOUT_S * any(peer.state == "frozen" for peer in peers)
+
+    def _is_quiet(self, stripe: _Stripe, wants: list[Fetch]) -> bool:
+        is_flowing = any(fetch.is_flowing and fetch.source.is_running for fetch in wants)
+        return not is_flowing and self.clock.now_s - stripe.heard_at_s > QUIET_S
 
     def _is_offered(self, spare: Host, piece: Piece) -> bool:
         now_s = self.clock.now_s
@@ -133,7 +147,7 @@ class Rows(RelaysOnly):
         own = self.relay_of[worker]
         feeders = [*stripe.peers, own, *(relay for relay in self.relays if relay is not own)]
         if stripe.passed_over_until_s:
-            feeders.sort(key=lambda feeder: self._passed_over_s(stripe, feeder))
+            feeders.sort(key=lambda it: (self._passed_over_s(stripe, it), it is not stripe.chosen))
         return feeders
 
     def _passed_over_s(self, stripe: _Stripe, feeder: Host) -> float:

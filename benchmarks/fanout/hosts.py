@@ -25,6 +25,7 @@ class Fetch:
     source: "Host"
     piece: Piece
     asked_at_s: float
+    is_flowing: bool = False
 
     @property
     def is_wanted(self) -> bool:
@@ -114,7 +115,7 @@ class Host:
 
     def _transmit(self, fetch: Fetch) -> None:
         if self.is_running:
-            piece = fetch.piece
+            piece, fetch.is_flowing = fetch.piece, True
             self.sent_bytes, self.sent_at_s = self.sent_bytes + piece.size_bytes, self.clock.now_s
             # Requests go the other way, but nearly every host both asks and answers.
             size_bytes = piece.size_bytes * WIRE_BYTES_PER_BYTE + REQUEST_BYTES + REPLY_BYTES
