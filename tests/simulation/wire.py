@@ -157,7 +157,7 @@ class Pipeline:
 
     def __init__(self, wire: Wire, address: str, tls: None, _host_name: str) -> None:
         self.address, self.tls = address, tls
-        self.is_closed = False
+        self.is_closed, self.opened_at_s = False, 0.0
         self._wire = wire
         self._reading = asyncio.Lock()
 

@@ -12,6 +12,7 @@ import ssl
 from collections.abc import Awaitable, Callable
 from typing import cast
 
+from weightrelay.io.tasks import now_s
 from weightrelay.io.transport import connect
 
 # Told how many bytes have just been read. No more are read until it returns.
@@ -29,6 +30,7 @@ class Pipeline:
 
     def __init__(self, address: str, tls: ssl.SSLContext | None, host_name: str) -> None:
         self.address, self.tls = address, tls
+        self.opened_at_s = 0.0
         self._host_name = host_name
         self._stream = _Stream()
         self._connecting = asyncio.Lock()
@@ -48,6 +50,7 @@ class Pipeline:
             async with self._connecting:
                 if not (self._stream.transport or self.is_closed):
                     await connect(self._stream, self.address, self.tls, self._host_name)
+                    self.opened_at_s = now_s()
             self._stream.write(f"GET {path} HTTP/1.1\r\nHost: {self.address}\r\n\r\n".encode())
             async with self._reading:
                 return await self._read_reply(limit_bytes, pace)
@@ -65,7 +68,10 @@ class Pipeline:
         if self._stream.transport and not self.is_closed:
             with contextlib.suppress(OSError):
                 connection = self._stream.transport.get_extra_info("socket")
-                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, size_bytes)
+                # A sender sits on its data, rather than send into less than a whole packet.
+                least_bytes = 4 * connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG)
+                clamp_bytes = max(size_bytes, least_bytes)
+                connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_WINDOW_CLAMP, clamp_bytes)
 
     def retire(self) -> None:
         """Closes it once its requests have been answered."""

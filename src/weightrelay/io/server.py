@@ -162,6 +162,7 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
         return web.Response(body=prometheus_client.generate_latest(), headers=headers)
 
     app = web.Application(middlewares=[_errors_as_statuses], client_max_size=_SMALL_BODY_BYTES)
+    app.on_response_prepare.append(_drop_idle_headers)
     common: Routes = {
         (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
         _WATCHERS: [web.get("/status", status), web.get("/metrics", metrics)],
@@ -171,6 +172,14 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
             handler = _guarded(keys, callers, cast(Handler, route.handler))
             app.router.add_route(route.method, route.path, handler)
     return app
+
+
+async def _drop_idle_headers(_: web.Request, response: web.StreamResponse) -> None:
+    """Nobody reads them, and on a slow link with small pieces they count."""
+    for name in ("Server", "Date"):
+        response.headers.popall(name, None)
+    if response.headers.get("Content-Type") == "application/octet-stream":
+        del response.headers["Content-Type"]
 
 
 def _guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handler:

@@ -9,42 +9,49 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
+from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.io.client import Client, summarize
 from weightrelay.io.pipeline import Pipeline
 from weightrelay.io.remote import limit_of, path_of
 from weightrelay.io.tasks import Changes, in_thread, now_s
-from weightrelay.protocol.window import RateLimit, Window
+from weightrelay.protocol.window import Meter, RateLimit, Window
 
 # Each holds one piece in memory while it arrives.
 _MOST_CONNECTIONS = 9
 # In a round trip. Linux's usual send buffer lets a connection carry little more.
-_BYTES_PER_CONNECTION = 2 << 20
+_BYTES_PER_CONNECTION = 2_500_000
 # Of pieces that have arrived, and wait for their check or for the disk.
 _BACKLOG_BYTES = 96 << 20
-_SHUT_WINDOW_BYTES = 4096
 _LOOK_AGAIN_S = 0.05
 
 
 @dataclass(eq=False)
 class _Connection:
     store: str
-    window: Window = field(default_factory=Window)
+    meter: Meter = field(default_factory=Meter)
     pipeline: Pipeline | None = None
+
+    @property
+    def busy_s(self) -> float:
+        return self.meter.owed_bytes / max(self.meter.bytes_per_s, 1.0)
 
 
 class Turn:
-    """Room for one piece in a connection's window."""
+    """Room in the window for one piece, and the connection that it is to come on."""
 
-    def __init__(self, connection: _Connection, size_bytes: int) -> None:
+    def __init__(self, window: Window, connection: _Connection, size_bytes: int) -> None:
         self.connection = connection
+        self.is_first = not connection.meter.owed_bytes
         self._owed_bytes = size_bytes
-        connection.window.ask(size_bytes)
+        self._meters = (window.meter, connection.meter)
+        for meter in self._meters:
+            meter.owed_bytes += size_bytes
 
     def settle(self, size_bytes: int) -> None:
-        size_bytes = min(size_bytes, self._owed_bytes)
-        self._owed_bytes -= size_bytes
-        self.connection.window.settle(size_bytes)
+        if size_bytes := min(size_bytes, self._owed_bytes):
+            self._owed_bytes -= size_bytes
+            for meter in self._meters:
+                meter.settle(size_bytes)
 
     def end(self) -> None:
         self.settle(self._owed_bytes)
@@ -65,6 +72,7 @@ class Lane:
         self._gives_way = gives_way
         count = max(_MOST_CONNECTIONS, len(stores))
         self._connections = [_Connection(stores[n % len(stores)]) for n in range(count)]
+        self._window = Window()
         self._line = asyncio.Lock()
         self._room = Changes()
         self._backlog_bytes = 0
@@ -81,7 +89,7 @@ class Lane:
                 while (roomy := self._with_room()) is None:
                     await self._room.next()
                 connection = roomy
-        turn = Turn(connection, size_bytes or self._usual_bytes)
+        turn = Turn(self._window, connection, size_bytes or self._usual_bytes)
         try:
             yield turn
         finally:
@@ -103,18 +111,26 @@ class Lane:
             others = [each for each in self._best_first() if each.store not in asked]
             if not others:
                 raise summarize(errors)
-            turn = Turn(others[0], self._usual_bytes)
+            turn = Turn(self._window, others[0], self._usual_bytes)
 
     def _best_first(self) -> list[_Connection]:
         suspect = {store: self._client.is_suspect(store) for store in self._stores}
-        return sorted(self._connections, key=lambda c: (suspect[c.store], -c.window.carried_bytes))
+        return sorted(self._connections, key=lambda c: (suspect[c.store], -c.meter.bytes_per_s))
+
+    def _width(self) -> int:
+        wanted = 1 + int(self._window.carried_bytes / _BYTES_PER_CONNECTION)
+        return min(wanted, len(self._connections))
 
     def _with_room(self) -> _Connection | None:
-        carried_bytes = sum(each.window.carried_bytes for each in self._connections)
-        best, *others = self._best_first()[: 1 + int(carried_bytes / _BYTES_PER_CONNECTION)]
+        """One that is idle always has room, or large pieces would never try a second."""
+        window, width = self._window, self._width()
+        all_busy = sum(each.meter.owed_bytes > 0 for each in self._connections) >= width
+        if window.is_draining or (all_busy and not window.has_room):
+            return None
+        best, *others = self._best_first()[:width]
         in_use = [best, *(each for each in others if not self._client.is_suspect(each.store))]
-        emptiest = min(in_use, key=lambda c: c.window.owed_bytes / c.window.limit_bytes)
-        return emptiest if emptiest.window.has_room else None
+        soonest = min(in_use, key=lambda each: each.busy_s)
+        return soonest if window.has_room or not soonest.meter.owed_bytes else None
 
     async def _get(self, turn: Turn, item: Item, take: Callable[[bytearray], None]) -> int:
         data = await self._receive(turn, item)
@@ -134,37 +150,40 @@ class Lane:
 
     async def _receive(self, turn: Turn, item: Item) -> bytearray:
         await self._let_pass()
-        connection, window, asked_at_s = turn.connection, turn.connection.window, now_s()
-        pipeline = self._client.pipeline(connection.store, connection.pipeline)
-        if pipeline is not connection.pipeline:
-            connection.pipeline = pipeline
-            window.forget()
+        connection, window, asked_at_s = turn.connection, self._window, now_s()
+        connection.pipeline = pipeline = self._client.pipeline(
+            connection.store, connection.pipeline
+        )
 
         async def pace(size_bytes: int) -> None:
-            window.answered(now_s() - asked_at_s)
-            window.arrived(size_bytes, now_s())
+            at_s = now_s()
+            if turn.is_first:
+                turn.is_first = False
+                window.answered(at_s - max(asked_at_s, pipeline.opened_at_s), at_s)
+            window.arrived(size_bytes, at_s)
+            connection.meter.arrived(size_bytes, at_s, window.round_s)
             turn.settle(size_bytes)
             self._room.announce()
-            await self._hold_back(pipeline, window, size_bytes)
+            await self._hold_back(pipeline, size_bytes)
 
         try:
             return await self._client.get_through(pipeline, path_of(item), limit_of(item), pace)
-        except Unavailable:
-            if pipeline.is_closed and pipeline is connection.pipeline:
-                window.forget()
-            raise
+        finally:
+            if pipeline.is_closed:  # The next one will start slowly.
+                connection.meter.forget()
 
-    async def _hold_back(self, pipeline: Pipeline, window: Window, read_bytes: int) -> None:
+    async def _hold_back(self, pipeline: Pipeline, read_bytes: int) -> None:
         """Not reading is what slows the store: TCP does the rest."""
         if pause_s := self._limit.spend(read_bytes, now_s()):
             await asyncio.sleep(pause_s)
         while self._backlog_bytes > _BACKLOG_BYTES:
             await self._checked.next()
         if self._gives_way():
-            pipeline.set_window(_SHUT_WINDOW_BYTES)  # or the kernel would fill its whole buffer
+            pipeline.set_window(0)  # or the kernel would go on until its whole buffer was full
             await self._let_pass()
-            window.resume(now_s())
-        pipeline.set_window(window.limit_bytes)
+            self._window.meter.look_away(now_s() + self._window.round_s)
+        # Up to twice an even share, since some connections are still gathering speed.
+        pipeline.set_window(int(self._window.limit_bytes * min(1.0, 2 / self._width())))
 
     async def _let_pass(self) -> None:
         while self._gives_way():
