@@ -27,12 +27,20 @@ class Meter:
     def __init__(self) -> None:
         self.owed_bytes = 0  # asked for, and yet to arrive
         self.bytes_per_s = 0.0
-        self.is_growing = True
-        self._rates = deque([0.0], maxlen=3)
+        self._is_growing = False
+        self._latest_bytes_per_s = 0.0
+        self._rates = deque[float](maxlen=3)
         self._began_s: float | None = None
         self._round_bytes = 0
         self._rested = False
         self._blind_until_s = -math.inf
+
+    @property
+    def hoped_bytes_per_s(self) -> float:
+        """What to make room for. While the rate is rising, the middle round is out of date."""
+        if self._is_growing:
+            return _GROWING_GAIN * self._latest_bytes_per_s
+        return _GAIN * self.bytes_per_s
 
     def settle(self, size_bytes: int) -> None:
         self.owed_bytes -= size_bytes
@@ -61,7 +69,8 @@ class Meter:
         if not self._rested or bytes_per_s > before:
             self._rates.append(bytes_per_s)
             self.bytes_per_s = statistics.median_high(self._rates)
-        self.is_growing = min(bytes_per_s, self.bytes_per_s) > _GROWTH * before
+        self._is_growing = min(bytes_per_s, self.bytes_per_s) > _GROWTH * before
+        self._latest_bytes_per_s = bytes_per_s
         self._round_bytes, self._rested = 0, False
 
 
@@ -84,13 +93,12 @@ class Window:
 
     @property
     def carried_bytes(self) -> float:
-        rate = self._best_bytes_per_s if self._has_collapsed else self.meter.bytes_per_s
-        return rate * (self._round_trip_s + _SLACK_S)
+        return self.meter.bytes_per_s * (self._round_trip_s + _SLACK_S)
 
     @property
     def limit_bytes(self) -> int:
-        gain = _GROWING_GAIN if self.meter.is_growing else _GAIN
-        return int(min(max(gain * self.carried_bytes, _LEAST_BYTES), _MOST_BYTES))
+        rate = self._best_bytes_per_s if self._has_collapsed else self.meter.hoped_bytes_per_s
+        return int(min(max(rate * (self._round_trip_s + _SLACK_S), _LEAST_BYTES), _MOST_BYTES))
 
     @property
     def is_draining(self) -> bool:

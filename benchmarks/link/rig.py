@@ -1,0 +1,121 @@
+"""Stores and relays with no workers, a trainer to feed them, and what can be seen from outside."""
+
+import secrets
+import tempfile
+import time
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+import weightrelay
+from benchmarks.fleet.profiles import NIC_LINKS
+from benchmarks.fleet.usage import Meter
+from weightrelay.config import Settings
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.namespaces import Namespaces
+from weightrelay.local.synth import Synth
+
+Figures = dict[str, Any]
+Tensors = Mapping[str, Any]
+
+MB = 1_000_000
+PATIENCE_S = 180.0
+
+
+def make_synth(size_bytes: int, changed: float = 0.03) -> Synth:
+    return Synth(size_bytes, changed, secrets.randbits(32))
+
+
+class Rig:
+    def __init__(
+        self, local: LocalCluster, network: Namespaces, publisher: weightrelay.Publisher
+    ) -> None:
+        self.local, self.network, self.publisher = local, network, publisher
+
+    def names(self, role: str, region: str | None = None) -> list[str]:
+        hosts = self.local.hosts.values()
+        return [h.name for h in hosts if h.role == role and region in (None, h.region)]
+
+    def relays(self, region: str = "us") -> list[str]:
+        return [name for name in self.names("relay", region) if self.local.running(name)]
+
+    @contextmanager
+    def frozen(self, region: str = "us") -> Iterator[None]:
+        """So that a version waits whole at the stores, and only the link is timed."""
+        for name in self.relays(region):
+            self.local.pause(name)
+        yield
+        for name in self.relays(region):
+            self.local.resume(name)
+
+    def pieces(self, name: str, version: int, kind: str = "p") -> list[Path]:
+        return list(self.local.data_dir(name).glob(f"attempts/{version}-*/{kind}[0-9]*"))
+
+    def await_version(self, version: int, region: str = "us") -> float:
+        """When the last of the region's relays had all of it on its disk, by the wall clock."""
+        count = max(len(self.pieces(store, version)) for store in self.names("store"))
+        deadline = time.monotonic() + PATIENCE_S
+        for name in self.relays(region):
+            while len(self.pieces(name, version)) < count:
+                assert time.monotonic() < deadline, self.local.last_words(name)
+                time.sleep(0.25)
+        return max(self.arrivals(name, version)[-1][0] for name in self.relays(region))
+
+    def arrivals(self, name: str, version: int) -> list[tuple[float, int, int]]:
+        """When each piece reached a relay's disk, with its size and its index."""
+        found = [(path.stat(), int(path.name[1:])) for path in self.pieces(name, version)]
+        return sorted((status.st_mtime, status.st_size, index) for status, index in found)
+
+    def assert_exact(self, version: int, region: str = "us") -> None:
+        store = max(self.names("store"), key=lambda name: len(self.pieces(name, version)))
+        originals = {path.name: path for path in self.pieces(store, version)}
+        for name in self.relays(region):
+            for path in self.pieces(name, version):
+                assert path.read_bytes() == originals[path.name].read_bytes(), path
+
+    def metric(self, name: str, series: str) -> float:
+        lines = self.local.probe(name).ask("/metrics").decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if line.startswith(series))
+
+    def tcp_count(self, role: str, counter: str) -> int:
+        total = 0
+        for name in filter(self.local.running, self.names(role)):
+            lines = Path(f"/proc/{self.local.pid(name)}/net/snmp").read_text().splitlines()
+            titles, values = (line.split() for line in lines if line.startswith("Tcp:"))
+            total += int(values[titles.index(counter)])
+        return total
+
+    def cpu_s(self, role: str) -> float:
+        return sum(meter.cpu_s() for meter in self._meters(role))
+
+    def peak_memory_mb(self, role: str) -> int:
+        meters = self._meters(role)
+        for meter in meters:
+            meter.sample()
+        return max(meter.peak_memory_bytes for meter in meters) // MB
+
+    def threads(self, role: str) -> int:
+        return max(len(list(Path(f"/proc/{m.pid}/task").iterdir())) for m in self._meters(role))
+
+    def _meters(self, role: str) -> list[Meter]:
+        names = filter(self.local.running, self.names(role))
+        return [Meter(self.local.hosts[name].role, self.local.pid(name)) for name in names]
+
+
+@contextmanager
+def open_rig(
+    bits_per_s: float,
+    round_trips_s: Sequence[float] = (0.15,),
+    relays: int = 2,
+    settings: Settings | None = None,
+    cpus: Mapping[str, Sequence[int]] | None = None,
+) -> Iterator[Rig]:
+    nics = {role: links * bits_per_s for role, links in NIC_LINKS.items()}
+    network = Namespaces(bits_per_s, round_trips_s, nics)
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        LocalCluster(folder, len(round_trips_s), 0, settings, network, cpus, relays) as local,
+        weightrelay.Publisher(local.config_path) as publisher,
+    ):
+        yield Rig(local, network, publisher)
