@@ -14,7 +14,7 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo test test-checker simulate faults lint fuzz bench-codec bench-fleet bench-fanout setup etcd peers
+.PHONY: help demo test test-checker simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout setup etcd peers
 
 help:
 	@echo 'make demo          a small cluster behind slow links, with faults, in about a minute'
@@ -27,6 +27,7 @@ help:
 	@echo 'make bench-codec   sizes and speeds of the codec and its peers; ARGS=--help lists the options'
 	@echo 'make bench-fleet   time-to-fleet, with PROFILE=standin; ARGS=--help likewise'
 	@echo 'make bench-fanout  ways to spread a version, simulated; ARGS=--help lists the real runs too'
+	@echo 'make bench-link    relays on fast, slow, limited and shared links (needs root); ARGS=--help'
 
 demo: $(VENV)/.installed etcd
 	@$(BIN)/python -m weightrelay demo $(ARGS)
@@ -63,6 +64,9 @@ bench-fanout: setup $(VENV)/.installed-peers
 
 bench-fleet: setup peers
 	$(BIN)/python -m benchmarks.fleet --profile $(PROFILE) $(ARGS)
+
+bench-link: setup
+	$(BIN)/python -m benchmarks.link $(ARGS)
 
 setup: $(VENV)/.installed-dev etcd
 

@@ -40,7 +40,9 @@ class Trial:
     def __init__(self, cluster: Cluster, size_bytes: int, check: Check) -> None:
         assert cluster.keys_dir
         self.tls = Keyring(cluster, Role.RELAY).client_context(Role.STORE)
-        self.identity, self.trust = (cluster.keys_dir / f for f in ("relay/tls.pem", "trust/ca.pem"))
+        self.identity, self.trust = (
+            cluster.keys_dir / f for f in ("relay/tls.pem", "trust/ca.pem")
+        )
         self.path, self.count, self.check = f"/{size_bytes}", COUNT_OF_SIZE[size_bytes], check
 
     async def repeat(self, get: Callable[[int], Awaitable[Any]], width: int = CONNECTIONS) -> None:

@@ -70,13 +70,16 @@ def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -
         "last_piece_s": ended_at - woke_at,
         "gbit_per_s": 8e-9 * (totals[-1] - totals[0]) / (times[-1] - times[0]),
         "second_half_gbit_per_s": 8e-9 * (totals[-1] - totals[half]) / (times[-1] - times[half]),
+        "gbit_in_each_second": [
+            8e-9
+            * sum(size for at, size in zip(times, sizes, strict=True) if int(at - times[0]) == n)
+            for n in range(int(times[-1] - times[0]))
+        ],
         "pieces_per_s": (len(times) - 1) / (times[-1] - times[0]),
         **{f"{role}_cpu_s": rig.cpu_s(role) - before_s for role, before_s in cpu_s.items()},
         "resent_share": (rig.tcp_count("store", "RetransSegs") - resent)
         / (rig.tcp_count("store", "OutSegs") - sent),
         "load": os.getloadavg()[0],
     }
-    if os.environ.get("TRACE"):
-        print(figures, [round(8e-9*sum(s for t, s in zip(times, sizes) if k/4 <= t-woke_at < (k+1)/4)*4, 1) for k in range(int(4*(ended_at-woke_at))+1)], flush=True)
     rig.assert_exact(version.number)
     return figures

@@ -76,7 +76,9 @@ def keyframe() -> Figures:
             "beside_a_keyframe_s": beside_s,
             "worst_to_median": max(beside_s) / statistics.median(alone_s),
             "keyframe_bytes": _keyframe_bytes(rig),
-            "keyframe_pieces": [len(rig.pieces(name, 6, "k")) for name in ("store-1", "us-relay-1")],
+            "keyframe_pieces": [
+                len(rig.pieces(name, 6, "k")) for name in ("store-1", "us-relay-1")
+            ],
         }
 
 
@@ -94,7 +96,10 @@ def _delta(rig: Rig, synth: Synth, bits_per_s: float) -> Figures:
     with rig.frozen():
         version = rig.publisher.publish(synth.tensors)
         time.sleep(0.5)
-        link_bytes, resent = sum(rig.network.link_bytes("us")), rig.tcp_count("store", "RetransSegs")
+        link_bytes, resent = (
+            sum(rig.network.link_bytes("us")),
+            rig.tcp_count("store", "RetransSegs"),
+        )
         handshakes = rig.tcp_count("store", "PassiveOpens")
     woke_at = time.time()
     ended_at = rig.await_version(version.number)

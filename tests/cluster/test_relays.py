@@ -1,3 +1,6 @@
+import time
+
+import pytest
 from msgspec.structs import replace
 
 from tests.cluster.kit import QUICK, Train, files_of, flip_byte, metric
@@ -116,3 +119,16 @@ def test_a_relay_that_is_receiving_pieces_is_ready_however_late_its_head(
     assert any(local.probe(name).answers("/readyz") for name in RELAYS)
     local.network.cut("us")
     wait_until(lambda: not any(local.probe(name).answers("/readyz") for name in RELAYS))
+
+
+@pytest.mark.parametrize("dead", [[], ["us-relay-2"]])
+def test_a_region_keeps_to_its_limit(launch: Launch, train: Train, dead: list[str]) -> None:
+    """A slow machine can only help this to pass."""
+    local = launch(settings=Settings(link_limit_mbit_per_s={"us": 20}))
+    for name in dead:
+        local.kill(name)
+    trainer = train(local, size_bytes=16_000_000)
+    began_s = time.monotonic()
+    version = trainer.publish()
+    trainer.assert_served(version.number)
+    assert version.size_bytes * 8 / (time.monotonic() - began_s) < 20e6

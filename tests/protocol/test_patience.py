@@ -1,6 +1,6 @@
 import pytest
 
-from weightrelay.protocol.patience import Debt, LinkRate, Paces
+from weightrelay.protocol.patience import Debt, LinkRate, Paces, RightOfWay
 
 MB = 1_000_000
 GRACE_S = 5.0
@@ -59,3 +59,22 @@ def test_a_slow_source_is_avoided_and_later_gets_its_share_again() -> None:
     for _ in range(21):
         paces.begin("slow")
     assert paces.cost("quick", 20.0) < paces.cost("slow", 20.0)
+
+
+def test_a_keyframe_waits_through_the_gaps_in_a_delta_but_no_longer() -> None:
+    way = RightOfWay(patience_s=15.0)
+    assert not way.is_taken(0.0)
+    way.begin_delta(0.0)
+    assert way.is_taken(3.0)
+    way.end_delta(3.0)
+    assert way.is_taken(3.2)
+    assert not way.is_taken(4.0)
+
+
+def test_endless_deltas_let_a_keyframe_by_one_piece_at_a_time() -> None:
+    way = RightOfWay(patience_s=15.0)
+    way.begin_delta(0.0)
+    way.begin_delta(14.0)
+    assert not way.is_taken(16.0)
+    way.keyframe_moved(17.0)
+    assert way.is_taken(17.0)

@@ -35,7 +35,7 @@ class Archive:
         self.used_bytes = _size_of(self._root)
 
     def holds(self, item: Item) -> bool:
-        return self._path(item).exists()
+        return os.access(self._name(item), os.F_OK)
 
     def attempts(self) -> list[Attempt]:
         attempts = []
@@ -62,22 +62,22 @@ class Archive:
 
     def length(self, item: Item) -> int:
         try:
-            return self._path(item).stat().st_size
+            return os.stat(self._name(item)).st_size  # noqa: PTH116
         except (FileNotFoundError, NotADirectoryError):
             raise Missing(f"{item} is not held") from None
 
     def put(self, item: Item, data: bytes | bytearray, share: float = 1.0) -> None:
         """The caller has checked `data`. It may fill only `share` of the archive's limit."""
-        path, partial = self._path(item), self._partial / secrets.token_hex(8)
+        partial = self._partial / secrets.token_hex(8)
         if self.used_bytes + len(data) > self._limit_bytes * share:
             raise NoSpace(f"{self._root} has reached its limit: raise disk_limit_bytes")
         try:
-            self._partial.mkdir(parents=True, exist_ok=True)
-            path.parent.mkdir(parents=True, exist_ok=True)
-            write_file(partial, data, durable=self.durable)
-            with self._lock:
-                self.used_bytes += 0 if path.exists() else len(data)
-                partial.replace(path)
+            try:
+                self._place(item, data, partial)
+            except FileNotFoundError:
+                self._partial.mkdir(parents=True, exist_ok=True)
+                self._path(item).parent.mkdir(parents=True, exist_ok=True)
+                self._place(item, data, partial)
         except OSError as error:
             partial.unlink(missing_ok=True)
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
@@ -94,7 +94,7 @@ class Archive:
     def blocks(self, item: Item) -> Generator[bytes, None, None]:
         """A file's bytes. A damaged one is deleted, and raises before its last block is given."""
         try:
-            with self._path(item).open("rb") as file:
+            with open(self._name(item), "rb") as file:  # noqa: PTH123
                 hasher = blake3()
                 left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
                 while left_bytes > _BLOCK_BYTES:
@@ -139,10 +139,21 @@ class Archive:
         with self._lock:
             self.used_bytes -= size_bytes
 
+    def _place(self, item: Item, data: bytes | bytearray, partial: Path) -> None:
+        write_file(partial, data, durable=self.durable)
+        with self._lock:
+            added_bytes = 0 if self.holds(item) else len(data)
+            partial.replace(self._name(item))
+            self.used_bytes += added_bytes
+
     def _path(self, item: Item) -> Path:
-        if isinstance(item, Attempt):
-            return self._root / str(item) / "manifest"
-        return self._root / str(item)
+        return Path(self._name(item))
+
+    def _name(self, item: Item) -> str:
+        """For what is done to every piece, where making a Path costs more than the system call."""
+        return (
+            f"{self._root}/{item}/manifest" if isinstance(item, Attempt) else f"{self._root}/{item}"
+        )
 
 
 def write_file(path: Path, data: bytes | bytearray, *, durable: bool) -> None:

@@ -129,6 +129,9 @@ class Depot:
         self._manifests: dict[Attempt, Manifest] = {}
         self._kept_at_s: dict[Item, float] = {}  # the last few to be fetched
         self._removing = asyncio.Lock()
+        self._openings = SingleFlight[
+            Attempt, Manifest
+        ]()  # Every piece that is asked for wants it.
         self._flights = SingleFlight[Item, None]()
         self._fold_pool = background_pool(FOLD_THREADS)
         self._folder = Rebuilder(self, self._fold_pool)
@@ -148,9 +151,8 @@ class Depot:
         if attempt not in self._manifests:
             if attempt.version < self._state().floor:
                 raise Missing(f"version {attempt.version} is no longer kept")
-            self._manifests[attempt] = await self._load(
-                attempt, partial(self._open_manifest, attempt)
-            )
+            load = partial(self._load, attempt, partial(self._open_manifest, attempt))
+            self._manifests[attempt] = await self._openings.join(attempt, load)
         return self._manifests[attempt]
 
     async def piece(self, step: Step, index: int) -> Piece:

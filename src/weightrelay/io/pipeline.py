@@ -6,6 +6,7 @@ Here they share one, arrive in order, and are decrypted straight into the buffer
 
 import asyncio
 import contextlib
+import ctypes
 import re
 import socket
 import ssl
@@ -20,8 +21,15 @@ Pace = Callable[[int], Awaitable[None]]
 
 _HEAD = re.compile(rb"HTTP/1\.1 ([0-9]{3}).*?\r\ncontent-length: *([0-9]{1,12})\r\n", re.I | re.S)
 _HEAD_BYTES = 4096
-_LEAST_READ_BYTES, _MOST_READ_BYTES = 16 << 10, 1 << 20
+_LEAST_READ_BYTES, _MOST_READ_BYTES = 16 << 10, 4 << 20
+_READ_AHEAD_BYTES = 256 << 10
+_CLAMP_EVERY_S = 0.02  # Again and again, since the kernel widens the window as it sees fit.
 _SCRATCH_BYTES = 64 << 10
+
+# `bytearray(n)` would first zero what is about to be overwritten, for a tenth of all the CPU.
+_allocate = ctypes.PYFUNCTYPE(ctypes.py_object, ctypes.c_char_p, ctypes.c_ssize_t)(
+    ("PyByteArray_FromStringAndSize", ctypes.pythonapi)
+)
 
 
 class Pipeline:
@@ -38,6 +46,7 @@ class Pipeline:
         self._open_requests = 0
         self._retired = False
         self._window_bytes = 0
+        self._clamped_at_s = 0.0
 
     @property
     def is_closed(self) -> bool:
@@ -65,7 +74,9 @@ class Pipeline:
     def set_window(self, size_bytes: int) -> None:
         """Bounds what the other end may have on its way. What it was allowed still comes."""
         self._window_bytes = size_bytes
-        if self._stream.transport and not self.is_closed:
+        is_due = not size_bytes or now_s() - self._clamped_at_s > _CLAMP_EVERY_S
+        if is_due and self._stream.transport and not self.is_closed:
+            self._clamped_at_s = now_s()
             with contextlib.suppress(OSError):
                 connection = self._stream.transport.get_extra_info("socket")
                 # A sender sits on its data, rather than send into less than a whole packet.
@@ -86,14 +97,14 @@ class Pipeline:
         head = _HEAD.match(await self._stream.read_head())
         if head is None or int(head[2]) > limit_bytes:
             raise ConnectionAbortedError("its reply is malformed, or too long")
-        body = bytearray(int(head[2]))
+        body: bytearray = _allocate(None, int(head[2]))
         unread = memoryview(body)
         while unread:
             # In small steps beside the window, or a paced flow would come in bursts.
             step_bytes = min(max(self._window_bytes // 16, _LEAST_READ_BYTES), _MOST_READ_BYTES)
-            size_bytes = await self._stream.read_into(unread[:step_bytes])
-            unread = unread[size_bytes:]
-            await pace(size_bytes)
+            step, unread = unread[:step_bytes], unread[step_bytes:]
+            await self._stream.fill(step)
+            await pace(len(step))
         return int(head[1]), body
 
 
@@ -104,7 +115,6 @@ class _Stream(asyncio.BufferedProtocol):
         self.transport: asyncio.Transport | None = None
         self.is_lost = False
         self._target: memoryview | None = None
-        self._filled_bytes = 0
         self._scratch = memoryview(bytearray(_SCRATCH_BYTES))
         self._early = bytearray()  # what came before anybody asked
         self._news = asyncio.Event()
@@ -125,12 +135,13 @@ class _Stream(asyncio.BufferedProtocol):
         assert self.transport is not None
         if self._target:
             self._target = self._target[nbytes:]
-            self._filled_bytes += nbytes
         else:
             self._early += self._scratch[:nbytes]
-            if nbytes < _SCRATCH_BYTES:  # Or more may be waiting, which a pause would strand.
+            # After a full scratch more may be waiting, which a pause would strand.
+            if len(self._early) > _READ_AHEAD_BYTES and nbytes < _SCRATCH_BYTES:
                 self.transport.pause_reading()
-        self._news.set()
+        if not self._target:
+            self._news.set()
 
     def abort(self) -> None:
         if self.transport and not self.is_lost:
@@ -147,19 +158,18 @@ class _Stream(asyncio.BufferedProtocol):
         del self._early[: end + 4]
         return head
 
-    async def read_into(self, target: memoryview) -> int:
-        self._filled_bytes = early_bytes = min(len(target), len(self._early))
-        target[:early_bytes] = self._early[:early_bytes]
+    async def fill(self, target: memoryview) -> None:
+        early_bytes = min(len(target), len(self._early))
+        target[:early_bytes] = memoryview(self._early)[:early_bytes]
         del self._early[:early_bytes]
         self._target = target[early_bytes:]
         try:
-            if self._target:
+            while self._target:
                 await self._await_news()
         finally:
             self._target = None
         if not (self._early or self.is_lost):
             self._open_transport().resume_reading()
-        return self._filled_bytes
 
     async def _await_news(self) -> None:
         self._news.clear()

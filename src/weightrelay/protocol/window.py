@@ -8,7 +8,7 @@ from collections import deque
 _GAIN, _GROWING_GAIN = 1.4, 2.5
 _GROWTH = 1.25  # A rate that has just risen by this much has not found the link full.
 _COLLAPSE = 3
-_SLACK_S = 0.01  # for a busy machine at either end
+_SLACK_S, _SHORTEST_WAIT_S = 0.01, 0.05  # for a busy machine at either end
 _LEAST_BYTES, _MOST_BYTES = 32 << 10, 1 << 30
 _SHORTEST_ROUND_S, _LONGEST_ROUND_S = 0.1, 1.0
 _ROUND_TRIP_LIFE_S = 20.0
@@ -86,6 +86,7 @@ class Window:
         self._round_trip_s = _SHORTEST_ROUND_S
         self._timed_at_s = -math.inf
         self._best_bytes_per_s = 0.0  # since it was timed
+        self._has_collapsed = False
 
     @property
     def round_s(self) -> float:
@@ -93,12 +94,12 @@ class Window:
 
     @property
     def carried_bytes(self) -> float:
-        return self.meter.bytes_per_s * (self._round_trip_s + _SLACK_S)
+        return self.meter.bytes_per_s * self._wait_s
 
     @property
     def limit_bytes(self) -> int:
         rate = self._best_bytes_per_s if self._has_collapsed else self.meter.hoped_bytes_per_s
-        return int(min(max(rate * (self._round_trip_s + _SLACK_S), _LEAST_BYTES), _MOST_BYTES))
+        return int(min(max(rate * self._wait_s, _LEAST_BYTES), _MOST_BYTES))
 
     @property
     def is_draining(self) -> bool:
@@ -113,15 +114,16 @@ class Window:
         is_stale = self._has_collapsed or now_s - self._timed_at_s > _ROUND_TRIP_LIFE_S
         if is_stale or delay_s < self._round_trip_s:
             self._round_trip_s, self._timed_at_s = min(delay_s, _LONGEST_ROUND_S), now_s
-            self._best_bytes_per_s = self.meter.bytes_per_s
+            self._best_bytes_per_s, self._has_collapsed = self.meter.bytes_per_s, False
 
     def arrived(self, size_bytes: int, now_s: float) -> None:
         self.meter.arrived(size_bytes, now_s, self.round_s)
         self._best_bytes_per_s = max(self._best_bytes_per_s, self.meter.bytes_per_s)
+        self._has_collapsed |= _COLLAPSE * self.meter.bytes_per_s < self._best_bytes_per_s
 
     @property
-    def _has_collapsed(self) -> bool:
-        return _COLLAPSE * self.meter.bytes_per_s < self._best_bytes_per_s
+    def _wait_s(self) -> float:
+        return max(self._round_trip_s + _SLACK_S, _SHORTEST_WAIT_S)
 
 
 class RateLimit:
