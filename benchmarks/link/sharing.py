@@ -4,7 +4,7 @@ import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from benchmarks.link.rig import MB, Figures, Rig, make_synth, open_rig
+from benchmarks.link.rig import MB, PATIENCE_S, Figures, Rig, make_synth, open_rig
 from benchmarks.shaping import WARM_UP_S, connect, drain, flood
 from weightrelay.config import Settings
 from weightrelay.local.synth import Synth
@@ -59,7 +59,8 @@ def keyframe() -> Figures:
     """Deltas every few seconds, before and while a keyframe is sent."""
     settings = Settings(cutoff_s=9.0, keyframe_every=5, send_keyframe_every=5)
     synth = make_synth(MODEL_BYTES, CHANGED)
-    alone_s, beside_s = [], []
+    alone_s: list[float] = []
+    beside_s: list[float] = []
     with open_rig(STANDIN_BITS_PER_S, settings=settings) as rig:
         rig.await_version(rig.publisher.publish(synth.tensors).number)
         for _ in range(2 * settings.keyframe_every):
@@ -71,14 +72,16 @@ def keyframe() -> Figures:
             version = rig.publisher.publish(synth.tensors).number
             (beside_s if crossing else alone_s).append(rig.await_version(version) - began_at)
             rig.assert_exact(version)
+        rested_at, number = time.time(), 1 + settings.keyframe_every
+        while len(rig.pieces("us-relay-1", number, "k")) < len(rig.pieces("store-1", number, "k")):
+            assert time.time() - rested_at < PATIENCE_S
+            time.sleep(0.1)
         return {
             "alone_s": alone_s,
             "beside_a_keyframe_s": beside_s,
             "worst_to_median": max(beside_s) / statistics.median(alone_s),
             "keyframe_bytes": _keyframe_bytes(rig),
-            "keyframe_pieces": [
-                len(rig.pieces(name, 6, "k")) for name in ("store-1", "us-relay-1")
-            ],
+            "keyframe_ended_after_the_last_delta_s": time.time() - rested_at,
         }
 
 
@@ -119,7 +122,8 @@ def _delta(rig: Rig, synth: Synth, bits_per_s: float) -> Figures:
 
 def _limited(rig: Rig, synth: Synth, *, compete: bool) -> Figures:
     """Rates are the shaper's count, headers included, a second at a time."""
-    seconds, figures = 10, {}
+    seconds = 10
+    figures: Figures = {}
     with rig.frozen():
         version = rig.publisher.publish(synth.tensors, keyframe=True).number
     with ThreadPoolExecutor() as pool:
