@@ -1,0 +1,116 @@
+# Peers, stages, and where each second went
+
+All figures are for `standin` (2.8 GB, 3% changed, 3 x 3 workers, one core for each process,
+200 Mbit/s links, seed 50417), on a shared 32-core Xeon (Sapphire Rapids) that had other work.
+
+## Before streaming: commit 473c981
+
+`make bench-fleet ARGS="--versions 5 --seed 50417 --rest 6"`, load average 8. We watched it from
+outside: every NIC's counters and every process's CPU time each 10 ms, etcd's revision each 20 ms,
+the pieces' file times, and rollouts. These are seconds from the call of `publish`, as medians of
+four deltas of 31.5 MB in 171 pieces.
+
+| | Trainer's region | 40 ms | 90 ms | 150 ms |
+|---|---|---|---|---|
+| The first piece is on a store | 0.05 | | | |
+| The last is on all three | 3.32 | | | |
+| The commit; `publish` returns | 3.35 | | | |
+| A relay has its first 100 kB | | 3.49 | 3.60 | 3.75 |
+| A relay has its first piece | | 3.70 | 3.82 | 4.05 |
+| The relays have 99% of the bytes | | 5.26 | 5.67 | 5.59 |
+| They have the last piece | | 5.34 | 6.39 | 5.62 |
+| The first worker serves | | 6.02 | 6.45 | 6.40 |
+| The last worker serves | | 6.20 | 6.89 | 6.71 |
+
+Time-to-fleet was 6.89 s, and 7.83 s at worst:
+
+- **3.3 s of coding**, while the links stood idle. The trainer's core was busy for all of it. Storing
+  kept pace, and the fsyncs, the manifest and the commit added 0.03 s.
+- **0.35 to 0.7 s of round trips** and TCP's ramp, from the commit to a region's first piece.
+- **2.4 s of a worker's CPU**, which could not start before that. It hid most of the link's 1.5 to
+  1.8 s (1.26 s at line rate).
+- **The rest was stragglers.** In three versions of four, the last pieces reached the 90 ms region
+  0.35 to 0.9 s after 99% of the bytes had. We did not find out why.
+
+So the stages ran in two shifts, and the first was the longer. Streaming can hide the second behind
+it, which leaves about 3.3 s and a few round trips. After that only a faster encoder helps. Each
+relay also spent 1.3 s of CPU on a version, so that is the next thing to give way.
+
+## The peers
+
+`make bench-fleet` runs them after our own fleet, on the links, NICs, cores and data that its result
+records. Each is timed on versions 2 to 4, from the trainer's call until the last worker holds the
+checked bits. Then every worker's bytes are compared with the truth.
+
+| | Median | Worst | On each link | Load average |
+|---|---|---|---|---|
+| Full weights at line rate, by arithmetic | 112 s | | 2,800 MB | |
+| Full weights, shardcast 0.3.2 | 137.6 s | 141.9 s | 2,985 MB | 30 to 37 |
+| XOR + zstd-1, nginx 1.22 | 10.0 s | 10.6 s | 107 MB | over 100 |
+| The same, half an hour earlier | 12.5 s | 14.1 s | 107 MB | 13 |
+| The baseline, 9cd58aa | 8.4 s | 10.7 s | 49 MB | over 100 |
+| weightrelay at 473c981 | 6.9 s | 7.8 s | 34 MB | 8 |
+
+Every worker was exact in every run. The load average says little, since what counts is who shares a
+pinned core: XOR + zstd took 6 s to code in one run, and 3.8 s in the other. Take the faster.
+
+Where there was a choice, the peer got the better of it. shardcast and XOR + zstd run with no TLS,
+signatures, fsync, second copy, log or rollouts, and all their files are in memory. Their one cache in
+each region has the cores and NICs of both our relays.
+
+**shardcast** has its origin on the trainer and a middle node in each region. Its server answers one
+request at a time, so with one port the three links would take turns; we run four for each region.
+That first try took 207 s, although the shards had crossed by 130 s. The middle nodes still had one
+server each, whose queue holds five connections, for thirty downloads. With four there too, and longer
+queues, the workers finish within seconds of the link. We also poll every 0.25 s and not every 30, retry
+every second, and don't join the shards into a file.
+
+**XOR + zstd-1** is our own rendering of what slime and others do. The trainer keeps one base. For
+each 256 KiB block, while it is in cache, it takes the XOR, updates the base, takes an XXH3 checksum
+and compresses. It writes a file for each 16 MiB straight into the folder that a store's nginx
+serves, and last an index. Workers poll for that every 50 ms, fetch 16 files at once over connections
+that stay open, and apply and check each as it arrives. `proxy_cache_lock` makes each file cross once.
+
+- It applies in place, so it has no standby buffer and no atomic swap, and could not serve meanwhile.
+- Its checksum finds accidents, not forgeries. It has no keyframes: workers get version 1 for free.
+- Nothing crosses before the index is written. That is what "stored and forwarded" means: 3.8 s to
+  code, and only then 4.3 s on the link, at line rate.
+- A request that waits on nginx's lock looks again only every 0.5 s.
+
+**The baseline**, commit 9cd58aa, is built from the history into an environment of its own, and run by
+its own benchmark, under rollouts. It is given today's shaping code and fleet. Its versions' hashes,
+its NICs and its cores must match ours, or the figure is not recorded.
+
+On `slice` all three run. On `fleet900` they are skipped unless named: none has workers that forward,
+so each relay's NIC would send 150 copies. That is 67 s for each 1% of the model, and nearly two hours
+for full weights.
+
+## The stages
+
+Each runs alone, on the cores of its role and on the same versions, and the median counts.
+
+- **Encode** is the publisher's own `Base.advance`: copy, hash, code, keep the base. We first wrote a
+  likeness of it. That fell behind the real one within the hour, and a slow likeness flatters the ratio.
+- **Link** sends the delta's own bytes over plain TCP from a store to every region at once. It takes the
+  best of three tries, so that slow start is held against the system and not against the link.
+- **Apply** is the worker's own `make_chunks`, from one buffer in shared memory into another that has
+  been used before. The version's hash is checked.
+
+At 473c981, with the likeness: encode 3.54 s, link 1.45 s, apply 1.90 s. Time-to-fleet was 1.9 times
+the slowest, and about their sum. That encode was timed under a load average of 70, and is longer than
+the whole of `publish` above, so it is an upper bound. An earlier try, on a core that other work was
+pinned to as well, gave 7.6 s: the ratio means something only on a quiet machine.
+
+On `slice`, encode and apply are timed again on 16 threads, and scaled to 140 GB by size.
+
+## Running them
+
+```sh
+make bench-fleet ARGS="--compare stages,xor_zstd"      # or all, or none
+python -m benchmarks.fleet.compare results/fleet-standin.json --only shardcast
+python -m benchmarks.fleet.compare results/fleet-standin.json --reuse OLDER.json
+```
+
+The second adds to a finished result. The third takes the peers from a result of the same seed, and
+measures the rest. A peer that can't run, for want of root, nginx or the git history, is recorded as
+`skipped`, with the reason.
