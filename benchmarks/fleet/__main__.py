@@ -42,6 +42,7 @@ def main(
     link_mbit: Annotated[float | None, Option(min=0.1, help="NICs scale with it.")] = None,
     rest: Annotated[float | None, Option(min=0.1, help="Seconds between versions.")] = None,
     workers: Annotated[int | None, Option(min=1, help="In each region.")] = None,
+    regions: Annotated[int | None, Option(min=1, help="At most. The farthest stay.")] = None,
     story: Annotated[str, Option("--scenario", help=scenarios.HELP)] = "steady",
     beside: Annotated[str | None, Option("--compare", help=compare.HELP)] = None,
     results: Annotated[Path, Option(help="The nodes' disks are here too.")] = Path("results"),
@@ -50,7 +51,10 @@ def main(
     if replay and (size or changed is not None):
         raise BadConfig("replayed files have their own size and changes: drop --size and --changed")
     scenario, machine = _named(SCENARIOS, story, "scenario"), report.machine()
-    profile = scenario.adapt(_override(_named(PROFILES, name, "profile"), workers=workers))
+    profile = _override(_named(PROFILES, name, "profile"), workers=workers)
+    if regions:
+        profile = replace(profile, round_trips_s=profile.round_trips_s[-regions:])
+    profile = scenario.adapt(profile)
     compare.choose(beside := beside or ("all" if story == "steady" else "none"))
     seed = secrets.randbits(32) if seed is None else seed
     cores = plan_cores(profile, sorted(os.sched_getaffinity(0)))

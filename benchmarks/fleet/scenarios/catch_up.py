@@ -10,6 +10,7 @@ from benchmarks.fleet.run import Run
 from benchmarks.fleet.scenarios.steady import undisturbed, warm_up
 
 MISSED_VERSIONS = 15
+VERSIONS_AFTER_A_LOSS = 3
 
 
 def paused(run: Run) -> Figures:
@@ -49,22 +50,19 @@ def crowd(run: Run) -> Figures:
 
 
 def relay_disks(run: Run) -> Figures:
+    """The workers still hold the head, so nothing need cross again, even for a new one."""
     warm_up(run)
-    cluster = run.cluster
+    cluster, last = run.cluster, run.head + VERSIONS_AFTER_A_LOSS
     relays = [relay.name for relay in cluster.cluster.relays_of(cluster.regions[-1])]
-    keyframe_bytes = run.rounds[-1].log.keyframes[-1].size_bytes
     run.each(relays, cluster.wipe)
     run.each(relays, run.start)
-
-    def refilled() -> bool:
-        disks = [run.usage.meters[name].footprint().disk_bytes for name in relays]
-        chain_bytes = sum(each.published.size_bytes for each in run.rounds[1:])
-        return min(disks) >= keyframe_bytes + chain_bytes
-
-    figures = _publish_until(run, "refilling", refilled)
-    figures["keyframe_bytes"] = keyframe_bytes
-    limits = {"time_to_fleet_s_while_refilling": limit(figures["others_s"]["worst"], 30)}
-    return {"relay_disks": figures, "limits": limits}
+    afterwards = _publish_until(run, "new relays", lambda: run.head >= last)
+    joiner = _last_region(run)[-1:]
+    figures = _joins({"after_the_loss": _join(run, "a new worker", joiner, gone=joiner)})
+    figures["limits"]["time_to_fleet_with_new_relays_s"] = limit(
+        afterwards["others_s"]["worst"], 30
+    )
+    return {"relay_disks": afterwards, **figures}
 
 
 def _join(run: Run, cause: str, new: list[str], gone: list[str]) -> Figures:
