@@ -85,3 +85,12 @@ def test_a_worker_that_stops_asking_loses_its_seat_and_few_others_move() -> None
         if [f[:1] for f in after[w].feeders] != [f[:1] for f in before[w].feeders]
     ]
     assert len(moved) <= 3 * STRIPES
+
+
+@given(st.integers(STRIPES, 120), st.data())
+def test_joiners_draw_evenly_on_current_workers_while_there_are_enough(
+    current: int, data: st.DataObject
+) -> None:
+    guides = seated(current, data.draw(st.integers(1, current - current % STRIPES)))
+    donors = copies_sent({name: guide for name, guide in guides.items() if name.startswith("j")})
+    assert all(name.startswith("c") and copies == 1 for name, copies in donors.items())

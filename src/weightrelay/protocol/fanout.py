@@ -111,6 +111,12 @@ class Seating:
         bench = self._joiners if worker in self._joiners.seats else self._current
         if (seat := bench.seats.get(worker)) is None:
             return Guide()
+        full_rows = len(self._current.seats) // STRIPES
+        if bench is self._joiners and len(bench.seats) <= full_rows * STRIPES:
+            # Joiners seldom want the same piece at once, so they share only if they have to.
+            donors = _Row(self._current, ~seat % full_rows)  # The last have least to do.
+            rows = [donors, *self._beside(donors, seat)]
+            return Guide([[row.bringer(s) for row in rows] for s in range(STRIPES)], seeded=True)
         row = _Row(bench, seat // STRIPES)
         above = self._above(row)
         # Spares are as near to the relay as the feeder, and so don't depend on it.

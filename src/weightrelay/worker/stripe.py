@@ -8,6 +8,7 @@ for a while. If one has, the feeder is behind it, whether dead, frozen, slow or 
 import asyncio
 from collections.abc import Awaitable, Callable, Container
 from dataclasses import dataclass
+from itertools import filterfalse
 from typing import TypeVar
 
 from weightrelay.codec.piece import Item, attempt_of
@@ -21,7 +22,7 @@ T = TypeVar("T")
 _TICK_S = 0.25
 _PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
 _PATIENCE_S = 1.0
-_BULK_PATIENCE_S = 10.0  # while bytes are flowing: leaving would waste those of a large piece
+_BULK_PATIENCE_S = 20.0  # while bytes are flowing: leaving would waste those of a large piece
 _PASSED_OVER_S = 20.0
 _OFFER_TIMEOUT_S = 1.0
 _CHANGE_RELAY_S = 8.0
@@ -98,7 +99,7 @@ class Stripe:
         if all(now_s() - want.asked_at_s < _PROMPT_S for want in self._wants.values()):
             return
         self._waited_s += _TICK_S
-        for want in self._wants.values():
+        for want in filterfalse(self._is_arriving, self._wants.values()):
             has_left = want.feeder == want.home != self._relays.addresses[0]
             if want.request and (has_left or want.feeder not in self._feeders(want)):
                 want.request.cancel()  # It has been seated elsewhere.
@@ -108,7 +109,13 @@ class Stripe:
         if self._waited_s >= min(map(self._patience_s, (oldest, newest))):
             self._waited_s = 0.0
             for want in (oldest,) if newest is oldest else (oldest, newest):
-                await self._look_elsewhere(want)
+                if not self._is_arriving(want):
+                    await self._look_elsewhere(want)
+
+    def _is_arriving(self, want: Want) -> bool:
+        """A large piece that is on its way in good time. Leaving would waste its bytes."""
+        in_time = now_s() - want.asked_at_s < _BULK_PATIENCE_S
+        return want.bulk and in_time and not self._client.is_quiet(want.feeder)
 
     async def _ask(self, feeder: str, ask: Callable[[str], Awaitable[T]]) -> T:
         try:
