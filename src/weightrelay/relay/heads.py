@@ -25,8 +25,9 @@ class Heads:
         self._stores = Sources(client, stores, first=cluster.relays.index(node))
         self._period_s = read_period_s(cluster.settings.cutoff_s)
         self._timeout_s = max(3.0, cluster.settings.spacing_s)
-        self._waiting: dict[asyncio.Future[HeadAnswer], bytes] = {}  # with each one's nonce
+        self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
         self._hurried = False
+        self._all_due_at_s = now_s() + self._period_s
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         self.state = LogState(cluster.cluster)
@@ -35,9 +36,10 @@ class Heads:
 
     async def answer(self, query: HeadQuery) -> HeadAnswer:
         answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
-        self._waiting[answer] = query.nonce
-        if query.urgent or query.known_version < self.state.version:
-            self.hurry()
+        self._waiting[answer] = query
+        if self._cannot_wait(query) and not self._hurried:
+            self._hurried = True
+            self.changes.announce()
         try:
             return await answer
         finally:
@@ -51,9 +53,12 @@ class Heads:
 
     async def read_once(self) -> None:
         await asyncio.sleep(_MIN_GAP_S)
-        await self.changes.until(lambda: self._hurried, self._period_s)
-        waiting, self._waiting, self._hurried = self._waiting, {}, False
-        batch = Batch([secrets.token_bytes(NONCE_BYTES), *waiting.values()])
+        await self.changes.until(lambda: self._hurried, self._all_due_at_s - now_s())
+        for_all = not self._hurried or now_s() >= self._all_due_at_s
+        if for_all:
+            self._all_due_at_s = math.inf
+        waiting, self._hurried = dict(self._waiting), False
+        batch = Batch([secrets.token_bytes(NONCE_BYTES), *(q.nonce for q in waiting.values())])
         try:
             head, state = await self._stores.race(
                 lambda store: self._ask(store, batch.root), hedge_s=max(0.3, self._period_s / 2)
@@ -64,16 +69,23 @@ class Heads:
                 if not answer.done():
                     answer.set_exception(error)
             raise
-        if state.version > self.state.version and self._waiting:
+        finally:
+            self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)
+        if state.version > self.state.version and self._waiting.keys() - waiting.keys():
             self._hurried = True  # They asked too late for this read, and the news is for them too.
         if self._read_at_s == -math.inf:
             self.first_version = state.version
         self.state, self._read_at_s = state, now_s()
         self._trouble = "no store is answering"
         self.changes.announce()
-        for index, answer in enumerate(waiting, 1):
-            if not answer.done():
+        for index, (answer, query) in enumerate(waiting.items(), 1):
+            if (for_all or self._cannot_wait(query)) and not answer.done():
                 answer.set_result(batch.answer(head, index))
+
+    def _cannot_wait(self, query: HeadQuery) -> bool:
+        """The rest wait for their turn. All ask again at once, so if one worker's hurry had all
+        answered, a few in a hurry would keep the relay too busy to answer any in time."""
+        return query.urgent or query.known_version < self.state.version
 
     async def await_news(self) -> None:
         """Has a store say when the head moves, so that the next read needn't wait its turn."""
@@ -98,6 +110,6 @@ class Heads:
         return head, state
 
     def hurry(self) -> None:
-        if not self._hurried:
-            self._hurried = True
-            self.changes.announce()
+        """There is news for everyone."""
+        self._hurried, self._all_due_at_s = True, now_s()
+        self.changes.announce()

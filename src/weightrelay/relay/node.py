@@ -101,7 +101,7 @@ class Relay:
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
         if (draft := self._drafts.for_workers) and draft.attempt != query.known_draft:
-            self._heads.hurry()
+            query = replace(query, urgent=True)
         answer = await self._heads.answer(query)
         guide = self._usher.seat(query, self._heads.state.version)
         return web.Response(
