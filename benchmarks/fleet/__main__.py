@@ -30,6 +30,8 @@ from weightrelay.local.units import parse_size
 T = TypeVar("T")
 
 WORKER_OWN_BYTES = 55_000_000  # beside its two buffers
+# glibc would keep what a keyframe's pieces once needed: 20 MB a worker, and so 18 GB for 900.
+FRUGAL_MALLOC = {"MALLOC_MMAP_THRESHOLD_": "131072", "MALLOC_TRIM_THRESHOLD_": "262144"}
 
 
 def main(
@@ -151,6 +153,8 @@ def _cluster(
     logs.mkdir(parents=True)
     os.sched_setaffinity(0, cores.of_harness)
     regions = len(profile.round_trips_s)
+    if profile.frugal:
+        os.environ.update(FRUGAL_MALLOC)
     with tempfile.TemporaryDirectory(prefix="cluster-", dir=output.parent) as folder:
         Path(folder, "logs").symlink_to(logs.absolute())
         with kind(
