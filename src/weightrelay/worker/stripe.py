@@ -161,7 +161,10 @@ class Stripe:
                 spare = spare or await self._first_to_offer([relay], want)
         if spare:
             want.moves, want.left = want.moves + 1, feeder
-            self._move(feeder, feeders[: feeders.index(spare)], spare)
+            slower = feeders[: feeders.index(spare)]
+            if spare in peers:  # The relays weren't asked, and may soon be all that is left.
+                slower = [other for other in slower if other not in self._relays.addresses]
+            self._move(feeder, slower, spare)
 
     def _move(self, feeder: str, slower: list[str], spare: str) -> None:
         for other in (feeder, *slower):
