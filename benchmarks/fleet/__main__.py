@@ -29,6 +29,7 @@ from weightrelay.local.units import parse_size
 
 T = TypeVar("T")
 
+UNSHAPED_CONTROL = "workers' reads of the head, and offers, are unshaped; links shape everything"
 WORKER_OWN_BYTES = 55_000_000  # beside its two buffers
 # glibc would keep what a keyframe's pieces once needed: 20 MB a worker, and so 18 GB for 900.
 FRUGAL_MALLOC = {"MALLOC_MMAP_THRESHOLD_": "131072", "MALLOC_TRIM_THRESHOLD_": "262144"}
@@ -131,11 +132,11 @@ def _choose_network(profile: Profile) -> tuple[Network, report.Figures]:
         method = "a TCP proxy, for want of root or iproute2: no headers counted, no NICs shaped"
         return ShapedProxy(*link), {"kernel": False, "method": method}
     delay = "netem" if has_netem() else "a userland packet delay line (no netem in this kernel)"
-    return Namespaces(*link, profile.nics_bits_per_s), {
+    return Namespaces(*link, profile.nics_bits_per_s, shape_control=profile.shape_control), {
         "kernel": True,
         "method": f"namespaces, tc tbf and {delay}",
         "nics_bits_per_s": profile.nics_bits_per_s,
-        "control_traffic": "shaped with the rest",
+        "control_traffic": "shaped" if profile.shape_control else UNSHAPED_CONTROL,
         "rollouts": "unshaped, on a cable of their own",
         "first_version_speedup": profile.first_speedup,
         "congestion_control": congestion,

@@ -38,6 +38,7 @@ class Profile:
     short_every_s: float = 0.05
     long_rollouts: int = 2  # at once, on each worker
     sample_every_s: float = 0.5  # memory and disk
+    shape_control: bool = True  # on NICs. It doesn't shrink with the model, and pieces do.
     frugal: bool = False  # Nodes hand freed memory back at once, which costs them some speed.
     churn: float = 0.0  # the share of the workers that is replaced at each version
     # Links and NICs are this much faster until the fleet has version 1, which is then no figure.
@@ -82,6 +83,7 @@ PROFILES = {
             short_every_s=0.5,
             long_rollouts=1,
             sample_every_s=5.0,
+            shape_control=False,
             frugal=True,
             churn=0.05,
         ),

@@ -77,6 +77,7 @@ def summary(result: Figures, of_scenario: Figures) -> str:
     missed = [name for name, limit in result["limits"].items() if not limit["met"]]
     lines = [
         f"shaping: {result['shaping']['method']}",
+        *([] if result["profile"]["shape_control"] else ["control traffic passed NICs unshaped"]),
         *(["too few cores: processes shared them"] if result["cores"]["shared"] else []),
         f"keyframe {keyframe['size_bytes'] / MB:.1f} MB; deltas "
         f"{result['version_bytes']['median'] / MB:.2f} MB; "

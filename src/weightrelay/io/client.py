@@ -25,7 +25,7 @@ from weightrelay.errors import (
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.pipeline import Pace, Pipeline
 from weightrelay.io.tasks import SingleFlight, cancel, now_s
-from weightrelay.io.transport import make_socket, take_over_connections
+from weightrelay.io.transport import make_control_socket, make_socket, take_over_connections
 from weightrelay.protocol.patience import Paces
 
 T = TypeVar("T")
@@ -60,16 +60,8 @@ class Client:
             **{node.address: Role.STORE for node in cluster.stores},
             **dict.fromkeys(cluster.etcd, Role.ETCD),
         }
-        self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(
-                limit=0, keepalive_timeout=300, socket_factory=make_socket
-            ),
-            timeout=aiohttp.ClientTimeout(),
-            skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
-            auto_decompress=False,
-            cookie_jar=aiohttp.DummyCookieJar(),  # or a hostile node could fill a real one
-            read_bufsize=1 << 20,
-        )
+        self._session = _new_session(make_socket)
+        self._control_session = _new_session(make_control_socket)
         self._heard_at_s: dict[str, float] = {}
         self._suspects: set[str] = set()
         self._probes = SingleFlight[str, bool]()
@@ -86,6 +78,7 @@ class Client:
         for pipeline in self._pipelines:
             pipeline.close()
         await self._session.close()
+        await self._control_session.close()
 
     def introduce(self, address: str, role: Role) -> None:
         """For a peer that the configuration doesn't list."""
@@ -103,13 +96,16 @@ class Client:
         *,
         timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
+        control: bool = False,
     ) -> bytearray:
+        """Small questions that `control` the rest go on marked connections of their own."""
+        session = self._control_session if control else self._session
         peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
         tls = self.keys.client_context(peer)
         with self._blaming(address):
             async with (
                 asyncio.timeout(timeout_s),
-                self._session.request(
+                session.request(
                     method,
                     self.url(address) + path,
                     data=_blocks(body) if body and len(body) > _BLOCK_BYTES else body,
@@ -364,6 +360,17 @@ class Sources:
             raise
         finally:
             self._paces.end(address, now_s() - began_s + penalty_s, now_s())
+
+
+def _new_session(sockets: aiohttp.SocketFactoryType) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=sockets),
+        timeout=aiohttp.ClientTimeout(),
+        skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
+        auto_decompress=False,
+        cookie_jar=aiohttp.DummyCookieJar(),  # or a hostile node could fill a real one
+        read_bufsize=1 << 20,
+    )
 
 
 def rotated(items: Sequence[T], first: int) -> list[T]:

@@ -23,6 +23,8 @@ from weightrelay.errors import BadConfig
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.tasks import cancel, forever
 
+CONTROL_TOS = 0x48  # DSCP AF21: low-latency data
+
 _BACKLOG = 2048
 _KEEPALIVE_S = 8
 _RECEIVE_BYTES = 224 << 10  # With one record left over from before, still under 256 KiB.
@@ -55,6 +57,17 @@ def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
     made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
     for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
         made.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_S)
+    return made
+
+
+def make_control_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    """Marked, so that a network can let it pass the pieces. Replies carry the mark too where the
+    server's kernel has `net.ipv4.tcp_reflect_tos`."""
+    made = make_socket(address)
+    if made.family == socket.AF_INET6:
+        made.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, CONTROL_TOS)
+    else:
+        made.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, CONTROL_TOS)
     return made
 
 

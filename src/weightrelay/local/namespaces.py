@@ -25,6 +25,7 @@ from itertools import cycle
 from typing import IO
 
 from weightrelay.errors import BadConfig
+from weightrelay.io.transport import CONTROL_TOS
 from weightrelay.local import delay_line
 from weightrelay.local.netns import Namespace
 from weightrelay.local.network import ROUND_TRIPS_S, Host, LinkBytes, Placement, Role
@@ -148,7 +149,11 @@ class Namespaces:
         rate_bits_per_s: float,
         round_trips_s: Sequence[float] = ROUND_TRIPS_S,
         nics_bits_per_s: Mapping[Role, float] | None = None,
+        *,
+        shape_control: bool = True,
     ) -> None:
+        """Without `shape_control`, marked connections pass NICs freely. Links shape them still."""
+        self.shape_control = shape_control
         self.rate_bits_per_s = rate_bits_per_s
         self.round_trips_s = round_trips_s
         self.nics_bits_per_s = nics_bits_per_s or {}
@@ -200,8 +205,9 @@ class Namespaces:
 
     def shape_nic(self, host: str, rate_bits_per_s: float) -> None:
         machine, shaper = self._machines[host], _shaper(rate_bits_per_s, NIC_QUEUE_S)
-        machine.namespace.tc(f"qdisc replace dev nic root {shaper}")
-        machine.site.namespace.tc(f"qdisc replace dev {machine.port} root {shaper}")
+        parent = "root" if self.shape_control else "parent 1:1"
+        machine.namespace.tc(f"qdisc replace dev nic {parent} {shaper}")
+        machine.site.namespace.tc(f"qdisc replace dev {machine.port} {parent} {shaper}")
 
     def block(self, senders: Iterable[str], receivers: Iterable[str]) -> None:
         """Loses, without a word, all that these hosts send to those. The way back stays open."""
@@ -245,6 +251,10 @@ class Namespaces:
         if host.role in ("store", "relay") and self.rate_bits_per_s >= FAST_LINK_BITS_PER_S:
             for name, value in FAST_LINK_SYSCTLS.items():
                 machine.namespace.sysctl(name, value)
+        if not self.shape_control:
+            machine.namespace.sysctl("net.ipv4.tcp_reflect_tos", 1)
+            machine.namespace.tc(*_bypass_commands("nic"))
+            machine.site.namespace.tc(*_bypass_commands(machine.port))
         if host.role in self.nics_bits_per_s:
             self.shape_nic(host.name, self.nics_bits_per_s[host.role])
 
@@ -319,6 +329,16 @@ def _cable_commands(machine: _Machine) -> list[str]:
     return [
         f"link add {machine.port} {CABLE} up type veth {peer}",
         f"route add {machine.ip} dev {machine.port} src {OBSERVER_IP}",
+    ]
+
+
+def _bypass_commands(device: str) -> list[str]:
+    """Control traffic leaves at once. The rest goes to class 1:1, where a shaper may be put."""
+    is_control = f"protocol ip u32 match ip dsfield {CONTROL_TOS:#x} 0xfc"
+    return [
+        f"qdisc add dev {device} root handle 1: htb default 1",
+        f"class add dev {device} parent 1: classid 1:1 htb rate 100gbit burst 10mb quantum 65536",
+        f"filter add dev {device} parent 1: {is_control} flowid 1:",
     ]
 
 

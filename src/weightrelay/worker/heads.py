@@ -130,6 +130,6 @@ class Heads:
 
     async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:
         reply = await self._relays.client.request(
-            relay, "POST", "/head", messages.encode(query), timeout_s=timeout_s
+            relay, "POST", "/head", messages.encode(query), timeout_s=timeout_s, control=True
         )
         return messages.decode(reply, HeadAnswer)

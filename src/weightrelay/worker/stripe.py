@@ -189,7 +189,7 @@ class Stripe:
     async def _offer(self, spare: str, want: Want) -> str | None:
         path = offer_path(want.item)
         try:
-            await self._client.request(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S)
+            await self._client.request(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S, control=True)
         except WeightRelayError as error:
             want.spares_lack_it |= isinstance(error, Missing)
             if isinstance(error, Declined) and spare in self._relays.addresses[1:]:
