@@ -4,13 +4,14 @@ import socket
 import subprocess
 import sys
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 import pytest
 
+from weightrelay.io.transport import make_control_socket, make_socket
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces
 from weightrelay.local.network import Host, Placement
 
@@ -160,3 +161,21 @@ def test_a_killed_owner_leaves_no_process_and_no_device() -> None:
         owner.send_signal(signal.SIGKILL)
         # Its children share its stderr, which ends only when the last of them has gone.
         owner.communicate(timeout=30)
+
+
+@pytest.mark.parametrize("make", [make_socket, make_control_socket])
+def test_only_control_traffic_can_pass_a_nic_unshaped(make: Callable[..., socket.socket]) -> None:
+    network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S, {"relay": 100e6}, shape_control=False)
+    with network.open("test", HOSTS) as places:
+        address, reply = (places["relay"].ip, PORT), os.urandom(10_000)
+        with network.inside("relay").entered():
+            listener = socket.create_server(address)
+        with network.inside("worker").entered():
+            client = make((socket.AF_INET, socket.SOCK_STREAM, 0))
+        with listener, client:
+            client.connect(address)
+            with listener.accept()[0] as server:
+                server.sendall(reply)
+                assert client.recv(len(reply), socket.MSG_WAITALL) == reply
+        is_shaped = network.inside("relay").sent_bytes("nic") > len(reply)
+    assert is_shaped == (make is make_socket)
