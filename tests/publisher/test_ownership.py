@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_spans
+from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_delta_pieces, plan_spans
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.ownership import Holding, Plan, make_plan
 
@@ -17,9 +17,23 @@ def rows(start: int, stop: int, total: int = 10, name: str = "w", width: int = 3
 
 def loads_bytes(plan: Plan) -> list[int]:
     return [
-        sum(plan.layout.span_bytes(range(start, stop)) for _, start, stop in assignment.pieces)
+        sum(plan.layout.span_bytes(range(*run)) for task in assignment.tasks for run in task.runs)
         for assignment in plan.assignments
     ]
+
+
+def pieces_of(plan: Plan) -> list[range]:
+    """As the packers would make them from their own runs and their helpers'."""
+    tasks = {(t.index, rank): t for rank, each in enumerate(plan.assignments) for t in each.tasks}
+    pieces = []
+    for index in range(len(plan.order)):
+        [rank] = {task.packer for task in tasks.values() if task.index == index}
+        ranks = [rank, *tasks[index, rank].helpers]
+        runs = sorted(run for each in ranks for run in tasks.pop((index, each)).runs)
+        assert all(stop == start for (_, stop), (start, _) in pairwise(runs))
+        pieces.append(range(runs[0][0], runs[-1][1]))
+    assert not tasks
+    return pieces
 
 
 @st.composite
@@ -35,11 +49,11 @@ def shardings(draw: st.DrawFn) -> list[list[Holding]]:
     return holdings
 
 
-@given(shardings())
+@given(shardings(), st.booleans())
 def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
-    holdings: list[list[Holding]],
+    holdings: list[list[Holding]], delta: bool
 ) -> None:
-    plan = make_plan(holdings)
+    plan = make_plan(holdings, delta=delta)
 
     def holds(rank: int, index: int, offset_bytes: int, size_bytes: int) -> bool:
         chunk = plan.layout.chunks[index]
@@ -47,11 +61,21 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
         start, stop = (row * held.shape[1] - chunk.offset_bytes for row in held.rows or ())
         return start <= offset_bytes and offset_bytes + size_bytes <= stop
 
-    pieces = sorted((*it, rank) for rank, each in enumerate(plan.assignments) for it in each.pieces)
-    assert [piece[0] for piece in pieces] == sorted(plan.order) == list(range(len(pieces)))
-    chunks = [(index, owner) for _, start, stop, owner in pieces for index in range(start, stop)]
-    assert [index for index, _ in chunks] == list(range(plan.layout.chunk_count))
-    assert all(plan.layout.span_bytes(range(a, b)) <= MAX_SPAN_BYTES for _, a, b, _ in pieces)
+    pieces = pieces_of(plan)
+    assert sorted(plan.order) == list(range(len(pieces)))
+    assert [index for piece in pieces for index in piece] == list(range(plan.layout.chunk_count))
+    if delta:
+        assert pieces == plan_delta_pieces(plan.layout)
+    else:
+        assert all(plan.layout.span_bytes(piece) <= MAX_SPAN_BYTES for piece in pieces)
+        assert not any(task.helpers for each in plan.assignments for task in each.tasks)
+    chunks = [
+        (index, owner)
+        for owner, assignment in enumerate(plan.assignments)
+        for task in assignment.tasks
+        for run in task.runs
+        for index in range(*run)
+    ]
     for index, owner in chunks:
         size_bytes, reached = plan.layout.chunks[index].size_bytes, 0
         edges = [edge for edge in plan.assignments[owner].edges if edge.chunk == index]
@@ -64,7 +88,7 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
 
 def test_one_rank_cuts_pieces_as_a_delta_file_does() -> None:
     plan = make_plan([[Holding(name, "BF16", (3001, 5003)) for name in "abc"]])
-    assert [range(a, b) for _, a, b in plan.assignments[0].pieces] == plan_spans(plan.layout)
+    assert pieces_of(plan) == plan_spans(plan.layout)
 
 
 def test_replicas_share_the_work_and_make_up_for_a_busy_rank() -> None:

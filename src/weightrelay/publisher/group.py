@@ -38,7 +38,7 @@ LEADER = 0
 _HOLD_S = 1.0
 _ANSWER_S = _HOLD_S + 2.0
 _LINGER_S = 2.0
-_UNREAD_LETTERS = 4  # from each rank
+_UNREAD_LETTERS = 4  # from each rank, apart from those that are being waited for
 _ENDINGS_KEPT = 64
 
 
@@ -79,6 +79,7 @@ class _Call:
     number: int
     # By rank and topic.
     unread: dict[int, dict[str, bytes]] = field(default_factory=lambda: defaultdict(dict))
+    awaited: set[tuple[int, str]] = field(default_factory=set)
     delivered: set[tuple[int, str]] = field(default_factory=set)
     # Letters without a topic, by rank.
     sent: Counter[int] = field(default_factory=Counter)
@@ -164,6 +165,8 @@ class Group:
         """Letters without a topic come in order. Race it with `ending`: it has no timeout."""
         self._call.read[rank] += topic is None
         unread, topic = self._call.unread[rank], topic or str(self._call.read[rank])
+        self._call.awaited.add((rank, topic))
+        self._changes.announce()
         await self._changes.until(lambda: topic in unread)
         self._changes.announce()
         return unread.pop(topic)
@@ -287,9 +290,10 @@ class Group:
         def is_wanted() -> bool:
             return not self._has_ended(number) and (sender, topic) not in call.delivered
 
-        if not await self._changes.until(
-            lambda: not is_wanted() or len(call.unread[sender]) < _UNREAD_LETTERS, _HOLD_S
-        ):
+        def has_room() -> bool:
+            return (sender, topic) in call.awaited or len(call.unread[sender]) < _UNREAD_LETTERS
+
+        if not await self._changes.until(lambda: has_room() or not is_wanted(), _HOLD_S):
             return web.Response()
         if is_wanted():
             call.delivered.add((sender, topic))

@@ -2,7 +2,8 @@
 
 rank 0          <- Offer      Recall ->  <- Ready      Upload ->  <- Report      Ending ->
 
-If the head turns out to be lost, rank 0 starts again from Recall, for a keyframe.
+If the head turns out to be lost, rank 0 starts again from Recall, for a keyframe. While they
+upload, any two ranks may pass edges and Codings.
 """
 
 from dataclasses import dataclass
@@ -60,10 +61,15 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     what: Recall | Upload
 
 
-class Report(msgspec.Struct, frozen=True, array_like=True):
-    """By index, each piece that is now on two stores, and its chunks' hashes end to end."""
+class Codings(msgspec.Struct, frozen=True, array_like=True):
+    """From a helper to a packer."""
 
-    pieces: dict[int, tuple[PieceInfo, bytes]]
+    by_first_chunk: dict[int, list[bytes]]
+
+
+class Report(msgspec.Struct, frozen=True, array_like=True):
+    pieces: dict[int, PieceInfo]  # by index: those that the rank has put on two stores
+    hashes: dict[int, bytes]  # of each run of chunks that it coded, by the first
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):

@@ -15,18 +15,15 @@ from weightrelay.weights.layout import Layout
 _ROOM_BYTES, _ROOM_SHARE = 64 << 20, 0.06
 _CODING_COST = 1.5  # times a span: a keyframe's coding is in memory twice for a moment
 
-_Coded = tuple[list[bytes], list[bytes]]  # the codings of a span's chunks, and their hashes
-
 
 class Outbox:
     def __init__(self, layout: Layout, pieces: Mapping[int, list[range]]) -> None:
-        """`pieces` gives each one's spans, which are to be coded in that order."""
+        """`pieces` gives this rank's spans of each, which are to be coded in that order."""
         self._layout, self._spans = layout, pieces
         sizes_bytes = [sum(map(layout.span_bytes, spans)) for spans in pieces.values()]
         # With less than the largest piece, one that is half coded might never be finished.
         self._room_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
-        self._coded = defaultdict[int, dict[range, _Coded]](dict)
-        self._whole = asyncio.PriorityQueue[int]()
+        self._coded = defaultdict[int, dict[int, list[bytes]]](dict)
         self._line = asyncio.Lock()
         self._changes = Changes()
 
@@ -39,25 +36,18 @@ class Outbox:
         yield
         self._free(size_bytes)
 
-    def put(self, index: int, span: range, coded: list[bytes], hashes: list[bytes]) -> None:
+    def put(self, index: int, span: range, coded: list[bytes]) -> None:
         self._room_bytes -= sum(map(len, coded))
-        self._coded[index][span] = coded, hashes
-        if len(self._coded[index]) == len(self._spans[index]):
-            self._whole.put_nowait(index)
+        self._coded[index][span.start] = coded
+        self._changes.announce()
 
     @contextlib.asynccontextmanager
-    async def take(self) -> AsyncIterator[tuple[int, list[bytes], bytes]]:
-        """The lowest piece that is whole: its index, its chunks' codings, and their hashes."""
-        index = await self._whole.get()
-        coded, hashes = self._join(index)
-        size_bytes = sum(map(len, coded))
-        yield index, coded, b"".join(hashes)
+    async def take(self, index: int) -> AsyncIterator[dict[int, list[bytes]]]:
+        """Waits for all that this rank codes of a piece. Gives each span's, by its first chunk."""
+        await self._changes.until(lambda: len(self._coded[index]) == len(self._spans[index]))
+        size_bytes = sum(len(one) for coded in self._coded[index].values() for one in coded)
+        yield self._coded.pop(index)
         self._free(size_bytes)
-
-    def _join(self, index: int) -> _Coded:
-        by_span = self._coded.pop(index)
-        parts = [by_span[span] for span in self._spans[index]]
-        return [c for coded, _ in parts for c in coded], [h for _, hashes in parts for h in hashes]
 
     def _free(self, size_bytes: int) -> None:
         self._room_bytes += size_bytes

@@ -1,15 +1,16 @@
-"""Which rank codes which pieces, given what each one holds. No I/O.
+"""Which rank codes which chunks and stores which pieces, given what each one holds. No I/O.
 
 A chunk goes to the rank that holds most of it, and the others lend that rank their *edges* of it.
-Ranks that hold the same rows are replicas, and take turns. Pieces end where the owner changes, so
-they depend on the sharding. Chunks, and so the hash, don't.
+Ranks that hold the same rows are replicas, and take turns. A delta has the same pieces however the
+trainer is sharded: of the ranks that code for one, the *packer* is handed the others' codings. A
+keyframe is too large to hand round, so its pieces end where the owner changes.
 """
 
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
-from itertools import accumulate, groupby
+from itertools import groupby
 from typing import NamedTuple
 
 import msgspec
@@ -37,11 +38,20 @@ class Edge(msgspec.Struct, frozen=True, array_like=True):
     size_bytes: int
 
 
+class Task(msgspec.Struct, frozen=True, array_like=True):
+    """What one rank does for one piece."""
+
+    index: int
+    runs: list[tuple[int, int]]  # the starts and stops of the chunks that it codes
+    packer: int
+    helpers: list[int]  # if it is the packer, the ranks that code the rest
+
+
 class Assignment(msgspec.Struct, frozen=True, array_like=True):
     """One rank's work. Both lists are in order."""
 
     layout: bytes
-    pieces: list[tuple[int, int, int]]  # the index, and the start and stop of its chunks
+    tasks: list[Task]
     edges: list[Edge]  # those that it lends or owns
 
 
@@ -58,6 +68,11 @@ class _Shard(NamedTuple):
     ranks: tuple[int, ...]
 
 
+class _Run(NamedTuple):
+    chunks: range
+    owner: int
+
+
 def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> Plan:
     """From each rank's holdings. Raises BadWeights unless they add up to whole tensors.
 
@@ -70,18 +85,23 @@ def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> 
     layout = _agree_on_layout(by_name)
     shards = {t.name: _tile(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
     parts = [_parts(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
-    owners = _choose_owners(layout, parts, len(holdings))
+    pieces = _choose_owners(layout, parts, len(holdings))
     if not delta:
-        cuts = ((plan_spans(layout, slice(it.start, it.stop)), owner) for it, owner in owners)
-        owners = [(span, owner) for spans, owner in cuts for span in spans]
+        pieces = [
+            [_Run(span, owner)]
+            for piece in pieces
+            for chunks, owner in piece
+            for span in plan_spans(layout, slice(chunks.start, chunks.stop))
+        ]
 
     assignments = [Assignment(layout.encoded, [], []) for _ in holdings]
-    for index, (span, owner) in enumerate(owners):
-        assignments[owner].pieces.append((index, span.start, span.stop))
-        for edge in _edges(span, owner, parts):
-            for rank in {edge.lender, owner}:
+    for index, piece in enumerate(pieces):
+        for rank, task in _tasks(index, piece):
+            assignments[rank].tasks.append(task)
+        for edge in (edge for run in piece for edge in _edges(*run, parts)):
+            for rank in {edge.lender, edge.owner}:
                 assignments[rank].edges.append(edge)
-    return Plan(layout, assignments, _finishing_order(layout, assignments))
+    return Plan(layout, assignments, _finishing_order(layout, pieces))
 
 
 def _agree_on_layout(by_name: dict[str, dict[int, Holding]]) -> Layout:
@@ -146,10 +166,8 @@ def _parts(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
     return parts
 
 
-def _choose_owners(
-    layout: Layout, parts: list[list[_Shard]], rank_count: int
-) -> list[tuple[range, int]]:
-    """The chunks of each piece of a delta, and who codes them."""
+def _choose_owners(layout: Layout, parts: list[list[_Shard]], rank_count: int) -> list[list[_Run]]:
+    """For each piece of a delta."""
 
     def holders(index: int) -> tuple[int, ...]:
         turn = index % len(parts[index])  # or the first rank would win every tie
@@ -157,15 +175,28 @@ def _choose_owners(
         return max(in_turn, key=lambda part: part.stop_bytes - part.start_bytes).ranks
 
     candidates: dict[range, tuple[int, ...]] = {}
-    for ranks, run in groupby(range(layout.chunk_count), holders):
-        indexes = list(run)
-        spans = plan_delta_pieces(layout, slice(indexes[0], indexes[-1] + 1))
-        candidates |= dict.fromkeys(spans, ranks)
+    pieces: list[list[range]] = []
+    for piece in plan_delta_pieces(layout):
+        pieces.append([])
+        for ranks, alike in groupby(piece, holders):
+            indexes = list(alike)
+            pieces[-1].append(run := range(indexes[0], indexes[-1] + 1))
+            candidates[run] = ranks
     owners, loads_bytes = {}, [0] * rank_count
-    for span in sorted(candidates, key=lambda span: len(candidates[span])):  # least choice first
-        owner = owners[span] = min(candidates[span], key=loads_bytes.__getitem__)
-        loads_bytes[owner] += layout.span_bytes(span)
-    return [(span, owners[span]) for span in candidates]
+    for run in sorted(candidates, key=lambda run: len(candidates[run])):  # least choice first
+        owner = owners[run] = min(candidates[run], key=loads_bytes.__getitem__)
+        loads_bytes[owner] += layout.span_bytes(run)
+    return [[_Run(run, owners[run]) for run in piece] for piece in pieces]
+
+
+def _tasks(index: int, piece: list[_Run]) -> Iterator[tuple[int, Task]]:
+    runs = defaultdict[int, list[tuple[int, int]]](list)
+    for chunks, owner in piece:
+        runs[owner].append((chunks.start, chunks.stop))
+    packer = list(runs)[index % len(runs)]
+    for rank, own in runs.items():
+        helpers = [other for other in runs if other != rank] if rank == packer else []
+        yield rank, Task(index, own, packer, helpers)
 
 
 def _edges(span: range, owner: int, parts: list[list[_Shard]]) -> Iterator[Edge]:
@@ -176,9 +207,11 @@ def _edges(span: range, owner: int, parts: list[list[_Shard]]) -> Iterator[Edge]
                 yield Edge(index, lender, owner, start, stop - start)
 
 
-def _finishing_order(layout: Layout, assignments: list[Assignment]) -> list[int]:
-    finishes: list[tuple[int, int]] = []
-    for assignment in assignments:
-        sizes = (layout.span_bytes(range(start, stop)) for _, start, stop in assignment.pieces)
-        finishes += zip(accumulate(sizes), (piece[0] for piece in assignment.pieces), strict=True)
-    return [index for _, index in sorted(finishes)]
+def _finishing_order(layout: Layout, pieces: list[list[_Run]]) -> list[int]:
+    coded_bytes = Counter[int]()  # by rank
+    finishes = []
+    for piece in pieces:
+        for chunks, owner in piece:
+            coded_bytes[owner] += layout.span_bytes(chunks)
+        finishes.append(max(coded_bytes[run.owner] for run in piece))
+    return sorted(range(len(pieces)), key=finishes.__getitem__)

@@ -12,17 +12,18 @@ from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import each, in_thread, logger, retry, together
+from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.group import Group
-from weightrelay.publisher.letters import Ready, Recall, Report
+from weightrelay.publisher.letters import Codings, Ready, Recall, Report
 from weightrelay.publisher.outbox import Outbox
-from weightrelay.publisher.ownership import Assignment, Edge
+from weightrelay.publisher.ownership import Assignment, Edge, Task
 from weightrelay.publisher.tensors import Readable, Tensors
 from weightrelay.weights.layout import Chunk, Layout
 
-_PUTS_AT_ONCE = 8
+_PIECES_AT_ONCE = 8
 
 
 class Share:
@@ -33,9 +34,9 @@ class Share:
         self._threads, self._timeout_s = threads, timeout_s
         self._pool = ThreadPoolExecutor(threads, "weightrelay")
         self._base = Base()
-        self._assignment: Assignment | None = None
+        self._assignment = Assignment(b"", [], [])
         self._layout = Layout([])
-        self._pieces: dict[int, list[range]] = {}  # the spans of each
+        self._spans: dict[int, list[range]] = {}  # that it codes, by piece
         self._edges: dict[int, list[Edge]] = {}  # by chunk
         # The attempt whose bits the base is, in every chunk. None unless that is known.
         self._holds: Attempt | None = None
@@ -62,25 +63,42 @@ class Share:
     async def upload(self, attempt: Attempt, tensors: Tensors) -> Report:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
-        outbox, report = Outbox(self._layout, self._pieces), Report({})
+        outbox, report = Outbox(self._layout, self._spans), Report({}, {})
 
-        async def store(_: int) -> None:
-            async with outbox.take() as (index, coded, hashes):
-                name, first = PieceName(attempt, index), self._pieces[index][0].start
-                data = await in_thread(None, encode_piece, name, first, coded, self._sign)
-                info = PieceInfo(len(coded), len(data), envelope.checksum_of(data))
-                coded.clear()
-                try:
-                    await self._stores.put(name, data)
-                except Missing as error:  # It would be taken to mean that the head is lost.
-                    raise Unavailable(str(error)) from None
-            report.pieces[index] = info, hashes
+        async def dispatch(task: Task) -> None:
+            async with outbox.take(task.index) as codings:
+                if task.packer == self._group.rank:
+                    report.pieces[task.index] = await self._pack(attempt, task, codings)
+                else:
+                    letter = messages.encode(Codings(codings))
+                    await self._group.send(task.packer, letter, f"piece-{task.index}")
 
-        await together(self._code(tensors, outbox), each(self._pieces, store, width=_PUTS_AT_ONCE))
+        # Every rank works in the order of the chunks, so the lowest unfinished one is never stuck.
+        await together(
+            self._code(tensors, outbox, report.hashes),
+            each(self._assignment.tasks, dispatch, width=_PIECES_AT_ONCE),
+        )
         self._holds = attempt
         return report
 
-    async def _code(self, tensors: Tensors, outbox: Outbox) -> None:
+    async def _pack(
+        self, attempt: Attempt, task: Task, codings: dict[int, list[bytes]]
+    ) -> PieceInfo:
+        for helper in task.helpers:
+            letter = await self._group.receive(helper, f"piece-{task.index}")
+            codings |= messages.decode(letter, Codings).by_first_chunk
+        name, first = PieceName(attempt, task.index), min(codings)
+        coded = [one for start in sorted(codings) for one in codings.pop(start)]
+        data = await in_thread(None, encode_piece, name, first, coded, self._sign)
+        info = PieceInfo(len(coded), len(data), envelope.checksum_of(data))
+        del coded
+        try:
+            await self._stores.put(name, data)
+        except Missing as error:  # It would be taken to mean that the head is lost.
+            raise Unavailable(str(error)) from None
+        return info
+
+    async def _code(self, tensors: Tensors, outbox: Outbox, hashes: dict[int, bytes]) -> None:
         """Threads share the spans of one piece, so that pieces are finished one after another."""
         is_second_try = tensors.released.is_set()  # The base is the only copy left.
         advance = partial(self._base.advance, delta=self._is_delta)
@@ -90,10 +108,11 @@ class Share:
             chunks = self._layout.chunks[span.start : span.stop]
             async with outbox.room_to_code(span):
                 source = self._base if is_second_try else await self._borrow(chunks, tensors)
-                coded, hashes = await in_thread(self._pool, advance, source, chunks)
-                outbox.put(index, span, coded, hashes)
+                coded, made = await in_thread(self._pool, advance, source, chunks)
+                outbox.put(index, span, coded)
+            hashes[span.start] = b"".join(made)
 
-        jobs = ((index, span) for index, spans in self._pieces.items() for span in spans)
+        jobs = ((index, span) for index, spans in self._spans.items() for span in spans)
         loans = [] if is_second_try else self._loans(tensors)
         await together(each(jobs, code, width=2 * self._threads + 1), *loans)
         tensors.release()
@@ -102,9 +121,9 @@ class Share:
         self._holds = None
         if assignment.layout != self._layout.encoded:
             self._layout = Layout.decode(assignment.layout)
-        self._pieces = {
-            index: plan_spans(self._layout, slice(start, stop))
-            for index, start, stop in assignment.pieces
+        self._spans = {
+            task.index: [s for run in task.runs for s in plan_spans(self._layout, slice(*run))]
+            for task in assignment.tasks
         }
         self._edges = defaultdict(list)
         for edge in assignment.edges:
@@ -114,7 +133,7 @@ class Share:
 
     def _chunks(self) -> Iterator[Chunk]:
         chunks = self._layout.chunks
-        return (chunks[i] for spans in self._pieces.values() for span in spans for i in span)
+        return (chunks[i] for spans in self._spans.values() for span in spans for i in span)
 
     # The base.
 
@@ -146,7 +165,7 @@ class Share:
             groups[step.piece_of(chunk.index)].append(chunk)
         return list(groups.values())
 
-    # Edges. Each rank sends them, and takes them, in the order of the chunks: so none is stuck.
+    # Edges.
 
     def _loans(self, tensors: Tensors) -> list[Awaitable[None]]:
         async def lend(edge: Edge) -> None:

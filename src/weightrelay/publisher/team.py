@@ -54,7 +54,8 @@ class Team:
         orders = [Upload(attempt) for _ in self._group.followers]
         reports = await self._order(orders, lambda: self._share.upload(attempt, tensors), Report)
         pieces = sorted(item for report in reports for item in report.pieces.items())
-        return [info for _, (info, _) in pieces], b"".join(hashes for _, (_, hashes) in pieces)
+        hashes = sorted(item for report in reports for item in report.hashes.items())
+        return [info for _, info in pieces], b"".join(run for _, run in hashes)
 
     async def _order(
         self, orders: Sequence[Recall | Upload], obey: Callable[[], Awaitable[T]], kind: type[T]
