@@ -64,7 +64,7 @@ Ranged reads would lose the piece's checksum; the chunk's hash could stand in fo
 |---|---|---|
 | Copy the model, then publish the copy | one copy | the model again |
 | Return when the pieces are stored | the slower of coder and stores | none |
-| **Return when the last chunk is coded** | the coder, if the delta fits the outbox | 64 MB + 6% |
+| **Return when the last chunk is coded** | the coder, if the delta fits the outbox | 32 MB + 6% |
 
 Coding already copies each chunk into the base, so that is the snapshot. One case needs the weights
 after they were given back: the stores find the chain lost only when asked to secure it. The

@@ -169,9 +169,8 @@ class Share:
 
     def _loans(self, tensors: Tensors) -> list[Awaitable[None]]:
         async def lend(edge: Edge) -> None:
-            bits = bytearray(edge.size_bytes)
-            await in_thread(None, tensors.read, self._part(edge), memoryview(bits))
-            await self._group.send(edge.owner, bytes(bits), f"edge-{edge.chunk}")
+            bits = bytes(await self._read_edge(edge, tensors))
+            await self._group.send(edge.owner, bits, f"edge-{edge.chunk}")
 
         by_owner = defaultdict[int, list[Edge]](list)
         for edges in self._edges.values():
@@ -187,15 +186,19 @@ class Share:
                 for edge in self._edges[chunk.index]:
                     out = joined[chunk.index][edge.offset_bytes :][: edge.size_bytes]
                     if edge.lender == self._group.rank:
-                        await in_thread(None, tensors.read, self._part(edge), out)
+                        out[:] = await self._read_edge(edge, tensors)
                     else:
                         out[:] = await self._group.receive(edge.lender, f"edge-{edge.chunk}")
         return _WithEdges(tensors, joined) if joined else tensors
 
-    def _part(self, edge: Edge) -> Chunk:
+    async def _read_edge(self, edge: Edge, tensors: Tensors) -> memoryview:
         chunk = self._layout.chunks[edge.chunk]
         offset_bytes = chunk.offset_bytes + edge.offset_bytes
-        return replace(chunk, offset_bytes=offset_bytes, size_bytes=edge.size_bytes)
+        part = replace(chunk, offset_bytes=offset_bytes, size_bytes=edge.size_bytes)
+        if (bits := tensors.view(part)) is None:
+            bits = memoryview(bytearray(part.size_bytes))
+            await in_thread(None, tensors.read, part, bits)
+        return bits
 
 
 class _WithEdges:
