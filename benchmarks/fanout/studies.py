@@ -83,7 +83,7 @@ def growth(costs: Costs, seed: int) -> Iterator[Case]:
     for workers in (10_000, 5000, 2500, 1250, 300, 125, 10):
         yield case("as built", workers)
     yield case("four relays", 1250, relays=4)
-    yield case("pieces an eighth as large", 1250, pieces=job.pieces * 8)
+    yield case("pieces an eighth as large", 300, pieces=job.pieces * 8)
     yield case("loops that cost nothing", 1250, costs=FREE)
     for regions in (1, 3, 16):
         trips_s, counts = (0.150,) * regions, (0,) * (regions - 1) + (1250,)
