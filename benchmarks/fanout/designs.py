@@ -111,7 +111,8 @@ class Rows(RelaysOnly):
             if self._is_offered(spare, wants[0].piece):
                 stripe.moves, stripe.left, stripe.chosen = stripe.moves + 1, feeder, spare
                 for slower in (feeder, *feeders[: feeders.index(spare)]):
-                    stripe.passed_over_until_s[slower] = self.clock.now_s + PASSED_OVER_S
+                    if slower is feeder or slower.role == "worker" or spare.role == "relay":
+                        stripe.passed_over_until_s[slower] = self.clock.now_s + PASSED_OVER_S
                 stripe.passed_over_until_s.pop(spare, None)
                 for fetch in wants:
                     if fetch.source is feeder:

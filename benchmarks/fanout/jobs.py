@@ -27,11 +27,11 @@ class Cost(NamedTuple):
 class Costs(NamedTuple):
     """`calibrate` measures them. A store is taken to cost what a relay does."""
 
-    worker_fetch: Cost = Cost(1.5e-3, 4.5e-9)  # with handing it to the threads that apply it
-    worker_serve: Cost = Cost(0.2e-3, 1.2e-9)
-    relay_fetch: Cost = Cost(2.4e-3, 4.6e-9)
-    relay_serve: Cost = Cost(0.65e-3, 1.2e-9)
-    poll: Cost = Cost(0.26e-3, 1.2e-9)  # a relay's, with the bytes of any draft in its answer
+    worker_fetch: Cost = Cost(1.51e-3, 2.66e-9)  # with handing it to the threads that apply it
+    worker_serve: Cost = Cost(0.145e-3, 1.21e-9)
+    relay_fetch: Cost = Cost(2.18e-3, 2.19e-9)
+    relay_serve: Cost = Cost(0.559e-3, 1.11e-9)
+    poll: Cost = Cost(0.241e-3, 1.21e-9)  # a relay's, with the bytes of any draft in its answer
 
 
 MEASURED = Costs()
