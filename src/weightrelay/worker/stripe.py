@@ -26,6 +26,7 @@ _BULK_PATIENCE_S = 20.0  # while bytes are flowing: leaving would waste those of
 _PASSED_OVER_S = 20.0
 _OFFER_TIMEOUT_S = 1.0
 _CHANGE_RELAY_S = 8.0
+_ROUNDS_IF_EXPIRED = 3
 
 
 @dataclass(slots=True)
@@ -34,6 +35,7 @@ class Want:
     bulk: bool  # part of a keyframe
     peers_only: bool
     is_newest: bool
+    is_expired: Callable[[], bool]  # whether stores and relays may have deleted it
     feeder: str = ""
     asked_at_s: float = 0.0
     request: asyncio.Future[object] | None = None
@@ -42,6 +44,10 @@ class Want:
     left: str = ""  # the feeder before the last move
     rounds: int = 0  # of asking the spares
     spares_lack_it: bool = False  # One said so in this round. Silence says nothing.
+
+    @property
+    def is_hopeless(self) -> bool:
+        return self.rounds > _ROUNDS_IF_EXPIRED and self.is_expired()
 
 
 class Stripe:
@@ -55,10 +61,8 @@ class Stripe:
         self._own = own
         self._wants: dict[Item, Want] = {}  # oldest first
         self._passed_over_until_s: dict[str, float] = {}
-        self._chosen, self._chosen_until_s = (
-            "",
-            0.0,
-        )  # It comes first, whatever the relay says next.
+        self._chosen = ""  # the spare that it moved to, which comes first whatever the relay says
+        self._chosen_until_s = 0.0
         self._waited_s = 0.0
         self._held_by: dict[str, float] = {}  # since when each other relay has had what didn't come
         self._was_refused = False  # A refusal ends a want before its rounds can reach a relay.
@@ -79,6 +83,8 @@ class Stripe:
                 finally:
                     await cancel([request])
                 if request.cancelled():
+                    if want.is_hopeless:
+                        raise Missing(f"{want.item} is no longer kept")
                     continue
                 try:
                     return request.result()
@@ -147,7 +153,7 @@ class Stripe:
         feeder, want.rounds = want.feeder, want.rounds + 1
         feeders = self._feeders(want)
         spares = [f for f in feeders if f != feeder and not self._passed_over_s(f)]
-        if want.moves == 1 and want.left in feeders and self._client.is_quiet(feeder):
+        if want.moves == 1 and want.left in feeders:
             spares.append(want.left)  # The offer was a lure, and the first may have caught up.
         if not spares:  # All have let it down before, and still one may do better than this one.
             spares = [f for f in feeders if f != feeder and want.rounds > 2]
@@ -161,14 +167,12 @@ class Stripe:
                 spare = spare or await self._first_to_offer([relay], want)
         if spare:
             want.moves, want.left = want.moves + 1, feeder
-            slower = feeders[: feeders.index(spare)]
-            if spare in peers:  # The relays weren't asked, and may soon be all that is left.
-                slower = [other for other in slower if other not in self._relays.addresses]
-            self._move(feeder, slower, spare)
+            self._move(feeder, spare)
+        elif want.request and want.is_hopeless:
+            want.request.cancel()  # No spare will ever show that the feeder is withholding it.
 
-    def _move(self, feeder: str, slower: list[str], spare: str) -> None:
-        for other in (feeder, *slower):
-            self._pass_over(other)
+    def _move(self, feeder: str, spare: str) -> None:
+        self._pass_over(feeder)
         self._passed_over_until_s.pop(spare, None)
         self._chosen, self._chosen_until_s = spare, now_s() + _PASSED_OVER_S
         for want in self._wants.values():

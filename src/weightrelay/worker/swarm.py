@@ -139,7 +139,13 @@ class Swarm:
             if patient:
                 raise Missing(f"{item} can't be made from this worker's buffers")
         is_newest = attempt_of(item).version >= self._heads.version
-        want = Want(item, self._is_bulk(item), self._is_gift(item), is_newest)
+        want = Want(
+            item,
+            self._is_bulk(item),
+            self._is_gift(item),
+            is_newest,
+            partial(self._is_expired, item),
+        )
         try:  # A gift has no relay to fall back on, however often its feeders are changed.
             async with asyncio.timeout(_GIFT_TIMEOUT_S if want.peers_only else None):
                 stripe = self._stripes[stripe_of(item)]
@@ -181,6 +187,9 @@ class Swarm:
     def _is_gift(self, item: Item) -> bool:
         """A keyframe's piece that no relay has, but that peers can make from their buffers."""
         return isinstance(item, PieceName) and item.folded and not self._is_keyframe(item, True)
+
+    def _is_expired(self, item: Item) -> bool:
+        return self._heads.state is not None and attempt_of(item).version < self._heads.state.floor
 
     def _is_keyframe(self, name: PieceName, folded: bool) -> bool:
         keyframes = self._heads.state.keyframes if self._heads.state else ()
