@@ -121,8 +121,9 @@ class Crowd(RealFleet):
                 return self._counted(request, await relay(request))
             if request.path != "/head":
                 return Reply(200) if request.path == "/readyz" else await _never()
+            is_lying = request.receiver in self.liars
             reply = await relay(request)
-            if reply.status != 200 or request.receiver in self.liars:
+            if reply.status != 200 or is_lying:
                 return reply
             self.ledger.counts["false advice"] += 1
             answer = self._advise(advice, messages.decode(reply.body, HeadAnswer))

@@ -104,6 +104,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "if now_s() < self._chosen_until_s else", "if False else"),
     ("a worker never changes its relay", "hostile", "worker/stripe.py",
      "self._relays.prefer(relay)", "pass"),
+    ("what has been deleted is awaited for ever", "hostile", "worker/stripe.py",
+     "_ROUNDS_IF_EXPIRED = 3", "_ROUNDS_IF_EXPIRED = 999"),
     ("a gift is awaited for ever", "hostile", "worker/swarm.py",
      "_GIFT_TIMEOUT_S if want.peers_only else None", "None"),
     ("invented drafts are fetched without limit", "hostile", "worker/swarm.py",

@@ -9,7 +9,6 @@ import contextlib
 import errno
 import itertools
 import logging
-import math
 import os
 import secrets
 import tempfile
@@ -68,8 +67,8 @@ class RealFleet(Fleet):
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
-        # Bytes that rotted after their chunk was staged: when, where, and what they became.
-        self._staged_rot: dict[Buffer, list[tuple[float, int, int]]] = {}
+        # Each byte that has rotted, and when its chunk had been staged and hashed, if it had.
+        self._staged_rot: dict[Buffer, list[tuple[int, float]]] = {}
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
         self._cluster = self._clusters[TRAINERS[0]]
@@ -319,11 +318,18 @@ class RealFleet(Fleet):
         buffers, swap = worker._buffers, worker._buffers.swap
 
         def watched_swap(manifest: Manifest) -> None:
+            buffer = buffers._standby
+            assert buffer is not None
+            forgiven = self._fresh_rot(buffer)
             swap(manifest)
-            assert buffers.active is not None
-            self._rotten.discard(buffers.active)
-            with self._forgiving_fresh_rot(buffers.active):
-                self.ledger.activated(name, manifest, _tensors(buffers.active))
+            assert buffers.active is buffer
+            self._rotten.discard(buffer)
+            _flip(buffer, forgiven)
+            self.ledger.activated(name, manifest, _tensors(buffer))
+            _flip(buffer, forgiven)
+            if forgiven:
+                self._rotten.add(buffer)
+                self.ledger.counts["activations of fresh rot"] += 1
 
         buffers.swap = watched_swap  # type: ignore[method-assign]
         self._workers[name] = worker
@@ -332,19 +338,11 @@ class RealFleet(Fleet):
             await asyncio.sleep(self.rng.expovariate(5 / self.shape.cutoff_s))
             self._spawn(self._roll_out(name, worker))
 
-    @contextlib.contextmanager
-    def _forgiving_fresh_rot(self, buffer: Buffer) -> Iterator[None]:
+    def _fresh_rot(self, buffer: Buffer) -> list[int]:
         """A staged chunk is not hashed again unless a scrub of it is due (guarantee 2)."""
-        since_s = self.world.now_s - self._cluster.settings.scrub_pause_s * DRIFT_MARGIN
+        since_s = self.world.clock_s() - self._cluster.settings.scrub_pause_s * DRIFT_MARGIN
         rot = self._staged_rot.pop(buffer, [])
-        fresh = [at for at_s, at, byte in rot if at_s > since_s and buffer.data[at] == byte]
-        for at in fresh:
-            buffer.data[at] ^= 1
-        yield
-        for at in fresh:
-            buffer.data[at] ^= 1
-            self._rotten.add(buffer)
-            self.ledger.counts["activations of fresh rot"] += 1
+        return [at for at, hashed_s in rot if since_s < hashed_s == _hashed_at_s(buffer, at)]
 
     async def _roll_out(self, name: str, worker: Worker) -> None:
         head = self.ledger.true_head
@@ -412,14 +410,17 @@ class RealFleet(Fleet):
                 if buffer and self.rng.random() < 0.7:
                     buffer.data[at := self.rng.randrange(len(buffer.data))] ^= 1
                     self._rotten.add(buffer)
-                    if _is_staged(buffer, at):
-                        rot = self.world.now_s, at, buffer.data[at]
-                        self._staged_rot.setdefault(buffer, []).append(rot)
+                    self._staged_rot.setdefault(buffer, []).append((at, _hashed_at_s(buffer, at)))
 
 
-def _is_staged(buffer: Buffer, offset: int) -> bool:
-    chunks = (c for c in buffer.layout.chunks if buffer.hashed_at_s[c.index] > -math.inf)
-    return any(chunk.in_data.start <= offset < chunk.in_data.stop for chunk in chunks)
+def _hashed_at_s(buffer: Buffer, offset: int) -> float:
+    chunk = next(c for c in buffer.layout.chunks if c.in_data.start <= offset < c.in_data.stop)
+    return buffer.hashed_at_s[chunk.index]
+
+
+def _flip(buffer: Buffer, offsets: list[int]) -> None:
+    for offset in offsets:
+        buffer.data[offset] ^= 1
 
 
 def _tensors(buffer: Buffer) -> dict[str, bytes]:
