@@ -34,6 +34,8 @@ from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import catchup, freshness, heads, log, messages, retention
 from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.drafts import Arrivals, Draft, may_commit
+from weightrelay.protocol.fanout import Guide
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
 from weightrelay.weights.arrays import as_array
@@ -332,11 +334,15 @@ def use_state(state: LogState) -> None:
         log.check_follows(state, STATE)
 
 
+DRAFT = Draft(ATTEMPT, OLDER.attempt, [1, 0, 2])
+GUIDE = Guide([["a.lab:1", "10.0.0.1:2"], [], ["[::1]:3"]], seeded=True)
 MESSAGES: list[object] = [
     messages.Secure(ATTEMPT, KEYFRAME),
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
-    heads.HeadQuery(bytes(32), 7, urgent=True),
+    heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", 6, ATTEMPT),
+    DRAFT,
+    GUIDE,
     7,
 ]
 
@@ -352,10 +358,20 @@ def head(fuzz: Mutator) -> None:
     """As if from a store that signs anything."""
     batch = heads.Batch([bytes([n]) * 32 for n in range(5)])
     signed = heads.SignedHead(packed(fuzz, STATE), batch.root, bytes(64))
-    answer = batch.answer(signed, 2)
+    answer = msgspec.structs.replace(batch.answer(signed, 2), guide=GUIDE, draft=DRAFT)
     encoded = packed(fuzz, answer) if fuzz.below(2) else messages.encode(answer)
     decoded = messages.decode(encoded, heads.HeadAnswer)
     use_state(heads.open_answer(decoded, b"\2" * 32, lambda *_: None))
+
+
+@raising(Corrupt)
+def arrivals(fuzz: Mutator) -> None:
+    told = messages.decode(packed(fuzz, Arrivals(DRAFT, 1, 9, bytearray(b"\2"))), Arrivals)
+    may_commit(told.draft.attempt, STATE)
+    for item in told.draft.items:
+        told.add(item, 1)
+        assert item in told
+    assert told.mark
 
 
 @raising(BadConfig)

@@ -9,8 +9,11 @@ import tempfile
 import threading
 from collections.abc import Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
+from unittest.mock import patch
 
+import msgspec
 import pytest
 from hypothesis import given
 from msgspec.structs import replace
@@ -27,6 +30,8 @@ from weightrelay.errors import PinRevoked, Stale, WeightRelayError
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.fanout import Address
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
@@ -52,7 +57,8 @@ class Fleet:
 
     def __post_init__(self) -> None:
         self.keys = Keyring(self.local.cluster, Role.TRAINER)
-        self.callers = {STORE: self.keys, RELAY: Keyring(self.local.cluster, Role.WORKER)}
+        worker = Keyring(self.local.cluster, Role.WORKER)
+        self.callers = {STORE: self.keys, RELAY: worker, WORKER: worker}
         self.api_key = self.local.rollout_credentials()[1]["Authorization"]
 
     def __repr__(self) -> str:
@@ -91,22 +97,26 @@ def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
 
 def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     """What is put is signed, under a name of its own, so that it spoils no real version."""
-    real = fleet.manifest
+    real, spare = fleet.manifest, replace(fleet.manifest.attempt, version=9999)
     calls = [("GET", path, b"") for path in ("/status", "/metrics", "/readyz")]
+    for path in ("/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0") if name != STORE else ():
+        item = path.format(fuzz.choose([real.attempt, real.attempt, spare]))
+        calls += [("GET", f"{item}?wait", b""), ("GET", f"/offers{item}", b"")]
     if name == WORKER:
         rollout = {"prompt": "hi", "max_tokens": 2, "token_interval_s": 0.0}
-        return fuzz.choose([*calls, *[("POST", "/rollout", in_json(fuzz, rollout))] * 6])
+        return fuzz.choose([*calls, *[("POST", "/rollout", in_json(fuzz, rollout))] * 9])
     for path in ("/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0?held", "/chunks/{}/0"):
         calls.append(("GET", path.format(real.attempt), b""))
     if name == RELAY:
-        query = packed(fuzz, HeadQuery(bytes(32), 0, urgent=True))
+        query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", 2, spare))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
-    spare = replace(real.attempt, version=9999)
     other = Manifest.make(spare, real.base, real.layout, real.chunk_hashes, real.pieces, {})
     piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
     wish = Secure(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, folded=True))
     calls += [
         ("GET", "/news/0", b""),
+        ("GET", "/draft/none", b""),
+        ("PUT", "/draft", packed(fuzz, Draft(spare, real.attempt, [0]))),
         ("GET", "/inventory", b""),
         ("POST", "/head", fuzz.edit(bytes(32))),
         ("POST", "/secure", packed(fuzz, wish)),
@@ -232,6 +242,37 @@ def test_no_reply_harms_a_client(data: bytes) -> None:
                     await client.request(address, "GET", "/", timeout_s=0.3)
 
     asyncio.run(ask())
+
+
+@pytest.mark.parametrize(
+    "address",
+    [
+        *(
+            "a:99999",
+            "a:0",
+            "[:]:1",
+            "[1.2.3.4]:1",
+            "[::1.2]:1",
+            "999.1.1.1:1",
+            "1.2.3:1",
+            "0x7f:1",
+        ),
+        *("xn--:1", "xn--a:1", "xn--999999999:1", "-:1", "_.:1", ".".join(["a" * 63] * 4) + ":1"),
+    ],
+)
+def test_no_address_in_a_relay_s_advice_harms_a_worker(address: str) -> None:
+    async def ask() -> None:
+        cluster = tiny_cluster("a:1")
+        async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
+            await client.request(msgspec.convert(address, Address), "GET", "/", timeout_s=0.3)
+
+    # Names fail as they would for a resolver, without one being asked.
+    real = partial(socket.getaddrinfo, flags=socket.AI_NUMERICHOST)
+    with (
+        patch("socket.getaddrinfo", lambda host, port, *_, **__: real(host, port)),
+        pytest.raises(WeightRelayError),
+    ):
+        asyncio.run(ask())
 
 
 @examples(150)

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.cluster.kit import Trainer, files_of, send
 from weightrelay import Publisher
-from weightrelay.codec.piece import decode_piece, encode_piece
+from weightrelay.codec.piece import Attempt, decode_piece, encode_piece
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, split_address
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.authority import Authority
@@ -20,6 +20,8 @@ from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.protocol import messages
+from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.manifest import Manifest
 
 ROLES = {"trainer", "store", "relay", "worker", "operator"}
@@ -37,7 +39,7 @@ WRITES = [f"PUT /manifests/{ATTEMPT}", f"PUT /pieces/{ATTEMPT}/p0", "GET /invent
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
     *(*READS, *OFFERS, *HEALTH, *WATCH, *WRITES, *DELETES),
-    *("POST /head", "GET /news/0", "POST /secure", "POST /rollout"),
+    *("POST /head", "GET /news/0", "GET /draft/none", "POST /secure", "POST /rollout"),
 ]
 
 
@@ -53,6 +55,7 @@ def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
 GRANTED = {
     "store-1": grant(HEALTH + WATCH, *ROLES)
     | grant([*READS, "POST /head", "GET /news/0"], "trainer", "store", "relay", "operator")
+    | grant(["GET /draft/none"], "trainer", "store", "relay", "operator")
     | grant(["POST /secure"], "trainer", "store")
     | grant(WRITES, "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
@@ -71,6 +74,9 @@ def local(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
         trainer = Trainer(local)
         with trainer.publisher:
             trainer.assert_served(trainer.publish().number)
+        # With a draft to tell of, the store answers at once.
+        draft = messages.encode(Draft(Attempt.parse(ATTEMPT), None, []))
+        assert send(local.probe("store-1"), "PUT", "/draft", draft).status == 200
         yield local
 
 
