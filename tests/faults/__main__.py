@@ -9,6 +9,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -19,6 +20,7 @@ from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
 from tests.faults.kinds import KINDS
 from tests.faults.machines import PRIVATE_MOUNTS, provided
+from tests.faults.rig import CROWD_VARIABLE
 
 _CORES_PER_CLUSTER = 2
 
@@ -31,7 +33,8 @@ def parse_arguments() -> argparse.Namespace:
     add("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
     jobs = min(8, max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER))
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
-    add("--only", type=int, metavar="N", help="run just this one of those clusters")
+    add("--crowds", action="store_true", help="give every cluster 14 workers under one relay")
+    add("--only", type=int, metavar="N", help="run just the cluster of this number")
     add("--minutes", type=float, help="strike no more faults after this long")
     add("--size", default="50MB", help="of the model")
     add("--output", type=Path, default=Path("results/faults.json"))
@@ -45,17 +48,18 @@ def run_cluster(order: Order, keep: bool) -> Outcome:
     folder.mkdir(parents=True)
     prefix = PRIVATE_MOUNTS if "root" in provided() else ()
     command = [sys.executable, "-m", "tests.faults.campaign", msgspec.json.encode(order).decode()]
+    environment = {**os.environ, CROWD_VARIABLE: "yes" if order.is_crowd else ""}
     with (folder / "campaign.log").open("wb") as log:
-        subprocess.run([*prefix, *command], stdout=log, stderr=log, check=False)
+        subprocess.run([*prefix, *command], stdout=log, stderr=log, env=environment, check=False)
     try:
         outcome = msgspec.json.decode((folder / "outcome.json").read_bytes(), type=Outcome)
     except FileNotFoundError:
         outcome = Outcome(violations=["the harness failed: see campaign.log"])
     print(
-        f"cluster {order.index}: {len(outcome.struck)} faults, {_verdict(outcome, folder)}",
+        f"{folder.name}: {len(outcome.struck)} faults, {_verdict(outcome, folder)}",
         flush=True,
     )
-    outcome.violations = [f"cluster {order.index}: {text}" for text in outcome.violations]
+    outcome.violations = [f"{folder.name}: {text}" for text in outcome.violations]
     if not (outcome.violations or keep):
         shutil.rmtree(folder)
     return outcome
@@ -91,6 +95,23 @@ def summarize(outcomes: list[Outcome], kinds: list[str]) -> dict[str, Any]:
     }
 
 
+def _orders(
+    options: argparse.Namespace, kinds: list[str], faults: int, folder: Path, is_crowd: bool
+) -> Iterator[Order]:
+    """Crowds run after the small clusters, and half as many at once. Each round has its minutes."""
+    own = [kind for kind in kinds if (KINDS[kind].in_crowd or options.crowds) == is_crowd]
+    share = -(-faults * len(own) // len(kinds))
+    jobs, noun = (max(1, options.jobs // 2), "crowd") if is_crowd else (options.jobs, "cluster")
+    for index in range(min(jobs, share)):
+        if options.only in (None, index):
+            yield Order(
+                *(options.seed, own, share, jobs, options.size, index),
+                folder=str(folder / f"seed-{options.seed}-{noun}-{index}"),
+                is_crowd=is_crowd,
+                until_s=options.minutes and now() + 60 * options.minutes,
+            )
+
+
 def main() -> int:
     options, began_s = parse_arguments(), time.monotonic()
     skipped = {
@@ -102,21 +123,17 @@ def main() -> int:
     if not kinds:
         return 1
     faults, folder = options.faults or len(kinds), options.output.absolute().with_suffix("")
-    orders = [
-        Order(
-            *(options.seed, kinds, faults, options.jobs, options.size, index),
-            folder=str(folder / f"seed-{options.seed}-cluster-{index}"),
-            until_s=options.minutes and now() + 60 * options.minutes,
-        )
-        for index in range(min(options.jobs, faults))
-        if options.only in (None, index)
-    ]
+    rounds = [_orders(options, kinds, faults, folder, is_crowd) for is_crowd in (False, True)]
     command = (
         f"python -m tests.faults --seed {options.seed} --faults {faults} --jobs {options.jobs}"
+        + " --crowds" * options.crowds
     )
     print(f"{command}\nEach cluster takes about 10 s a fault. Follow them in {folder}", flush=True)
-    with ThreadPoolExecutor(len(orders)) as pool:
-        results = summarize(list(pool.map(lambda o: run_cluster(o, options.keep), orders)), kinds)
+    outcomes: list[Outcome] = []
+    with ThreadPoolExecutor(options.jobs) as pool:
+        for orders in rounds:
+            outcomes += pool.map(lambda order: run_cluster(order, options.keep), orders)
+    results = summarize(outcomes, kinds)
     results |= {"skipped": skipped, "command": command, "took_s": round(time.monotonic() - began_s)}
     options.output.write_text(json.dumps(results, indent=2) + "\n")
     is_whole = options.only is None and faults >= len(kinds)

@@ -8,7 +8,7 @@ import shutil
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pytest
 
@@ -135,7 +135,7 @@ BROKEN = {
                 "worker/builder.py",
                 "        route = await self._choose_route(",
                 "if target.version == 3 and not self._buffers.manifest:"
-                " target = await named_manifest(self._supply, target.base)",
+                " target = await named_manifest(self._swarm, target.base)",
             ),
             before_swap(pause("2")),
         ],
@@ -173,6 +173,31 @@ BROKEN = {
         "link carried",
         [Patch("relay/link.py", "for sibling in siblings:", "for sibling in []:")],
     ),
+    "doesn't forward": Broken(
+        stage.crowd_under_one_relay,
+        promises.forwarded,
+        "us-relay-1 sent",
+        [Patch("protocol/fanout.py", "TOP_ROWS = 2", "TOP_ROWS = 99\nSTRIPES = 1")],
+    ),
+    "swaps on a draft": Broken(
+        stage.draft_dies,
+        promises.tagged,
+        "no such thing was committed",
+        [
+            Patch(
+                "worker/builder.py",
+                "take, width=_WIDTH)\n",
+                "take, width=_WIDTH);"
+                " self._buffers.swap(await self._swarm.manifest(draft.attempt))\n",
+            )
+        ],
+    ),
+    "trusts what it has staged": Broken(
+        stage.base_rots,
+        promises.exact,
+        "rollout was not of version",
+        [Patch("worker/buffers.py", "return self.has(manifest, span) and min(", "return min(")],
+    ),
 }
 # What shows that each story took place.
 EVIDENCE: dict[Story, list[str]] = {
@@ -184,14 +209,21 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.burst_while_cut: ["asked_past_cutoff"],
     stage.two_trainers: ["fenced_calls"],
     stage.memory_rots: ["faults"],
+    stage.crowd_under_one_relay: ["relay_stretches"],
+    stage.draft_dies: ["calls_excused"],
+    stage.base_rots: ["faults"],
+}
+STAGING: dict[Story, dict[str, Any]] = {
+    # A burst needs time to get four versions out before the cutoff, even on a busy machine.
+    stage.burst_while_cut: {"cutoff_s": 9.0},
+    stage.crowd_under_one_relay: {"workers": 6},
+    stage.base_rots: {"scrub_pause_s": 60.0},
 }
 
 
 def play(story: Story, folder: Path) -> Report:
-    # A burst needs time to get four versions out before the cutoff, even on a busy machine.
-    cutoff_s = 9.0 if story is stage.burst_while_cut else 3.0
     with ExitStack() as stack:
-        cluster = stage.Stage(folder, stack, cutoff_s)
+        cluster = stage.Stage(folder, stack, **STAGING.get(story, {}))
         story(cluster)
         cluster.finish()
     report = check(read([cluster.history]))

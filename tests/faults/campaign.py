@@ -17,8 +17,9 @@ from tests.faults import checker, history
 from tests.faults.damage import Damage, excuses
 from tests.faults.history import Published, Publishing, now
 from tests.faults.injectors.disks import back_up
+from tests.faults.injectors.processes import killed
 from tests.faults.kinds import DISKS
-from tests.faults.rig import FLEET, LONG_ROLLOUT_S, Broken, NoEffect, Rig, within
+from tests.faults.rig import FLEET, IS_CROWD, LONG_ROLLOUT_S, Broken, NoEffect, Rig, within
 from tests.faults.schedule import Episode, Strike, draw, plan
 from weightrelay.errors import WeightRelayError
 
@@ -26,7 +27,9 @@ _CRASH = re.compile(r"^Traceback \(most recent call last\)|^Fatal Python error|^
 _MOMENT_TIMEOUT_S = 4.0
 _TRIES = 3  # A fault may miss: a partition may part two nodes that have nothing to say.
 _AUDIT_EVERY_S = 15
-_ROLLOUTS_PER_WORKER_PER_S = 4
+_ROLLOUTS_PER_WORKER_PER_S = 1 if IS_CROWD else 4
+_READERS = 4
+_CALM_VERSIONS = 5  # in which a crowd shows how many copies its relays send
 
 
 class Order(msgspec.Struct, frozen=True):
@@ -37,6 +40,7 @@ class Order(msgspec.Struct, frozen=True):
     size: str
     index: int
     folder: str
+    is_crowd: bool
     until_s: float | None  # No episode begins after this time.
 
     def is_open(self, _: Episode) -> bool:
@@ -62,6 +66,9 @@ class Campaign:
 
     def run(self, episodes: Iterable[Episode]) -> None:
         rig = self._rig
+        if IS_CROWD:  # Its workers move to the other relay, and stay there.
+            with killed(rig, FLEET.having("relay")[1:]):
+                time.sleep(1.0)
         rig.start_trainer()
         clients = self._start_load()
         rig.settle()
@@ -69,6 +76,8 @@ class Campaign:
         for name in FLEET.having(*DISKS):
             back_up(rig, name)
         rig.settle()
+        rig.wait_for_versions(_CALM_VERSIONS * IS_CROWD)
+        rig.is_calm = False
         for episode in episodes:
             self._play(episode, _TRIES)
         rig.stop_clients(rig.trainer, audit)
@@ -91,7 +100,7 @@ class Campaign:
 
     def _start_load(self) -> list[str]:
         options = ("--seed", self._seed, "--long-s", LONG_ROLLOUT_S)
-        workers = [f"--worker={name}" for name in FLEET.having("worker")]
+        workers = [f"--worker={name}" for name in FLEET.having("worker")[:_READERS]]
         return [
             self._rig.start_client(
                 "load", *options, "--rate", _ROLLOUTS_PER_WORKER_PER_S, lasting=True
@@ -103,13 +112,14 @@ class Campaign:
         """Returns those that took effect."""
         confirmed: list[Strike] = []
         strike, inner, recorder = episode[0], episode[1:], self._rig.recorder
-        damage = strike.fault.damage
+        fault = strike.fault.aim(self._rig) if strike.fault.aim else strike.fault
+        damage = fault.damage
         self._await_moment(strike)
-        name = recorder.fault(strike.kind, strike.fault.nodes, **excuses(FLEET, damage, standing))
-        print(f"{time.strftime('%X')} {now():.2f} {strike.kind} {strike.fault.nodes}", flush=True)
+        name = recorder.fault(strike.kind, fault.nodes, **excuses(FLEET, damage, standing))
+        print(f"{time.strftime('%X')} {now():.2f} {strike.kind} {fault.nodes}", flush=True)
         try:
             with ExitStack() as stack:
-                stack.enter_context(strike.fault.inject(self._rig))
+                stack.enter_context(fault.inject(self._rig))
                 recorder.step(name, "struck")
                 until_s = now() + strike.hold_s
                 if inner:

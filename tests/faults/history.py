@@ -156,6 +156,7 @@ class LinkSample(Record, frozen=True):
     region: str
     down_bytes: int
     up_bytes: int
+    relay_bytes: dict[str, int] = {}  # all that each of its relays says it has sent, if asked
 
 
 class Fault(Record, frozen=True):

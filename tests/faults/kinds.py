@@ -1,14 +1,15 @@
 """Every kind of fault: how one is drawn, what it breaks, and when it strikes."""
 
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, nullcontext
 from dataclasses import dataclass
 from functools import partial
 from random import Random
 from typing import Literal
 
+from tests.faults import holds, liar
 from tests.faults.damage import Damage, Names
-from tests.faults.injectors import clocks, disks, network, processes
+from tests.faults.injectors import clocks, disks, network, peers, processes, streams
 from tests.faults.injectors.network import Way
 from tests.faults.machines import Need
 from tests.faults.rig import FLEET, Rig
@@ -26,6 +27,8 @@ class Fault:
     nodes: Sequence[str]
     damage: Damage
     inject: Callable[[Rig], AbstractContextManager[None]]
+    # If its victim can be known only when it strikes, this gives the fault that takes its place.
+    aim: "Callable[[Rig], Fault] | None" = None
 
 
 @dataclass(frozen=True)
@@ -35,6 +38,7 @@ class Kind:
     moment: Moment | None = None  # None is drawn at random.
     # Its injector waits for the cluster to make progress, which a second fault could stop.
     alone: bool = False
+    in_crowd: bool = False  # It needs several rows of workers.
 
 
 def _one(rng: Random, *roles: str) -> str:
@@ -98,8 +102,7 @@ def machine_lost(rng: Random) -> Fault:
 
 
 def empty_disk(role: str, rng: Random) -> Fault:
-    names = [_one(rng, role)]
-    return Fault(names, _lost(names), lambda rig: disks.emptied(rig, names))
+    return _emptied([_one(rng, role)])
 
 
 def old_disk(role: str, rng: Random) -> Fault:
@@ -157,10 +160,10 @@ def partition(one_way: bool, rng: Random) -> Fault:
     }[host.role]
     groups = [[name for name in group if name != victim] for group in groups]
     everyone = [name for group in groups for name in group]
-    peers = rng.choice([everyone, everyone, rng.choice(groups), [rng.choice(everyone)]])
+    others = rng.choice([everyone, everyone, rng.choice(groups), [rng.choice(everyone)]])
     ways = _ways(one_way, rng)
-    damage = Damage(severed=_pairs([victim], peers))
-    return Fault([victim], damage, lambda rig: network.severed(rig, victim, peers, ways))
+    damage = Damage(severed=_pairs([victim], others))
+    return Fault([victim], damage, lambda rig: network.severed(rig, victim, others, ways))
 
 
 def region_cut(one_way: bool, rng: Random) -> Fault:
@@ -185,6 +188,74 @@ def clock_jump(rng: Random) -> Fault:
     sizes_s = [20, 3600, 30 * DAY_S, 3000 * DAY_S]
     offsets_s = {name: rng.choice([-1, 1]) * rng.choice(sizes_s) for name in names}
     return Fault(names, Damage(), lambda rig: clocks.jumped(rig, offsets_s))
+
+
+def in_mid_stream(is_killed: bool, rng: Random) -> Fault:
+    inject = streams.killed_in_mid_stream if is_killed else streams.frozen_in_mid_stream
+    point = rng.choice([holds.HALF_WAY, holds.HALF_WAY, holds.BEFORE_COMMIT])
+    return of_trainer(partial(inject, point=point), down=True)
+
+
+def rank_lost(for_good: bool, _: Random) -> Fault:
+    return of_trainer(partial(streams.rank_lost, for_good=for_good), down=True)
+
+
+def staged_memory_rot(rng: Random) -> Fault:
+    worker, seed = _one(rng, "worker"), rng.getrandbits(32)
+    damage = Damage(down=Names(["trainer"]), rotted=Names([worker]))
+    inject = partial(streams.staged_memory_rotted, worker=worker, seed=seed)
+    return Fault([worker, "trainer"], damage, inject)
+
+
+def _emptied(names: Sequence[str]) -> Fault:
+    return Fault(names, _lost(names), lambda rig: disks.emptied(rig, names))
+
+
+def both_relays_lose_disks(rng: Random) -> Fault:
+    """And in half of the cases, so do half of the region's workers."""
+    region = rng.choice(FLEET.regions)
+    workers = FLEET.within(region, "worker")
+    return _emptied(FLEET.within(region, "relay") + rng.choice([[], workers[::2]]))
+
+
+def many_joiners(rng: Random) -> Fault:
+    workers = FLEET.having("worker")
+    return _emptied(rng.sample(workers, len(workers) * 2 // 3))
+
+
+def slow_join(loses_donor: bool, rng: Random) -> Fault:
+    joiner, how = _one(rng, "worker"), rng.choice(["kill", "freeze"]) if loses_donor else None
+    inject = partial(peers.joining_slowly, joiner=joiner, donor_fault=how)
+    return Fault([joiner], Damage(down=Names([joiner])), inject)
+
+
+def of_busiest(fault: Callable[[str], Fault], _: Random) -> Fault:
+    """It strikes the worker that is forwarding most."""
+    workers = FLEET.having("worker")
+    return Fault(
+        workers, Damage(), lambda _: nullcontext(), lambda rig: fault(peers.busiest(rig, workers))
+    )
+
+
+def _throttled(worker: str) -> Fault:
+    inject = partial(peers.throttled, worker=worker, bits_per_s=0.2e6)
+    return Fault([worker], Damage(starved=Names([worker])), inject)
+
+
+def _lying(lie: str, worker: str) -> Fault:
+    inject = partial(peers.replaced_by_liar, worker=worker, lie=lie)
+    return Fault([worker], Damage(down=Names([worker])), inject)
+
+
+def _parted_from_peers(worker: str) -> Fault:
+    """It still reaches its relays, so it keeps its seat, and nobody is excused."""
+    others = [name for name in FLEET.having("worker") if name != worker]
+    inject = partial(network.severed, victim=worker, peers=others, ways=["in", "out"])
+    return Fault([worker], Damage(severed=_pairs([worker], others)), inject)
+
+
+def _feeder(fault: Callable[[str], Fault], needs: Need | None = None, alone: bool = False) -> Kind:
+    return Kind(partial(of_busiest, fault), needs, alone=alone, in_crowd=True)
 
 
 KINDS: dict[str, Kind] = {
@@ -223,4 +294,18 @@ KINDS: dict[str, Kind] = {
     "reader_killed_with_pin": Kind(reader_killed),
     "log_lost": Kind(partial(log_lost, False), alone=True),
     "log_rolled_back": Kind(partial(log_lost, True), alone=True),
+    "kill_trainer_in_mid_stream": Kind(partial(in_mid_stream, True), moment="any"),
+    "freeze_trainer_in_mid_stream": Kind(partial(in_mid_stream, False), moment="any"),
+    "kill_rank": Kind(partial(rank_lost, True), alone=True),
+    "freeze_rank": Kind(partial(rank_lost, False), alone=True),
+    "staged_memory_rot": Kind(staged_memory_rot, alone=True),
+    "both_relays_lose_disks": Kind(both_relays_lose_disks),
+    "kill_feeder": _feeder(lambda worker: _killed([worker])),
+    "freeze_feeder": _feeder(lambda worker: _frozen([worker])),
+    "throttle_feeder": _feeder(_throttled, "root"),
+    "feeder_parted_from_peers": _feeder(_parted_from_peers, "root"),
+    **{f"feeder_{lie}": _feeder(partial(_lying, lie), alone=True) for lie in liar.LIES},
+    "many_joiners": Kind(many_joiners, in_crowd=True),
+    "slow_join": Kind(partial(slow_join, False), "root", alone=True, in_crowd=True),
+    "donor_lost": Kind(partial(slow_join, True), "root", alone=True, in_crowd=True),
 }

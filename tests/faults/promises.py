@@ -17,6 +17,7 @@ from tests.faults.timeline import (
 )
 
 LINK_FACTOR = 1.1
+RELAY_COPIES = 4
 # The documents say "a few KB/s" for each relay.
 CONTROL_BYTES_PER_S = 5000
 # For the reply of a rollout that ended just within its limit to reach a busy client.
@@ -391,6 +392,24 @@ def _gaps_between_faults(t: Timeline, workers: list[str]) -> Iterator[tuple[floa
     yield start, math.inf, emptied
 
 
+def forwarded(t: Timeline) -> Verdicts:
+    """Until the first fault, no relay sends more than 4 copies of the deltas."""
+    calm_until = min((outage.fault.at for outage in t.outages), default=math.inf)
+    for region in sorted(set(t.run.workers.values())):
+        for first, last, calls, _ in _calm_stretches(t, region):
+            results = [call.result for call in calls if call.result]
+            has_keyframe = any(
+                r.keyframe or r.version >= t.run.send_keyframe_every for r in results
+            )
+            if last.at > calm_until or has_keyframe:
+                continue
+            payload = sum(result.size_bytes for result in results)
+            for relay in first.relay_bytes.keys() & last.relay_bytes.keys():
+                copies = (last.relay_bytes[relay] - first.relay_bytes[relay]) / payload
+                wrong = f"{relay} sent {copies:.1f} copies of {len(calls)} versions"
+                yield _hold("relay_stretches", last.at, copies <= RELAY_COPIES, wrong)
+
+
 def converged(t: Timeline) -> Verdicts:
     """Once all is healed, every worker ends up serving the head."""
     head = t.known_head.last
@@ -416,5 +435,6 @@ PROMISES: tuple[Callable[[Timeline], Verdicts], ...] = (
     available,
     pinned,
     once,
+    forwarded,
     converged,
 )

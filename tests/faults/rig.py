@@ -6,7 +6,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
@@ -23,7 +23,11 @@ from weightrelay.local.network import Loopback
 from weightrelay.local.processes import Processes
 from weightrelay.local.topology import plan_hosts
 
-REGIONS, WORKERS_PER_REGION = 2, 2
+# A crowd is one region, with four rows of workers under one relay. Each cluster has a process of
+# its own, which is told by this variable.
+CROWD_VARIABLE = "FAULTS_CROWD"
+IS_CROWD = bool(os.environ.get(CROWD_VARIABLE))
+REGIONS, WORKERS_PER_REGION = (1, 14) if IS_CROWD else (2, 2)
 FLEET = Fleet(plan_hosts(REGIONS, WORKERS_PER_REGION))
 LINK_BITS_PER_S = 600e6
 ROUND_TRIPS_S = (0.040, 0.090)
@@ -64,6 +68,17 @@ def within(timeout_s: float, condition: Callable[[], object], poll_s: float = 0.
     return True
 
 
+def sent_bytes(local: LocalCluster, names: Iterable[str]) -> dict[str, int]:
+    """Of pieces and manifests, by each of these that answers."""
+    found = {}
+    for name in names:
+        with suppress(Unavailable):
+            lines = local.probe(name).ask("/metrics", timeout_s=1.0).decode().splitlines()
+            counts = (line for line in lines if line.startswith("weightrelay_sent_bytes_total"))
+            found[name] = sum(int(float(line.split()[-1])) for line in counts)
+    return found
+
+
 class Publishes:
     """What the trainers have recorded so far."""
 
@@ -102,6 +117,7 @@ class Rig:
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         self.local = LocalCluster(folder, REGIONS, WORKERS_PER_REGION, SETTINGS, self.clocks)
         self.trainer = ""
+        self.is_calm = True  # until the first fault
         self.must_live = set(self.local.names)
         self._serials = count(1)
 
@@ -125,9 +141,11 @@ class Rig:
 
     # Processes.
 
-    def start_client(self, module: str, *arguments: object, lasting: bool = False) -> str:
+    def start_client(
+        self, module: str, *arguments: object, lasting: bool = False, host: str | None = None
+    ) -> str:
         name = f"{module}-{next(self._serials)}"
-        prefix = self.local.placements["trainer"].prefix if module == "trainer" else ()
+        prefix = self.local.placements[host].prefix if host else ()
         command = [*prefix, sys.executable, "-m", f"tests.faults.{module}", *map(str, arguments)]
         command += ["--config", str(self.local.config_path)]
         command += ["--history", str(self.folder / f"{module}.jsonl")]
@@ -136,9 +154,11 @@ class Rig:
             self.must_live.add(name)
         return name
 
-    def start_trainer(self) -> None:
+    def start_trainer(self, ranks: int = 1) -> None:
         options = ("--size", self._size, "--seed", self._seed, "--pause-s", TRAINER_PAUSE_S)
-        self.trainer = self.start_client("trainer", *options, lasting=True)
+        self.trainer = self.start_client(
+            "trainer", *options, "--ranks", ranks, lasting=True, host="trainer"
+        )
 
     def start(self, names: Iterable[str]) -> None:
         """Returns once they listen, or for the trainer, once its process exists."""
@@ -151,6 +171,12 @@ class Rig:
                 self.must_live.add(name)
         for name in set(names) - {"trainer"}:
             self.wait_for(f"{name} to listen", self.local.probe(name).listens)
+
+    def said(self, client: str) -> str:
+        return self.clients.log_path(client).read_text(errors="replace")
+
+    def sent_bytes(self, names: Iterable[str]) -> dict[str, int]:
+        return sent_bytes(self.local, names)
 
     def process(self, name: str) -> str:
         return self.trainer if name == "trainer" else name
@@ -207,9 +233,9 @@ class Rig:
         self.wait_for_versions(1)
         self.converge()
 
-    def converge(self) -> None:
+    def converge(self, names: Iterable[str] | None = None) -> None:
         head = self.publishes.head
-        for name in self.local.names:
+        for name in names or self.local.names:
             self.wait_for(f"{name} to be well at version {head}", partial(self._has, name, head))
 
     def _has(self, name: str, version: int) -> bool:
@@ -228,7 +254,9 @@ class Rig:
         def sample() -> None:
             while not ended.wait(1.0):
                 for region in FLEET.regions:
-                    self.recorder.write(history.LinkSample(region, *self.clocks.link_bytes(region)))
+                    sent = self.sent_bytes(FLEET.within(region, "relay") if self.is_calm else ())
+                    carried = self.clocks.link_bytes(region)
+                    self.recorder.write(history.LinkSample(region, *carried, sent))
 
         thread = threading.Thread(target=sample)
         thread.start()

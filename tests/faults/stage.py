@@ -9,8 +9,20 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
+from tests.faults import holds
 from tests.faults.audit import audit
-from tests.faults.history import LinkSample, Opened, Published, Recorder, Rollout, Run, now, read
+from tests.faults.history import (
+    LinkSample,
+    Opened,
+    Published,
+    Publishing,
+    Recorder,
+    Rollout,
+    Run,
+    now,
+    read,
+)
+from tests.faults.rig import sent_bytes
 from tests.waiting import wait_until
 from weightrelay import WeightRelayError
 from weightrelay.config import Settings
@@ -20,6 +32,7 @@ from weightrelay.local.network import ShapedProxy
 REGION = "us"
 WORKERS = ["us-worker-1", "us-worker-2"]
 TIMES: dict[str, Any] = {
+    "cutoff_s": 3.0,
     "drain_s": 1.0,
     "pin_limit_s": 3.0,
     "publish_timeout_s": 8.0,
@@ -32,18 +45,22 @@ Process = subprocess.Popen[bytes]
 
 
 class Stage:
-    def __init__(self, folder: Path, stack: ExitStack, cutoff_s: float) -> None:
-        times = {**TIMES, "cutoff_s": cutoff_s}
+    def __init__(
+        self, folder: Path, stack: ExitStack, workers: int = len(WORKERS), **own_times: Any
+    ) -> None:
+        times = TIMES | own_times
         self._stack = stack
         self.history = folder / "history.jsonl"
         self.network = ShapedProxy(200e6)
-        local = LocalCluster(folder / "cluster", 1, len(WORKERS), Settings(**times), self.network)
+        local = LocalCluster(folder / "cluster", 1, workers, Settings(**times), self.network)
         self.local = stack.enter_context(local)
         self.recorder = stack.enter_context(Recorder(self.history))
         relays = {relay.name: relay.region for relay in local.cluster.relays}
-        self.recorder.write(Run(dict.fromkeys(WORKERS, REGION), relays, **times))
+        everyone = {worker.name: worker.region for worker in local.cluster.workers}
+        self.recorder.write(Run(everyone, relays, **times))
+        self.watched_relays: list[str] = []
         self._load = [
-            self._start("load", "--rate=25", "--long-s=8"),
+            self._start("load", f"--rate={50 / workers}", "--long-s=8"),
             self._start("reader", "--long-s=5", "--worker", *WORKERS),
         ]
         wait_until(lambda: len({r.via for r in read([self.history]).of(Rollout)}) == 2, "the load")
@@ -80,7 +97,8 @@ class Stage:
     def run_for(self, duration_s: float) -> None:
         until = now() + duration_s
         while now() < until:
-            self.recorder.write(LinkSample(REGION, *self.network.link_bytes(REGION)))
+            sent = sent_bytes(self.local, self.watched_relays)
+            self.recorder.write(LinkSample(REGION, *self.network.link_bytes(REGION), sent))
             time.sleep(0.1)
 
     @contextmanager
@@ -111,7 +129,9 @@ class Stage:
     def _start(self, client: str, *options: str) -> Process:
         command = [sys.executable, "-m", f"tests.faults.{client}", *options]
         command += [f"--config={self.local.config_path}", f"--history={self.history}"]
-        process = self._stack.enter_context(Process(command, cwd=Path(__file__).parents[2]))
+        output = subprocess.PIPE if client == "trainer" else None
+        process = Process(command, cwd=Path(__file__).parents[2], stdout=output)
+        self._stack.enter_context(process)
         self._stack.callback(process.kill)
         return process
 
@@ -156,10 +176,7 @@ def cut_while_idle(stage: Stage) -> None:
 
 def burst_while_cut(stage: Stage) -> None:
     """The workers are level with the head when they are cut off."""
-    stage.publish(2)
-    trainer = stage.trainer("--pause-s=1000")
-    wait_until(lambda: stage.head == 3)
-    stage.converge()
+    trainer = _resting_trainer(stage)
     stage.run_for(1)
     with stage.cut():
         trainer.send_signal(signal.SIGUSR2)
@@ -182,8 +199,62 @@ def two_trainers(stage: Stage) -> None:
     stage.converge()
 
 
+def _resting_trainer(stage: Stage) -> Process:
+    """It has published version 3, and goes on when it is told to burst."""
+    stage.publish(2)
+    trainer = stage.trainer("--pause-s=1000")
+    wait_until(lambda: stage.head == 3)
+    stage.converge()
+    return trainer
+
+
+def _stage_next(stage: Stage, trainer: Process) -> None:
+    """The next version reaches the standby buffers, and its commit is held back."""
+    trainer.send_signal(holds.BEFORE_COMMIT)
+    stage.run_for(0.3)
+    trainer.send_signal(signal.SIGUSR2)
+    assert trainer.stdout and holds.HELD.encode() in trainer.stdout.readline()
+    stage.run_for(TIMES["pin_limit_s"] + 2)
+
+
+def crowd_under_one_relay(stage: Stage) -> None:
+    stage.local.kill("us-relay-2")
+    stage.watched_relays = ["us-relay-1"]
+    stage.publish(10)  # The checker counts those at each end in the system's favour.
+    stage.run_for(0.3)
+
+
+def draft_dies(stage: Stage) -> None:
+    """All of it reaches the workers, and it is never committed."""
+    trainer = _resting_trainer(stage)
+    fault = stage.recorder.fault("kill", ["trainer"], publishing_may_fail=True)
+    _stage_next(stage, trainer)
+    trainer.kill()
+    call = read([stage.history]).of(Publishing)[-1]
+    stage.recorder.write(Published(call.attempt, "failed", error="killed before its commit"))
+    stage.recorder.step(fault, "healed")
+    stage.publish(2)
+
+
+def base_rots(stage: Stage) -> None:
+    """No scrub comes in time, so the next draft is decoded against bad bits."""
+    trainer = _resting_trainer(stage)
+    _rot(stage)
+    _stage_next(stage, trainer)
+    trainer.send_signal(holds.RELEASE)
+    stage.wait_for_outcomes(3)
+    _stop(trainer)
+    stage.converge()
+
+
 def memory_rots(stage: Stage) -> None:
     stage.publish(3)
+    _rot(stage)
+    stage.run_for(8)
+    stage.converge()
+
+
+def _rot(stage: Stage) -> None:
     fault = stage.recorder.fault("rot", WORKERS[:1], rotted=WORKERS[:1])
     for path in stage.local.cluster.shm_dir(WORKERS[0]).glob("*.safetensors"):
         with path.open("r+b") as buffer:
@@ -191,5 +262,3 @@ def memory_rots(stage: Stage) -> None:
             buffer.write(b"\xff" * 100_000)
     stage.recorder.step(fault, "struck")
     stage.recorder.step(fault, "healed")
-    stage.run_for(8)
-    stage.converge()

@@ -80,6 +80,14 @@ def test_a_good_history_passes_and_says_what_was_checked() -> None:
     assert (report.counts["publishes"], report.counts["answers"]) == (3, 4)
 
 
+@pytest.mark.parametrize(("copies", "broken"), [(3.9, set()), (4.1, {"forwarded"})])
+def test_a_relay_sends_4_copies_at_most(copies: float, broken: set[str]) -> None:
+    story = Story(3)
+    story.add(LinkSample("eu", 0, 0, {"r": 0}, at=150))
+    story.add(LinkSample("eu", 2_000_000, 0, {"r": int(copies * 2_000_000)}, at=350))
+    assert story.broken() == broken
+
+
 def test_an_empty_history_is_no_pass() -> None:
     assert {"publishes", "answers", "exports"} <= set(check(Story(0).history()).vacuous)
 

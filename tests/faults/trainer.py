@@ -13,7 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 import weightrelay
-from tests.faults import client, reference
+from tests.faults import client, holds, ranks, reference
 from tests.faults.history import (
     MAX_TOKENS,
     PROMPTS,
@@ -35,6 +35,7 @@ FENCED_TRIES = 3
 FENCED_EXIT = 3
 
 Arrays = dict[str, npt.NDArray[Any]]
+Publisher = weightrelay.Publisher | ranks.Sharded
 
 
 class Truth(NamedTuple):
@@ -71,7 +72,7 @@ def truth_of(arrays: Arrays) -> Truth:
 
 
 def publish(
-    publisher: weightrelay.Publisher, name: str, arrays: Arrays, recorder: Recorder
+    publisher: Publisher, name: str, arrays: Arrays, recorder: Recorder
 ) -> weightrelay.Version | weightrelay.WeightRelayError:
     attempt = new_id()
     recorder.write(Publishing(attempt, name, *truth_of(arrays)))
@@ -108,18 +109,23 @@ class Trainer:
                 self._stop.wait(RETRY_S)
         return 0
 
-    def _open(self, stack: ExitStack) -> weightrelay.Publisher | None:
+    def _open(self, stack: ExitStack) -> Publisher | None:
         start = now()
         self._recorder.write(Opened(self._name, start, error="not yet"))
+        config, count = self._options.config, self._options.ranks
         try:
-            publisher = stack.enter_context(weightrelay.Publisher(self._options.config))
+            publisher: Publisher = (
+                stack.enter_context(ranks.sharded(config, count))
+                if count > 1
+                else stack.enter_context(weightrelay.Publisher(config))
+            )
         except weightrelay.WeightRelayError as error:
             self._recorder.write(Opened(self._name, start, client.describe(error)))
             return None
         self._recorder.write(Opened(self._name, start))
         return publisher
 
-    def _train(self, publisher: weightrelay.Publisher) -> int:
+    def _train(self, publisher: Publisher) -> int:
         returned = fenced = 0
         while not self._stop.is_set() and fenced < FENCED_TRIES:
             arrays = self._model.roll_back() if _take(self._roll_back) else self._model.step()
@@ -156,7 +162,9 @@ def main() -> int:
     parser.add_argument("--changed", type=float, default=0.03)
     parser.add_argument("--pause-s", type=float, default=1.0, help="between calls, bursts apart")
     parser.add_argument("--count", type=int, help="end once this many calls have returned")
+    parser.add_argument("--ranks", type=int, default=1)
     options = parser.parse_args()
+    holds.install()
     with Recorder(options.history, durable=True) as recorder:
         return Trainer(options, recorder).run()
 

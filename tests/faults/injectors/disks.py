@@ -165,8 +165,12 @@ def memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
     confirm(len(buffers) == 2, "the worker does not have two buffers")
     with frozen(rig, [worker]):  # or it could overwrite the bits before they are read back
         for path in buffers:
-            confirm(_still_holds(path, _flip(path, rng, FLIPS_PER_BUFFER)), "the bits did not flip")
+            flip_bits(path, rng)
     yield
+
+
+def flip_bits(buffer: Path, rng: Random) -> None:
+    confirm(_still_holds(buffer, _flip(buffer, rng, FLIPS_PER_BUFFER)), "the bits did not flip")
 
 
 @contextmanager

@@ -24,7 +24,12 @@ def killed(rig: Rig, names: Sequence[str]) -> Iterator[None]:
 
 @contextmanager
 def frozen(rig: Rig, names: Sequence[str]) -> Iterator[None]:
-    pids = [rig.pid(name) for name in names]
+    with stopped([rig.pid(name) for name in names]):
+        yield
+
+
+@contextmanager
+def stopped(pids: Sequence[int]) -> Iterator[None]:
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:

@@ -1,0 +1,64 @@
+"""Lets the harness stop a publish at a known point, which no signal could be timed to hit.
+
+It wraps the publisher's calls to the stores, in the recording trainer's process alone.
+"""
+
+import asyncio
+import os
+import signal
+import threading
+
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.io.stores import Stores
+from weightrelay.protocol.messages import Secure
+
+# Every second piece and the manifest are held back; or all is sent, and only the commit is.
+HALF_WAY, BEFORE_COMMIT = signal.SIGRTMIN, signal.SIGRTMAX
+RELEASE = signal.SIGHUP
+HELD = "held a publish"  # It prints this, and then can't commit until it is released.
+
+
+def _flags(*numbers: signal.Signals) -> list[threading.Event]:
+    """Python's own handlers wait for the main thread, which may be asleep in `publish`."""
+    flags = {int(number): threading.Event() for number in numbers}
+    heard, told = os.pipe2(os.O_CLOEXEC)
+    os.set_blocking(told, False)
+    signal.set_wakeup_fd(told)
+    for number in numbers:
+        signal.signal(number, lambda *_: None)
+
+    def listen() -> None:
+        while True:
+            flags.get(os.read(heard, 1)[0], threading.Event()).set()
+
+    threading.Thread(target=listen, daemon=True).start()
+    return list(flags.values())
+
+
+def install() -> None:
+    half_way, before_commit, released = _flags(HALF_WAY, BEFORE_COMMIT, RELEASE)
+    put, secure = Stores.put, Stores.secure
+    sent: list[Item] = []
+
+    async def hold() -> None:
+        print(HELD, flush=True)
+        while not released.is_set():
+            await asyncio.sleep(0.01)
+
+    async def held_put(stores: Stores, item: Item, data: bytes) -> None:
+        if half_way.is_set():
+            sent.append(item)
+            if isinstance(item, Attempt) or len(sent) % 2 == 0:
+                await hold()
+        await put(stores, item, data)
+
+    async def held_secure(stores: Stores, wish: Secure) -> None:
+        if before_commit.is_set():
+            await hold()
+        if released.is_set():
+            for flag in (half_way, before_commit, released):
+                flag.clear()
+        await secure(stores, wish)
+
+    Stores.put = held_put  # type: ignore[method-assign, assignment]
+    Stores.secure = held_secure  # type: ignore[method-assign, assignment]

@@ -1,0 +1,97 @@
+"""Workers that others depend on, and joiners."""
+
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+
+from tests.faults import liar
+from tests.faults.damage import Damage, Names, excuses
+from tests.faults.history import Publishing
+from tests.faults.injectors.processes import frozen, killed
+from tests.faults.rig import FLEET, TRAINER_PAUSE_S, Rig, confirm, within
+
+_UNSHAPED_BITS_PER_S = 40e9
+_SLOW_JOIN_S = 5 * TRAINER_PAUSE_S
+_KEYFRAME_SHARE = 0.65  # of the weights' size
+
+
+def busiest(rig: Rig, workers: Sequence[str]) -> str:
+    """Whichever sends most to its peers from now until a little has been sent."""
+    before = rig.sent_bytes(workers)
+    within(4, lambda: rig.sent_bytes(workers) != before, 0.5)
+    time.sleep(0.3)  # for the rest of that version
+    after = rig.sent_bytes(workers)
+    return max(workers, key=lambda name: after.get(name, 0) - before.get(name, 0))
+
+
+@contextmanager
+def throttled(rig: Rig, worker: str, bits_per_s: float) -> Iterator[None]:
+    assert rig.network
+    rig.network.shape_nic(worker, bits_per_s)
+    try:
+        yield
+    finally:
+        rig.network.shape_nic(worker, _UNSHAPED_BITS_PER_S)
+
+
+@contextmanager
+def replaced_by_liar(rig: Rig, worker: str, lie: str) -> Iterator[None]:
+    """The others must take two versions before it goes, so healing can't be what saves them."""
+    name = rig.start_client("liar", "--worker", worker, "--lie", lie, host=worker, lasting=True)
+    rig.wait_for("the liar to start", lambda: liar.READY in rig.said(name))
+    with killed(rig, [worker]):
+        try:
+            yield
+            others_keep_up(rig, [worker])
+        finally:
+            rig.kill([name])
+    confirm(liar.LIED in rig.said(name), "no peer asked it for anything")
+
+
+def others_keep_up(rig: Rig, but: Sequence[str]) -> None:
+    rig.wait_for_versions(2)
+    rig.converge([name for name in FLEET.having("worker") if name not in but])
+
+
+@contextmanager
+def joining_slowly(rig: Rig, joiner: str, donor_fault: str | None) -> Iterator[None]:
+    """Its NIC makes the join last several versions. It must end before anything is healed."""
+    bits = 8 * _KEYFRAME_SHARE * rig.publishes.of(Publishing)[-1].weights_bytes
+    with throttled(rig, joiner, bits / _SLOW_JOIN_S):
+        with killed(rig, [joiner]):
+            rig.local.wipe(joiner)
+            before = rig.sent_bytes(FLEET.having("worker"))
+        head = rig.publishes.head
+        with _donor_lost(rig, joiner, donor_fault, before):
+            yield
+            rig.converge([joiner])
+    confirm(rig.publishes.head >= head + 2, "the join did not outlast a version")
+
+
+@contextmanager
+def _donor_lost(rig: Rig, joiner: str, how: str | None, before: dict[str, int]) -> Iterator[None]:
+    """A fault of its own, as nobody can know beforehand who will give."""
+    if how is None:
+        yield
+        return
+    donor = _busiest_donor(rig, before)
+    confirm(rig.local.status(joiner)["version"] == 0, "it had joined already")
+    damage = Damage(down=Names([donor]))
+    name = rig.recorder.fault(f"{how}_donor", [donor], **excuses(FLEET, damage, Damage()))
+    with (killed if how == "kill" else frozen)(rig, [donor]):
+        rig.recorder.step(name, "struck")
+        yield
+        rig.recorder.step(name, "healing")
+    rig.recorder.step(name, "healed")
+
+
+def _busiest_donor(rig: Rig, before: dict[str, int]) -> str:
+    """A gift is many times a delta."""
+    gift_bytes = rig.publishes.of(Publishing)[-1].weights_bytes / 16
+
+    def gains() -> dict[str, int]:
+        return {name: sent - before[name] for name, sent in rig.sent_bytes(before).items()}
+
+    within(2, lambda: max(gains().values()) > gift_bytes, 0.2)
+    gained = gains()
+    return max(gained, key=gained.__getitem__)
