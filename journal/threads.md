@@ -32,7 +32,7 @@ so it gets smaller batches and less of the gain.
 It hardly matters. Hashing each chunk straight after it is decoded (the first row) beats a second
 pass over 64 of them (44 MB, far beyond L2) by 4% on one thread, and over 16 by 2%. BLAKE3 is slow
 enough to hide the reads. We pay that 2% for about 1.5 times the speed on 16 threads. A processor
-with a small L3 may pay more. Hashing inside the kernel would mean a second BLAKE3: not tried.
+with a small L3 may pay more. Hashing inside the kernel came later: see the end.
 
 ## Publishing
 
@@ -60,7 +60,7 @@ On one core no pass is wasted. The new weights and the base each come from memor
 later passes find them in cache. The copy keeps the hash and the coding in step while the trainer
 writes on, and the XXH3 checksums cost about a tenth (0.84 against 0.94 without them).
 
-## Where it stands
+## Where that stood
 
 `python -m benchmarks.codec --only threads --rounds 3`, in GB/s. Other work started towards the end.
 
@@ -75,3 +75,54 @@ writes on, and the XXH3 checksums cost about a tenth (0.84 against 0.94 without 
 Applying sits on the line: four runs gave 76, 77, 68 and 67% of hashing alone. Publishing was 1.7 to
 1.9 GB/s on 16 threads before its batches. Hashing alone is slower on 16 threads than on 8, so the
 hash's own handover is now the limit, and only a BLAKE3 inside the kernel, or processes, will lift it.
+
+## A BLAKE3 in the kernel
+
+`python -m benchmarks.publish` times the real publish against three TLS stores, beside
+`encode_chunk` and the library's hash on the same cores. It showed the publisher at 43% of that on
+one core, and no faster on 16 threads than on 8. There were two causes: a handover for every hash,
+and passes over memory that the figures above had wrongly written off as free.
+
+The library can't hash a batch, and exports nothing to C. Its C sources are thousands of lines, and
+could not share a pass with anything. Ours is one file of compiler vectors, built for three widths,
+and a test holds it to the library's answers for every number of leaves. GB/s on one core:
+
+| | in cache | from memory |
+|---|---|---|
+| the library, with AVX-512 | 6.1 | 5.0 |
+| ours, AVX-512 | 5.1 | 5.1 |
+| ours, AVX2 | 2.6 | 2.6 |
+| that, with byte shuffles for two of the rotations | 2.7 | 2.7 |
+| ours, portable (here SSE2) | 1.4 | 1.4 |
+| the checksum, now XXH32's round in 64 lanes, AVX-512 | 46 | 9.3 |
+
+The library was not timed without AVX-512, and is probably the quicker there, on one core.
+
+Then `Base.advance` on one core, in processor seconds for each GB, by a throwaway script that takes
+it in turns with the codec, span by span (900 MB, 3% changed, median of 6, load 40 to 490):
+
+| | `advance` | codec and hash | ratio |
+|---|---|---|---|
+| hash in the kernel; each chunk is copied into the base of the one before | 1.10 | 0.86 | 1.28 |
+| buffers of every size are reused | 1.06 | 0.81 | 1.30 |
+| the copy in steps within the hash, which prefetches the whole base | 1.03 | 0.87 | 1.19 |
+| **both checksums in the same steps** | **0.90** | 0.84 | **1.07** |
+
+We guessed at page faults, and the second row shows that they weren't it. `perf` put a third of the
+time in the copy and the base's checksum, both waiting for memory, while the hash leaves memory
+idle. Prefetching the whole base hardly helped its checksum, since three megabytes overflow L2. Taking
+16 KiB of everything at a time, while the next 16 KiB arrive, did.
+
+## Round the coding
+
+At 141 GB, in processor time on one core, by a throwaway script:
+
+| | |
+|---|---|
+| the old passes before the first piece (`keep_only`, `lacks`, `plan_spans`), each publish | 245 ms |
+| now: the plan, once for a sharding | 0.8 s, or 1.5 s for 64 ranks |
+| now: comparing offers and writing orders, each publish | 1 ms, or about 60 ms for 64 ranks |
+| the manifest, after the last piece | 15 ms |
+
+A rank remembers which attempt its base is, and looks at no chunk if that is the head. Coding and
+storing used to share lanes, so a thread's next piece waited for two fsyncs; now an outbox lies between.

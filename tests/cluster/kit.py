@@ -1,10 +1,11 @@
 """A small trainer, and the ways in which a test looks at a running cluster from outside."""
 
 import json
+import shutil
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import closing, contextmanager
+from contextlib import closing, contextmanager, suppress
 from itertools import islice
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -126,8 +127,10 @@ def pieces_stuck(local: LocalCluster) -> Iterator[None]:
     """Two stores go on answering, but can't write a piece, so a publish waits half way."""
     folders = [local.data_dir(store) / "partial" for store in ("store-2", "store-3")]
     for folder in folders:
-        folder.rename(folder.with_name("aside"))
-        folder.symlink_to("nowhere")
+        while not folder.is_symlink():  # The store makes it whenever it finds it missing.
+            shutil.rmtree(folder, ignore_errors=True)
+            with suppress(FileExistsError):
+                folder.symlink_to("nowhere")
     yield
     for folder in folders:
         folder.unlink()
