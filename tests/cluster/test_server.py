@@ -4,7 +4,9 @@ from contextlib import suppress
 
 import pytest
 
-from weightrelay.io.server import report_loop_error
+from tests.conftest import Launch
+from weightrelay.config import split_address
+from weightrelay.io.transport import report_loop_error
 
 
 class _Resuming(asyncio.Protocol):
@@ -47,3 +49,17 @@ def test_a_peer_that_hangs_up_in_mid_reply_is_not_logged_as_a_crash(
     assert [record.exc_info[0] for record in caplog.records if record.exc_info] == [
         ZeroDivisionError
     ]
+
+
+def test_nor_is_one_that_hangs_up_during_the_handshake(launch: Launch) -> None:
+    local = launch(regions=0)
+    close_notify = bytes([21, 3, 3, 0, 2, 1, 0])
+    for first_words in (b"", b"\x16\x03\x01", close_notify, b"GET / HTTP/1.1\r\n\r\n"):
+        with socket.create_connection(split_address(local.address("store-1"))) as caller:
+            caller.sendall(first_words)
+            caller.shutdown(socket.SHUT_WR)
+            with suppress(ConnectionError):
+                while caller.recv(4096):
+                    pass
+    local.stop("store-1")
+    assert "handshake" not in local.log_path("store-1").read_text()

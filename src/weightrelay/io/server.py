@@ -65,7 +65,6 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
 
     async def until_signalled() -> None:
-        asyncio.get_running_loop().set_exception_handler(report_loop_error)
         task = asyncio.create_task(main)
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)
@@ -78,17 +77,6 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
 def _is_our_fault(record: logging.LogRecord) -> bool:
     """aiohttp would log each malformed request with a traceback, and a stranger's bytes in it."""
     return not (record.exc_info and isinstance(record.exc_info[1], _BAD_HTTP))
-
-
-def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """If a peer hangs up just as a reply resumes, asyncio closes the socket twice, and trips."""
-    closed_twice = "._call_connection_lost(" in context["message"] and (
-        str(context.get("exception")) == "'NoneType' object has no attribute 'close'"
-    )
-    # Any stranger can cause one, as can a caller that gave up while this process was paused.
-    failed_handshake = context["message"].startswith("SSL handshake failed")
-    if not (closed_twice or failed_handshake):
-        loop.default_exception_handler(context)
 
 
 @contextlib.contextmanager

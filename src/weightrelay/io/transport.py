@@ -34,7 +34,19 @@ _UNSENT_BYTES = 2 << 20
 
 def take_over_connections() -> None:
     """Of the running loop, since aiohttp's client can't be handed a transport in any other way."""
-    vars(asyncio.get_running_loop())["create_connection"] = _create_connection
+    loop = asyncio.get_running_loop()
+    vars(loop)["create_connection"] = _create_connection
+    loop.set_exception_handler(report_loop_error)
+
+
+def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """A peer that hangs up is no crash. If it does so just as a reply resumes, asyncio closes the
+    socket twice and trips; if during the handshake, aiofastnet reports it as a bug."""
+    closed_twice = "._call_connection_lost(" in context["message"] and (
+        str(context.get("exception")) == "'NoneType' object has no attribute 'close'"
+    )
+    if not (closed_twice or context["message"] == "SSL handshake failed"):
+        loop.default_exception_handler(context)
 
 
 async def connect(

@@ -14,7 +14,6 @@ from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.server import report_loop_error
 from weightrelay.io.tasks import cancel, core_count, logger
 from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.publisher.follower import Follower
@@ -42,7 +41,6 @@ class Publisher:
         self._one_at_a_time = asyncio.Lock()
         self._calls = itertools.count(1)
         self._loop = asyncio.new_event_loop()
-        self._loop.set_exception_handler(report_loop_error)
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
         try:
