@@ -72,3 +72,11 @@ keyframe is then coded from the base, whose checksums are checked first.
 
 `submit` never raises what `publish` would, even if it knows in time: one rank would raise while
 another, a moment ahead, got a future.
+
+## Small shards are slow
+
+`python -m benchmarks.publish --size 2.2GB --threads 4 --ranks 4`, at a load of 166. `synth` has a
+70B model's 723 tensors at any size, so here most shards are under a chunk, and most chunks have edges.
+A publish took 3.1 s against the codec's 0.9 s, the busiest rank took twice the memory of
+the idlest, and on average each held 250 MB besides its base. Giving an edge chunk to the less busy rank,
+rather than the one with most of it, would even that out for more traffic: not tried.

@@ -125,4 +125,22 @@ At 141 GB, in processor time on one core, by a throwaway script:
 | the manifest, after the last piece | 15 ms |
 
 A rank remembers which attempt its base is, and looks at no chunk if that is the head. Coding and
-storing used to share lanes, so a thread's next piece waited for two fsyncs; now an outbox lies between.
+storing used to share lanes, so a lane's next piece waited for two fsyncs; now an outbox lies between.
+
+## The whole publish
+
+`python -m benchmarks.publish --size SIZE --threads N`, median of 3. The machine was never quiet.
+
+| | threads | publish | of the codec's speed | load |
+|---|---|---|---|---|
+| before, 2.8 GB | 1 | 4.53 s | 43% | 5 |
+| before, 7 GB | 8 | 2.17 s | 31% | 6 |
+| before, 7 GB | 16 | 2.39 s | 35% | 18 |
+| batched hashes and the outbox, 2.8 GB | 1 | 3.27 s | 61% | 25 |
+| the same, 7 GB | 8 | 1.33 s | 53% | 23 |
+| the same, 7 GB | 16 | 2.18 s | 43% | 22 |
+| one pass, and wider pieces, 2.8 GB | 1 | 3.56 s | 74% | 187 |
+| the same | 2 | 1.77 s | 82% | 139 |
+
+The publisher's peak was 1.06 times the model on one thread and 1.12 on two, the first keyframe
+included. What is left is the event loop: 0.3 to 0.45 s for those 2.8 GB, a quarter of it writing to TLS.
