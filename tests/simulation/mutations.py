@@ -106,8 +106,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "self._relays.prefer(relay)", "pass"),
     ("what has been deleted is awaited for ever", "hostile", "worker/stripe.py",
      "_ROUNDS_IF_EXPIRED = 3", "_ROUNDS_IF_EXPIRED = 999"),
-    ("a gift is awaited for ever", "hostile", "worker/swarm.py",
-     "_GIFT_TIMEOUT_S if want.peers_only else None", "None"),
+    ("a gift is awaited for ever", "hostile", "worker/joiner.py",
+     "_FRUITLESS_S = 58.0", "_FRUITLESS_S = 999.0"),
     ("invented drafts are fetched without limit", "hostile", "worker/swarm.py",
      "if attempt_of(item).version > self._heads.version:", "if False:"),
 ]]

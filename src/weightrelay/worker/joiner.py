@@ -4,12 +4,13 @@ Each span is taken at the head of its moment, so nothing comes twice, however ma
 takes. Deltas then bring it all level, as they would for any worker that is a few versions behind.
 """
 
+import asyncio
 from collections.abc import Awaitable, Callable
 from functools import partial
 
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.rebuild import Supply, named_manifest
-from weightrelay.io.tasks import each, logger, now_s
+from weightrelay.io.tasks import each, first_of, logger, now_s
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffer, Buffers
@@ -17,7 +18,7 @@ from weightrelay.worker.heads import Heads
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
-_FRUITLESS_S = 50.0
+_FRUITLESS_S = 58.0  # just short of the time that one gift is given
 
 
 class Joiner:
@@ -43,13 +44,15 @@ class Joiner:
             standby = await self._buffers.claim_standby(target.layout)
             if standby is not self._standby:
                 self._standby, self._oldest, self._gathered = standby, target, set()
+                self._gained_at_s = now_s()
             if not (spans := [span for span in target.spans if self._lacks(standby, span)]):
                 return self._oldest
+            take = partial(self._take, standby, target, spans[0])
             try:
-                await each(spans, partial(self._take, standby, target, spans[0]), width=width)
+                await first_of(each(spans, take, width=width), self._fail_if_fruitless())
             except WeightRelayError as error:
                 # A head that has moved may be the reason, but it can't be the excuse for ever.
-                is_fruitless = now_s() - self._gained_at_s > _FRUITLESS_S
+                is_fruitless = self._patience_left_s() <= 0
                 if is_fruitless:
                     await self._heads.change_relay()  # The peers may be its inventions.
                 if self._heads.version == target.version or is_fruitless:
@@ -59,6 +62,14 @@ class Joiner:
 
     def forget(self) -> None:
         self._standby, self._oldest, self._gathered = None, None, set()
+
+    def _patience_left_s(self) -> float:
+        return self._gained_at_s + _FRUITLESS_S - now_s()
+
+    async def _fail_if_fruitless(self) -> None:
+        while (left_s := self._patience_left_s()) > 0:
+            await asyncio.sleep(left_s)
+        raise Unavailable(f"nothing has come for {_FRUITLESS_S:g} s")
 
     def _lacks(self, standby: Buffer, span: range) -> bool:
         return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))

@@ -27,6 +27,7 @@ _PASSED_OVER_S = 20.0
 _OFFER_TIMEOUT_S = 1.0
 _CHANGE_RELAY_S = 8.0
 _ROUNDS_IF_EXPIRED = 3
+_LURES = 3
 
 
 @dataclass(slots=True)
@@ -159,7 +160,9 @@ class Stripe:
             spares = [f for f in feeders if f != feeder and want.rounds > 2]
         peers = [spare for spare in spares if spare not in self._relays.addresses]
         want.spares_lack_it = False
-        spare = await self._first_to_offer(peers, want)
+        # After a few offers that came to nothing, peers are asked only in every third round.
+        is_wary = want.moves >= _LURES and peers != spares and want.rounds % 3
+        spare = await self._first_to_offer([] if is_wary else peers, want)
         # A relay's help is rationed. It has the newest long before the lowest rows rightly do.
         is_early = want.spares_lack_it and want.rounds <= (3 if want.is_newest else 1)
         if self._was_refused or not is_early:

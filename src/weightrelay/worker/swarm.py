@@ -39,6 +39,7 @@ from weightrelay.worker.stripe import Stripe, Want
 
 # Room for two or three usual deltas. Peers ask within moments, and what is gone is fetched again.
 _CACHE_BYTES, _CACHE_SHARE = 48 << 20, 0.025
+_BULK_KEPT_S = 5.0  # after the swap, for peers that are a little behind or have been let down
 _MOST_FLIGHTS = 256
 _TIMEOUT_S, _GIFT_TIMEOUT_S = 300.0, 60.0
 _INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
@@ -99,8 +100,10 @@ class Swarm:
 
     def forget(self, *, up_to_version: int) -> None:
         for item in list(self._cache):
-            if attempt_of(item).version <= up_to_version or self._is_bulk(item):
+            if attempt_of(item).version <= up_to_version:
                 self._drop(item)
+        if bulk := list(filter(self._is_bulk, self._cache)):
+            asyncio.get_running_loop().call_later(_BULK_KEPT_S, lambda: [*map(self._drop, bulk)])
 
     # Getting what is missing.
 
