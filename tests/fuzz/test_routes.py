@@ -264,14 +264,13 @@ def test_no_address_in_a_relay_s_advice_harms_a_worker(address: str) -> None:
     async def ask() -> None:
         cluster = tiny_cluster("a:1")
         async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
-            await client.request(msgspec.convert(address, Address), "GET", "/", timeout_s=0.3)
+            with pytest.raises(WeightRelayError):
+                await client.request(msgspec.convert(address, Address), "GET", "/", timeout_s=0.3)
+            assert not client.is_suspect(address), "it remembers whatever it is told"
 
     # Names fail as they would for a resolver, without one being asked.
     real = partial(socket.getaddrinfo, flags=socket.AI_NUMERICHOST)
-    with (
-        patch("socket.getaddrinfo", lambda host, port, *_, **__: real(host, port)),
-        pytest.raises(WeightRelayError),
-    ):
+    with patch("socket.getaddrinfo", lambda host, port, *_, **__: real(host, port)):
         asyncio.run(ask())
 
 

@@ -183,6 +183,9 @@ class Client:
         return body
 
     def _hear(self, address: str) -> None:
+        if address not in self._heard_at_s:
+            for worker in filter(self.is_quiet, self._heard_at_s.keys() - self._roles.keys()):
+                del self._heard_at_s[worker]
         self._heard_at_s[address] = now_s()
         self._suspects.discard(address)
 
@@ -194,7 +197,8 @@ class Client:
         try:
             yield
         except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
-            self._suspects.add(address)
+            if address in self._roles:  # A relay can name workers without end.
+                self._suspects.add(address)
             reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
             raise Unavailable(f"{address}: {reason}") from None
 
