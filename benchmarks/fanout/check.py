@@ -47,7 +47,9 @@ def _fleet_run(result: Figures) -> Iterator[Case]:
         nic_bits_per_s=nics.get("worker", 25e9),
         store_nic_bits_per_s=nics.get("store", 100e9),
     )
-    # The harness sees a swap only with its next rollout, and the last of many sees it late.
+    if not profile.get("shape_control", True):
+        job = replace(job, poll_bytes=0)
+    # The harness sees a swap only with its next rollout.
     late_s = profile["short_every_s"] / 2
     labels = {
         "run": f"{profile['name']} at {result['machine']['commit']}",

@@ -11,7 +11,7 @@ from weightrelay.protocol.fanout import RESTED_S
 
 # As in worker/stripe.py and relay/usher.py.
 TICK_S, PROMPT_S, PATIENCE_S, QUIET_S, PASSED_OVER_S = 0.25, 0.1, 1.0, 1.0, 20.0
-ROUNDS_OF_PEERS, OFFER_TIMEOUT_S = 3, 1.0
+ROUNDS_OF_PEERS, LURES, OFFER_TIMEOUT_S = 3, 3, 1.0
 ABSENT_S, RELAY_OFFERS, OFFERS_REGAINED_S, IDLE_S = 3.125, 6, 30.0, 1.0
 
 
@@ -100,25 +100,25 @@ class Rows(RelaysOnly):
         stripe.rounds += 1
         others = [other for other in feeders if other is not feeder]
         spares = [other for other in others if not self._passed_over_s(stripe, other)]
-        if stripe.moves == 1 and stripe.left in others and self._is_quiet(stripe, wants):
+        if stripe.moves == 1 and stripe.left in others:
             spares.append(stripe.left)
         spares = spares or (others if stripe.rounds > 2 else [])
         peers = [spare for spare in spares if spare.role == "worker"]
-        is_early = stripe.rounds <= ROUNDS_OF_PEERS and any(peer.is_running for peer in peers)
+        is_wary = stripe.moves >= LURES and peers != spares and stripe.rounds % 3
+        asked = [] if is_wary else peers
+        is_early = stripe.rounds <= ROUNDS_OF_PEERS and any(peer.is_running for peer in asked)
         relays = [] if is_early else [spare for spare in spares if spare not in peers]
-        for spare in (*peers, *relays):
+        for spare in (*asked, *relays):
             spare.requests += 1
             if self._is_offered(spare, wants[0].piece):
                 stripe.moves, stripe.left, stripe.chosen = stripe.moves + 1, feeder, spare
-                for slower in (feeder, *feeders[: feeders.index(spare)]):
-                    if slower is feeder or slower.role == "worker" or spare.role == "relay":
-                        stripe.passed_over_until_s[slower] = self.clock.now_s + PASSED_OVER_S
+                stripe.passed_over_until_s[feeder] = self.clock.now_s + PASSED_OVER_S
                 stripe.passed_over_until_s.pop(spare, None)
                 for fetch in wants:
                     if fetch.source is feeder:
                         self.choose_source(worker, fetch.piece)
                 return
-        stripe.waited_s -= OFFER_TIMEOUT_S * any(peer.state == "frozen" for peer in peers)
+        stripe.waited_s -= OFFER_TIMEOUT_S * any(peer.state == "frozen" for peer in asked)
 
     def _is_quiet(self, stripe: _Stripe, wants: list[Fetch]) -> bool:
         is_flowing = any(fetch.is_flowing and fetch.source.is_running for fetch in wants)

@@ -55,6 +55,7 @@ class Job:
     commit_s: float = 0.05  # from the last piece's being stored
     window: int = 16 + AHEAD  # the pieces that a worker fetches or applies at once
     costs: Costs = MEASURED
+    poll_bytes: float = 1220  # of an answer about the head on the wire, among 625 pollers
     machine_spread: float = 0.05  # the deviation of the logarithm of a machine's speed
     piece_spread: float = 0.4  # and of a piece's size
     fault: Fault = "healthy"

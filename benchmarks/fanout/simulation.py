@@ -16,7 +16,6 @@ from weightrelay.protocol.freshness import read_period_s
 
 READ_PERIOD_S = read_period_s(Settings().cutoff_s)
 READ_GAP_S, NOTICE_GAP_S = 0.02, 0.01
-POLL_BYTES = 1220  # of an answer on the wire, among 625 pollers
 INDEX_BYTES = 3  # of each piece, in a draft
 SLOW_TIMES = 10  # A slow worker's NIC sends at a tenth of its rate.
 CHURN_SHARE = 0.05
@@ -171,6 +170,7 @@ class Relay:
         host.link, host.link_delay_s = region.link, round_trip_s / 2
         host.choose_source = self._choose_source
         self._due: set[Piece] = set()
+        self._poll_bytes = world.job.poll_bytes
         self._draft_bytes = INDEX_BYTES * world.job.pieces
         self.polls: list[Builder] = []
         self._region, self._clock, self._costs = region, world.clock, world.job.costs
@@ -209,7 +209,7 @@ class Relay:
     def _answer(self, polls: list["Builder"], news: int) -> None:
         draft_bytes = self._draft_bytes * (news == DRAFT)
         for builder in polls:
-            send = partial(self.host.send, builder.host, POLL_BYTES + draft_bytes)
+            send = partial(self.host.send, builder.host, self._poll_bytes + draft_bytes)
             done_s = self.host.loop.book(self._costs.poll.of(draft_bytes))
             self._clock.at(done_s, send, partial(self._answered, builder, news))
         self._next_read_s = self._clock.now_s + READ_GAP_S + READ_PERIOD_S
