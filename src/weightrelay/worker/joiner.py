@@ -41,10 +41,11 @@ class Joiner:
         while self._heads.guide.seeded:
             assert self._heads.state and self._heads.state.head
             target = await named_manifest(self._supply, self._heads.state.head)
+            claimed_at_s = now_s()
             standby = await self._buffers.claim_standby(target.layout)
+            self._gained_at_s += now_s() - claimed_at_s  # Large buffers take long to allocate.
             if standby is not self._standby:
                 self._standby, self._oldest, self._gathered = standby, target, set()
-                self._gained_at_s = now_s()
             if not (spans := [span for span in target.spans if self._lacks(standby, span)]):
                 return self._oldest
             take = partial(self._take, standby, target, spans[0])
