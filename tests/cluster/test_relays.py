@@ -1,3 +1,4 @@
+import asyncio
 import time
 
 import pytest
@@ -8,8 +9,13 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.codec.piece import decode_piece
 from weightrelay.config import Settings
+from weightrelay.io.client import Client
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.tasks import cancel
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
+from weightrelay.protocol import messages
+from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery
 
 RELAYS = ["us-relay-1", "us-relay-2"]
 
@@ -132,3 +138,24 @@ def test_a_region_keeps_to_its_limit(launch: Launch, train: Train, dead: list[st
     version = trainer.publish()
     trainer.assert_served(version.number)
     assert version.size_bytes * 8 / (time.monotonic() - began_s) < 20e6
+
+
+def test_one_worker_in_a_hurry_does_not_have_the_others_answered(launch: Launch) -> None:
+    """They would all ask again at once, and a few in a hurry would swamp the relay."""
+    local = launch(workers=0, settings=Settings(cutoff_s=3600))
+
+    async def hurry_beside_one_who_waits() -> bool:
+        async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
+
+            async def ask(urgent: bool) -> None:
+                query = messages.encode(HeadQuery(bytes(NONCE_BYTES), 0, urgent))
+                await client.request(local.address(RELAYS[0]), "POST", "/head", query, timeout_s=60)
+
+            waiting = asyncio.create_task(ask(urgent=False))
+            for _ in range(10):
+                await ask(urgent=True)
+            was_answered = waiting.done()
+            await cancel([waiting])
+            return was_answered
+
+    assert not asyncio.run(hurry_beside_one_who_waits())
