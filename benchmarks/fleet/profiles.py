@@ -39,7 +39,7 @@ class Profile:
     long_rollouts: int = 2  # at once, on each worker
     sample_every_s: float = 0.5  # memory and disk
     shape_control: bool = True  # on NICs. It doesn't shrink with the model, and pieces do.
-    frugal: bool = False  # Nodes hand freed memory back at once, which costs them some speed.
+    frugal: bool = False  # with memory: nodes hand back what they free, at some cost in speed
     churn: float = 0.0  # the share of the workers that is replaced at each version
     # Links and NICs are this much faster until the fleet has version 1, which is then no figure.
     first_speedup: float = 10.0

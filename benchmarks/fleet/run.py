@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, nullcontext
 from dataclasses import dataclass
+from itertools import chain
 from typing import Self
 
 from benchmarks.fleet.gauges import Counters, read_counters, read_log
@@ -83,7 +84,7 @@ class Run:
             self.usage = stack.enter_context(Usage(self._meters(), self.profile.sample_every_s))
             stack.enter_context(self.load)
             self._shape(self.profile.first_speedup)
-            self.publish("first", workers=self.roll.workers)
+            self._publish_first()
             self._shape(1.0)
             self._rest()
             self._stack = stack.pop_all()
@@ -103,6 +104,9 @@ class Run:
     @property
     def last_bytes(self) -> int:
         return self.rounds[-1].published.size_bytes
+
+    def workers_of(self, region: str) -> list[str]:
+        return [name for name in self.roll.workers if self.cluster.hosts[name].region == region]
 
     def load_next(self, number: int) -> None:
         """Makes the weights that will be published next, in place of any that have not been."""
@@ -199,6 +203,17 @@ class Run:
 
     def read_counters(self) -> Counters:
         return read_counters(self.cluster, self.usage)
+
+    def _publish_first(self) -> None:
+        """A keyframe passing through a worker takes memory, so a frugal run does it by regions."""
+        first, *later = map(self.workers_of, self.cluster.regions)
+        if not self.profile.frugal:
+            first, later = self.roll.workers, []
+        self.each(chain(*later), self.cluster.pause)
+        self.publish("first", workers=first)
+        for workers in later:
+            self.each(workers, self.cluster.resume)
+            self.wait_for(workers, 1)
 
     def _has_died(self, name: str) -> bool:
         if name in self.down or self.cluster.running(name):

@@ -104,5 +104,4 @@ def _publish_until(run: Run, event: str, condition: Callable[[], bool]) -> Figur
 
 def _last_region(run: Run) -> list[str]:
     """Its workers. It has the longest link."""
-    hosts = run.cluster.hosts
-    return [name for name in run.roll.workers if hosts[name].region == run.cluster.regions[-1]]
+    return run.workers_of(run.cluster.regions[-1])
