@@ -162,10 +162,11 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     return app
 
 
-async def _drop_idle_headers(_: web.Request, response: web.StreamResponse) -> None:
+async def _drop_idle_headers(request: web.Request, response: web.StreamResponse) -> None:
     """Nobody reads them, and on a slow link with small pieces they count."""
-    for name in ("Server", "Date"):
-        response.headers.popall(name, None)
+    response.headers.popall("Server", None)
+    if request.path != "/healthz":  # There it shows an operator what the node's clock says.
+        response.headers.popall("Date", None)
     if response.headers.get("Content-Type") == "application/octet-stream":
         del response.headers["Content-Type"]
 
