@@ -18,7 +18,7 @@ def main(
     size: str = "7GB",
     output: Path = Path("results/link.json"),
 ) -> None:
-    """Runs these, or all of: intake, standin, fleet900, rate_limit, stuck_regions, keyframe.
+    """Runs these, or all: intake standin fleet900 rate_limit stuck_regions keyframe failover.
 
     `intake` sends a model of SIZE, and needs about five times that on disk.
     """
@@ -29,6 +29,7 @@ def main(
         "rate_limit": sharing.rate_limit,
         "stuck_regions": sharing.stuck_regions,
         "keyframe": sharing.keyframe,
+        "failover": sharing.failover,
     }
     if unknown := set(names or ()) - set(scenarios):
         raise typer.BadParameter(f"there is no scenario called {', '.join(unknown)}")

@@ -38,15 +38,16 @@ class Rig:
         return [h.name for h in hosts if h.role == role and region in (None, h.region)]
 
     def relays(self, region: str = "us") -> list[str]:
-        return [name for name in self.names("relay", region) if self.local.running(name)]
+        awake = (name for name in self.names("relay", region) if name not in self.local.paused)
+        return list(filter(self.local.running, awake))
 
     @contextmanager
     def frozen(self, region: str = "us") -> Iterator[None]:
         """So that a version waits whole at the stores, and only the link is timed."""
-        for name in self.relays(region):
+        for name in (relays := self.relays(region)):
             self.local.pause(name)
         yield
-        for name in self.relays(region):
+        for name in relays:
             self.local.resume(name)
 
     def pieces(self, name: str, version: int, kind: str = "p") -> list[Path]:

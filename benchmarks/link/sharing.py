@@ -3,6 +3,7 @@
 import statistics
 import time
 from concurrent.futures import ThreadPoolExecutor
+from itertools import product
 
 from benchmarks.link.rig import MB, PATIENCE_S, Figures, Rig, make_synth, open_rig
 from benchmarks.shaping import WARM_UP_S, connect, drain, flood
@@ -83,6 +84,29 @@ def keyframe() -> Figures:
             "keyframe_bytes": _keyframe_bytes(rig),
             "keyframe_ended_after_the_last_delta_s": time.time() - rested_at,
         }
+
+
+def failover() -> Figures:
+    """Each victim is struck once a third of a delta has crossed, and comes back afterwards."""
+    synth, figures = make_synth(MODEL_BYTES, CHANGED), {}
+    with open_rig(STANDIN_BITS_PER_S, settings=Settings(cutoff_s=9.0)) as rig:
+        local = rig.local
+        rig.await_version(rig.publisher.publish(synth.tensors).number)
+        faults = {"frozen": (local.pause, local.resume), "killed": (local.kill, local.start)}
+        for victim, (how, (strike, mend)) in product(("store-1", "us-relay-2"), faults.items()):
+            synth.step()
+            time.sleep(3.0)
+            before, began_at = rig.network.link_bytes("us").down, time.time()
+            publishing = rig.publisher.submit(synth.tensors)
+            while rig.network.link_bytes("us").down < before + 15 * MB:
+                assert time.time() - began_at < PATIENCE_S
+            strike(victim)
+            version = publishing.result().number
+            figures[f"{victim} {how}, s"] = rig.await_version(version) - began_at
+            rig.assert_exact(version)
+            mend(victim)
+            rig.await_version(version)
+    return figures
 
 
 def _deltas(bits_per_s: float, synth: Synth, first_bits_per_s: float | None = None) -> Figures:

@@ -161,6 +161,10 @@ class Pipeline:
         self._wire = wire
         self._reading = asyncio.Lock()
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._reading.locked()
+
     async def get(self, path: str, _limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
         asking = asyncio.ensure_future(self._ask(path))
         try:

@@ -52,6 +52,10 @@ class Pipeline:
     def is_closed(self) -> bool:
         return self._stream.is_lost
 
+    @property
+    def is_idle(self) -> bool:
+        return not self._open_requests
+
     async def get(self, path: str, limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
         """Returns the status and the body, or raises OSError."""
         self._open_requests += 1
@@ -73,8 +77,9 @@ class Pipeline:
 
     def set_window(self, size_bytes: int) -> None:
         """Bounds what the other end may have on its way. What it was allowed still comes."""
+        is_far_off = not self._window_bytes / 2 < size_bytes < 2 * self._window_bytes
+        is_due = is_far_off or now_s() - self._clamped_at_s > _CLAMP_EVERY_S
         self._window_bytes = size_bytes
-        is_due = not size_bytes or now_s() - self._clamped_at_s > _CLAMP_EVERY_S
         if is_due and self._stream.transport and not self.is_closed:
             self._clamped_at_s = now_s()
             with contextlib.suppress(OSError):

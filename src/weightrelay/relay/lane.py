@@ -8,7 +8,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.io.client import Client, summarize
 from weightrelay.io.pipeline import Pipeline
@@ -19,9 +19,12 @@ from weightrelay.protocol.window import Meter, RateLimit, Window
 # Each holds one piece in memory while it arrives.
 _MOST_CONNECTIONS = 9
 # In a round trip. Linux's usual send buffer lets a connection carry little more.
-_BYTES_PER_CONNECTION = 2_500_000
+_BYTES_PER_CONNECTION = 2_800_000
 # Of pieces that have arrived, and wait for their check or for the disk.
 _BACKLOG_BYTES = 96 << 20
+# A lane that has stopped reading lets the kernel fill its buffer at this share of the usual pace.
+# With none at all, BBR would take the trickle for the link's rate, and need many seconds after.
+_YIELDING_SHARE = 1 / 8
 _LOOK_AGAIN_S = 0.05
 
 
@@ -41,7 +44,6 @@ class Turn:
 
     def __init__(self, window: Window, connection: _Connection, size_bytes: int) -> None:
         self.connection = connection
-        self.is_first = not connection.meter.owed_bytes
         self._owed_bytes = size_bytes
         self._meters = (window.meter, connection.meter)
         for meter in self._meters:
@@ -77,19 +79,21 @@ class Lane:
         self._room = Changes()
         self._backlog_bytes = 0
         self._checked = Changes()
-        self._usual_bytes = 1
+        self._usual_bytes = MAX_PIECE_BYTES
 
     @contextlib.asynccontextmanager
     async def turn(self, item: Item, size_bytes: int) -> AsyncIterator[Turn]:
         """A manifest doesn't stand in line. A piece of unknown size counts as the last one did."""
         if isinstance(item, Attempt):
-            connection = self._best_first()[0]
+            connection, size_bytes = self._best_first()[0], 1
         else:
             async with self._line:
                 while (roomy := self._with_room()) is None:
                     await self._room.next()
                 connection = roomy
-        turn = Turn(self._window, connection, size_bytes or self._usual_bytes)
+            if item.folded or not size_bytes:
+                size_bytes = min(size_bytes or MAX_PIECE_BYTES, self._usual_bytes)
+        turn = Turn(self._window, connection, size_bytes)
         try:
             yield turn
         finally:
@@ -154,11 +158,13 @@ class Lane:
         connection.pipeline = pipeline = self._client.pipeline(
             connection.store, connection.pipeline
         )
+        is_first = pipeline.is_idle
 
         async def pace(size_bytes: int) -> None:
+            nonlocal is_first
             at_s = now_s()
-            if turn.is_first:
-                turn.is_first = False
+            if is_first:
+                is_first = False
                 window.answered(at_s - max(asked_at_s, pipeline.opened_at_s), at_s)
             window.arrived(size_bytes, at_s)
             connection.meter.arrived(size_bytes, at_s, window.round_s)
@@ -179,11 +185,14 @@ class Lane:
         while self._backlog_bytes > _BACKLOG_BYTES:
             await self._checked.next()
         if self._gives_way():
-            pipeline.set_window(0)  # or the kernel would go on until its whole buffer was full
+            pipeline.set_window(int(self._share_bytes() * _YIELDING_SHARE))
             await self._let_pass()
             self._window.meter.look_away(now_s() + self._window.round_s)
-        # Up to twice an even share, since some connections are still gathering speed.
-        pipeline.set_window(int(self._window.limit_bytes * min(1.0, 2 / self._width())))
+        pipeline.set_window(self._share_bytes())
+
+    def _share_bytes(self) -> int:
+        """Up to twice an even share of the window, as some connections are gathering speed."""
+        return int(self._window.limit_bytes * min(1.0, 2 / self._width()))
 
     async def _let_pass(self) -> None:
         while self._gives_way():
