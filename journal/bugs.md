@@ -141,3 +141,9 @@ seeded schedule.
 
 - **A frozen relay and one broken connection to the other cut a worker off** (seed 24423, cluster 7). A
   race asked each node once, and then waited out the silent one. A node that fails is now asked again.
+
+## By the fleet benchmark's fixes, in simulation
+
+- **A worker passed over relays that it had never asked** (`hostile` with "denies" and 13 workers: 7 of
+  seeds 1 to 13). Moving back to a peer marked all that were ranked before it as slower, the relays
+  too, so for 20 s it had only liars left. A move to a peer now leaves the relays as they are.

@@ -1,0 +1,75 @@
+# 900 worker processes on one machine
+
+`make bench-fleet PROFILE=fleet900`; `ARGS=--help` lists the scenarios. All figures here are from a
+shared 32-core Xeon (Sapphire Rapids) whose load average was 30 to 160, so times are pessimistic.
+They are from fleets smaller than 900, at the profile's rates: 28 MB, links of 2 Mbit/s, NICs of 5.
+
+## The harness
+
+- **Rollouts come from several processes**, which time their own answers. One thread judges them.
+- **The roll** says who is connected: a worker is away from the strike until the first right answer
+  to a request sent after it was let back. An answer from its dead predecessor doesn't count.
+- **Every connected worker's bytes are compared at every version**, as one mapped file.
+- **Version 1 is no figure.** Links and NICs are ten times faster until the fleet has it.
+- **A rest never ends before the next commit is allowed.** With `--rest 1`, small fleets seemed to
+  take 3.7 s, of which 1.4 s was the publisher waiting for its turn.
+
+## Memory is what gives way first
+
+Each worker has 56 MB of buffers. The rest, measured as `RssAnon`:
+
+| | Each | Note |
+|---|---|---|
+| After its imports | 42 MB | 1.6 s of CPU |
+| Without `ml_dtypes`, which only readers need | 36 MB | 0.5 s |
+| After forwarding a keyframe | 67 to 81 MB | glibc keeps what was freed |
+| The same, with fixed `malloc` thresholds | 47 to 54 MB | up to 68 MB while it passes |
+
+The first run of 900 began with 103 GB free and ran out during version 1, when every worker held a
+keyframe's pieces at once. So regions now take version 1 in turn, and a run wants 109 GB free.
+
+## Joiners
+
+A keyframe takes 31 s through a NIC. With 3 x 20 workers, only 3 of the first 12 joiners served
+within a minute of starting, and some took over 100 s. From the code, two things were wrong.
+Joiners sat in rows of four, all fed by the last current row, which may have one seat; and sharing
+gained them nothing, since each was at a different piece. And every 10 s a joiner left a healthy
+feeder for a spare, dropping all that was in flight. Now each draws on four current workers, and
+keeps a piece that is arriving. With 1 x 150 and 5% replaced at each version, 64 joins took 46 s at
+the median and 55 s at worst.
+
+## Control traffic, 5,000 times too heavy
+
+With everything shaped, 1 x 120 workers ran four versions at 4 to 6 s and then collapsed for good:
+versions took 40 s, each relay's NIC dropped a third of its packets, and it had 430 connections.
+
+1. One urgent read of the head had a relay answer every worker, and all asked again at once. Now it
+   answers only those who can't wait. I took this for the whole cause; 1 x 150 collapsed all the same.
+2. A late answer is hedged, the loser's connection is closed, and the next read costs a handshake.
+   On a NIC of 5 Mbit/s the handshakes keep the answers late. This loop is still there.
+
+Reads of the head and offers now go on connections of their own, marked DSCP AF21, and this profile
+lets those pass NICs unshaped. Links shape and count everything. Telling control traffic by the size
+of its packets was not tried: each piece's last packet would overtake the rest. After that, 1 x 150
+with churn took 8.0 s at the median and 15.0 s at worst, all exact, with no rollout refused.
+
+## Scenarios
+
+| `--scenario` | Fleet | Result |
+|---|---|---|
+| `bad-peers` | 1 x 40 | others delayed by 0 s (dead, corrupt), 0.8 (frozen), 0.9 (slow), 1.1 (withholding) |
+| `paused` | 1 x 8 | serving 12 s after it woke |
+| `crowd` | 24 new beside 24 | joins 54 s at the median, 88 s at worst; the others went from 4.4 s to 8.4 at worst |
+| `relay-disks` | 1 x 8 | the next versions took 4.6 s at worst; a new worker joined in 45 s; no keyframe crossed |
+| `dead-publisher` | 1 x 8 | nothing of it was served; the next publish was a delta, on the fleet in 15 s with the restore |
+
+## Missed
+
+- **`link_bytes_ratio` is 1.09 to 1.13**, and 1.15 in the slowest version, against 1.1. A delta is only
+  330 kB. Headers add 4.6%, and the rest is acknowledgements of single packets and about 30 requests,
+  none of which shrink with the model. Requests don't grow with the fleet: 30 a version for 4 workers,
+  32 for 150.
+- **A relay sent up to 5.7 copies** at 1 x 150 with churn, and 4.7 after a bad peer, against 4. The
+  rows account for 2.5. The rest is probably workers that turn to a relay and stay for 20 s.
+- **24 new workers in an empty region** had not served after 115 s, against 90. Each hop stores a
+  whole piece of 1.1 MB before it forwards it, which at these rates takes many seconds.
