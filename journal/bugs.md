@@ -147,3 +147,8 @@ seeded schedule.
 - **A worker passed over relays that it had never asked** (`hostile` with "denies" and 13 workers: 7 of
   seeds 1 to 13). Moving back to a peer marked all that were ranked before it as slower, the relays
   too, so for 20 s it had only liars left. A move to a peer now leaves the relays as they are.
+
+## By the link's benchmark
+
+- **A manifest was parsed once for each piece that waited for it** (`make bench-link ARGS=intake`; 11 s
+  before a relay's first piece). Its fetch was shared, but not its opening. Now both are.

@@ -36,7 +36,8 @@ acknowledges as it would on a real one. A full packet should cost 1514 / 1448 = 
 - One connection doesn't fill the 150 ms link. Linux's send buffer stops at 4 MB, about the link's
   whole window. We leave TCP's settings as they are.
 - **A miss:** 10 Gbit/s is not reached. The send buffers explain the longest link; on the shortest
-  it may be the delay line or the measuring threads. `slice` needs this settled first.
+  it may be the delay line or the measuring threads. It was settled later:
+  see [link.md](link.md).
 
 ## The benchmark
 

@@ -68,7 +68,7 @@ class Meter:
         before = self.bytes_per_s
         if not self._rested or bytes_per_s > before:
             self._rates.append(bytes_per_s)
-            self.bytes_per_s = statistics.median_high(self._rates)
+            self.bytes_per_s = statistics.median_low(self._rates)
         self._is_growing = min(bytes_per_s, self.bytes_per_s) > _GROWTH * before
         self._latest_bytes_per_s = bytes_per_s
         self._round_bytes, self._rested = 0, False
