@@ -71,5 +71,6 @@ with churn took 8.0 s at the median and 15.0 s at worst, all exact, with no roll
   32 for 150.
 - **A relay sent up to 5.7 copies** at 1 x 150 with churn, and 4.7 after a bad peer, against 4. The
   rows account for 2.5. The rest is probably workers that turn to a relay and stay for 20 s.
-- **24 new workers in an empty region** had not served after 115 s, against 90. Each hop stores a
-  whole piece of 1.1 MB before it forwards it, which at these rates takes many seconds.
+- **New workers in an empty region**: one alone took 81 s. 12 at once had not served after 3 minutes,
+  nor 24 after 115 s, against 90. The relays' NICs were full and had dropped a sixth of their packets,
+  replies were cut short, and each relay passed the other over. The cause is not yet known.
