@@ -118,12 +118,12 @@ the NIC, with headers and control traffic. Medians of 3.
 | 100, likewise | one tree | 7.3; 6.4 s | 8.8; 8.1 | 4.4; 4.7 | 120; 81 |
 | 100, likewise | libtorrent | **1.1; 0.91 s** | 1.7; 1.7 | 2.0; 1.7 | 125; 60 |
 
-Nothing failed in these runs, so copies above about 2.6 are mostly workers leaving feeders that were
-only busy. That hurts one tree most, as each such move costs a whole copy.
+Nothing failed in these runs, so copies above about 2.6 are probably workers leaving feeders that
+were only busy, as in simulation. That hurts one tree most, as each such move costs a whole copy.
 
 libtorrent 2.1.1 has a head start. Its clock starts with the delta on both relays, metadata on every
-worker and all connections open, and it neither encrypts nor decodes. Ours starts at `publish`, and
-suffers more from the load. But that isn't the whole gap. It moves blocks of 16 kB where we move
+worker and all connections open, and it neither encrypts nor decodes. Ours starts at `publish`. But
+that isn't the whole gap. It moves blocks of 16 kB where we move
 pieces of 120 kB, and the 2.5 copies that our relays send by design take their NICs 1.3 s.
 
 It had no choking, 10 ms ticks, plain TCP and about four neighbours, the best of five settings at 100
@@ -160,8 +160,8 @@ all of `results/`.
 
 | Real run | Workers | Real | Simulated | Off by |
 |---|---|---|---|---|
-| Striped trees, above | 10; 100 | 2.4; 4.5 | 2.0; 3.5 | -14%; -22% |
-| One tree, above | 10; 100 | 2.5; 7.3 | 2.5; 3.2 | +2%; -56% |
+| Striped trees, above | 10; 100 | 2.4; 4.5 | 2.0; 3.5 | -14%; -21% |
+| One tree, above | 10; 100 | 2.5; 6.4 | 2.5; 3.2 | +2%; -50% |
 | fleet900, one region, three runs | 8 | 3.6 to 3.9 | 3.0 | -18 to -23% |
 | the same, two runs | 40; 48 | 3.8; 4.1 | 4.2; 4.2 | +10%; +1% |
 | the same, with churn and its joiners | 150 | 7.8 | 5.5 | -29% |
@@ -181,6 +181,7 @@ which the busiest loop of each role works.
 | 10 | 13.6 | 12.3 | 10.7 | 7.9 |
 | 300 | 14.0 | 12.3 | 11.1 | 9.7 |
 | **1,250** (10,000 in all) | **14.0** | 12.3 | 12.3 | 9.9 |
+| 2,500 | 14.6 | 12.3 | 13.8 | 9.9 |
 | 1,250, with 4 relays | 14.1 | 12.9 | 13.3 | 9.9 |
 | 1,250, with loops that cost nothing | 13.9 | | | |
 | 1,250, in 16 regions | 20.2 | 19.7 | 13.4 | 9.9 |
