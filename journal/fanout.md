@@ -173,26 +173,31 @@ storms of TLS handshakes that real relays have met once their answers came late.
 ### What gives way
 
 140 GB, 8 regions with round trips of 40 to 150 ms, 2 relays in each. Regions meet only at the stores,
-so the farthest has workers and the others only relays. The last three columns are the seconds for
+so in all but one run only the farthest has workers. The last three columns are the seconds for
 which the busiest loop of each role works.
 
 | Workers in a region | Time-to-fleet | Store | Relay | Worker |
 |---|---|---|---|---|
 | 10 | 13.6 | 12.3 | 10.7 | 7.9 |
 | 300 | 14.0 | 12.3 | 11.1 | 9.7 |
-| **1,250** (10,000 in all) | **14.0** | 12.3 | 12.3 | 9.9 |
+| 1,250 | 14.0 | 12.3 | 12.3 | 9.9 |
+| **1,250 in each of the 8: 10,000** | **15.0** | 12.3 | 14.0 | 10.2 |
 | 2,500 | 14.6 | 12.3 | 13.8 | 9.9 |
+| 5,000 | 18.0 | 12.3 | 18.4 | 10.2 |
+| 10,000 | 63.1 | 12.3 | 63.7 | 13.7 |
 | 1,250, with 4 relays | 14.1 | 12.9 | 13.3 | 9.9 |
 | 1,250, with loops that cost nothing | 13.9 | | | |
 | 1,250, in 16 regions | 20.2 | 19.7 | 13.4 | 9.9 |
 | 300, with pieces an eighth as large | 38.5 | 38.5 | 36.7 | 24.0 |
 
-At 10,000 workers the slowest machine's applying (13.5 s) is still the limit, but only just. No NIC or
+At 10,000 workers the slowest machine's applying (14.6 s) is still the limit, but only just. No NIC or
 link is busy for as much as 2 s. **Event loops give way first**, and both kinds are near it:
 
 - **The stores', as regions are added.** Each sends a third of a copy to every region, so they pass
   the workers at about 9 regions.
 - **The relays', as a region grows.** Each poller takes 0.24 ms every 1.25 s, beside 10.7 s of pieces.
-  By that sum they pass the workers at about 2,000 in a region, and at 10,000 would do nothing else.
+  They draw level with the workers at 2,500 in a region, and at 10,000 do little but answer polls.
 
 Faster coding would gain little: below about 12 s, these loops set the time at any size.
+
+On this busy machine, all of `make bench-fanout` took about 100 minutes of CPU, and its longest run 17.
