@@ -163,6 +163,7 @@ class Stripe:
         # After a few offers that came to nothing, peers are asked only in every third round.
         is_wary = want.moves >= _LURES and peers != spares and want.rounds % 3
         spare = await self._first_to_offer([] if is_wary else peers, want)
+        are_silent = len(peers) > 1 and not (spare or is_wary or want.spares_lack_it)
         # A relay's help is rationed. It has the newest long before the lowest rows rightly do.
         is_early = want.spares_lack_it and want.rounds <= (3 if want.is_newest else 1)
         if self._was_refused or not is_early:
@@ -171,6 +172,8 @@ class Stripe:
         if spare:
             want.moves, want.left = want.moves + 1, feeder
             self._move(feeder, spare)
+            if are_silent and self._client.is_quiet(feeder):
+                self._relays.prefer(spare)  # Nobody that its own relay named has answered.
         elif want.request and want.is_hopeless:
             want.request.cancel()  # No spare will ever show that the feeder is withholding it.
 
