@@ -31,6 +31,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--seed", type=int, default=1)
     add("--faults", type=int, help="by default, one of each kind")
     add("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
+    add("--without", nargs="+", choices=KINDS, default=[], metavar="KIND")
     jobs = min(8, max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER))
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
     add("--crowds", action="store_true", help="give every cluster 14 workers under one relay")
@@ -119,7 +120,7 @@ def main() -> int:
     }
     for need in dict.fromkeys(skipped.values()):
         print(f"Skipped, for lack of {need}: {', '.join(k for k in skipped if skipped[k] == need)}")
-    kinds = [kind for kind in options.kinds if kind not in skipped]
+    kinds = [kind for kind in options.kinds if kind not in (*skipped, *options.without)]
     if not kinds:
         return 1
     faults, folder = options.faults or len(kinds), options.output.absolute().with_suffix("")

@@ -58,7 +58,7 @@ class Crowd(RealFleet):
 
         async def handle(request: Request) -> Reply:
             is_upload = request.method == "PUT" and request.path.startswith("/pieces")
-            if is_upload and self.pieces_to_live is not None:
+            if is_upload and request.sender in TRAINERS and self.pieces_to_live is not None:
                 self.pieces_to_live -= 1
                 if self.pieces_to_live == 0:
                     self.ledger.counts["deaths in mid-stream"] += 1
