@@ -152,3 +152,42 @@ seeded schedule.
 
 - **A manifest was parsed once for each piece that waited for it** (`make bench-link ARGS=intake`; 11 s
   before a relay's first piece). Its fetch was shared, but not its opening. Now both are.
+
+## By attacking streaming and forwarding
+
+Each was found by the simulation's `peer`, `hostile` or `crowd` tier, on the code of that moment, unless
+it says otherwise. None gave a wrong answer. All but the last two stalled a worker.
+
+- **A peer's inventions hid its own withholding** (`peer` seed 51: 52 s). A stripe asked the spares only
+  about its oldest and newest want, and a peer could make both be pieces that will never exist. The
+  worker's own wants now come first.
+- **A relay that named new black holes in every answer kept its workers for good** (`hostile` seeds 16
+  and 29). Each fresh address outranked the honest relay that the worker had just moved to. The spare
+  that was chosen now comes first for 20 s, and spares are asked at once instead of in turn.
+- **A withholding relay's workers queued for the other relay's rationed offers** (`hostile` seed 2:
+  87 s). After 8 s without a piece that the other relay holds, a worker takes a seat there.
+- **Peers that all refused kept a worker from the relays** (by reading). A refusal ended the want before
+  its rounds could reach a relay. The stripe now remembers the refusal.
+- **Black holes still cost 54 s when a keyframe was due** (`hostile` seeds 1044 and 1047), as that rule leaves
+  keyframes out. A worker none of whose spares answers now takes a seat at the relay that helped it.
+- **False offers doubled a worker's patience each time** (`hostile` seed 24). It grows only while bytes flow.
+- **Going back from a lure passed over both relays** (`hostile` seeds 41 and 48), so two liars could
+  hand a worker to and fro. This came from an earlier fix of ours. Only the feeder that is left is
+  passed over now, and after three moves the relays are asked before the peers.
+- **A withheld piece of a deleted version was awaited for 300 s** (`hostile` seed 27, `crowd` seed 128). No
+  spare had it, so none could show the feeder up. It is given up after four rounds.
+- **A joiner never fell back on a keyframe** while the head kept moving (`hostile` seeds 8, 28 and 40),
+  and a relay could send a current worker to join. It now gives peers 58 s without gain and then
+  changes relay, and decides for itself whether it is a joiner. Any stripe's feeder is a spare for a
+  gift, and a donor that is past the version says so at once, not after 10 s.
+- **Spares dropped a keyframe at their swap**, just when a worker that had been let down asked for it
+  (`peer` seed 27: 3.85 s). They keep it 5 s longer.
+- **Invented drafts opened requests without limit, and invented addresses were remembered** (by reading).
+- **`clock_jump` crashed the campaign** (seed 5003), as replies had lost their `Date`. `/healthz` has it again.
+
+Still open, all by reading:
+
+- A relay seats whatever address a worker gives. So a hostile worker can take many seats, or move another's.
+- A relay's ration of offers is shared, and one hostile worker can use it up. In a region of one row, with
+  no spare peers, its victims then wait 8 s and change relay, where it can do the same.
+- A peer that trickles a keyframe's piece is left only after 20 to 40 s.

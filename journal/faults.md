@@ -1,6 +1,6 @@
 # The fault campaign
 
-`make faults SEED=n` strikes each of 48 kinds of fault once; `ARGS="--faults 1000"` goes on. Clusters
+`make faults SEED=n` strikes each of 67 kinds of fault once; `ARGS="--faults 1000"` goes on. Clusters
 run side by side, each with TLS, three etcd members, three stores, and two regions of two relays and
 two workers, at 50 MB with a cutoff of 4 s. After each fault, or pair of faults, a cluster must
 publish again and every node must catch up. A node that dies by itself or logs a traceback is a
@@ -175,6 +175,40 @@ with the trainer's bytes. All were exact, in order, and at most 2 behind.
 | A store, each etcd member and a relay frozen in turn, for 16 to 35 s | No refusal. The fleet had each version within 5.9 s. |
 | Every process killed just after `publish`, and one store's and one region's disks deleted | `up` resumed, and the head was served and exported. |
 | Exports by number | Exact if kept, and otherwise the range that is. Version 1 was gone by version 6, as new layouts had forced two folds. |
+
+## Streaming, forwarding and ranks
+
+Nineteen kinds were added. Thirteen need rows, and run in *crowds*: one region, with 14 workers under
+one relay. `--crowds` gives every kind a crowd.
+
+| Kinds | What is done | What must hold, besides every promise |
+|---|---|---|
+| `kill_` and `freeze_trainer_in_mid_stream` | The publish is held with half its pieces sent, or all of them, until a relay has one | A killed call is recorded as failed, not in doubt, so serving it is a violation |
+| `kill_rank`, `freeze_rank` | One of three ranks, half way through its pieces | The call fails cleanly. Restarts with 3, 2 and 1 ranks each begin with a delta |
+| `staged_memory_rot` | Only the standby buffer, after the next version was hashed in it | |
+| `both_relays_lose_disks`, `many_joiners` | Also half the workers; or 9 of 14 at once | |
+| `kill_`, `freeze_` and `throttle_feeder`, `feeder_parted_from_peers` | To the worker that is forwarding most | Nobody else is excused |
+| Six more `feeder_` kinds | It is replaced by one that withholds, corrupts, trickles, refuses, offers everything, or sends a failed attempt's signed pieces | The others take two versions while it is there |
+| `slow_join`, `donor_lost` | The joiner's NIC makes the join outlast two versions, and its busiest donor is killed or frozen | It joins before anything is healed |
+
+- **A publish is held from inside the recording trainer** (`holds.py`), as no signal can be timed to hit
+  half of 85 ms. The package has no hook for it.
+- **`forwarded` checks 4 copies only before the first fault**, and by the relay's own counter. After a fault,
+  a feeder is passed over for 20 s. The 3 s for a bad peer would be a speed test here, so the simulation has it.
+- **Three more broken systems** are caught: one doesn't forward, one swaps on a draft, and one trusts what it staged.
+
+All with `--size 10MB`, on the same machine, shared:
+
+| Run | Load average | Faults | Rollouts | Violations | Seconds |
+|---|---|---|---|---|---|
+| `--seed 5004 --jobs 4`, at ecba61d | 70 to 220 | 67 | 29,163 | 0 | 248 |
+| `--seed 5005 --jobs 2`, the crowds' kinds | 40 to 85 | 13 | 9,686 | 0 | 182 |
+| `--seed 1 --jobs 2`, the same, on two cores | 14 to 40 | 13 | 9,756 | 0 | 234 |
+| `--seed 5003 --jobs 4 --crowds`, earlier | 100 to 300 | 33 | 20,242 | **41** | |
+
+The 41 were refusals within 1.1 s. At a load average near 300, etcd lost its leader though no fault had
+touched it, and the relay could read no head for over 4 s. Nothing was changed for that. The run's other crowd
+was lost to a crash of the harness, in `clock_jump`: see [bugs.md](bugs.md).
 
 ## What this doesn't show
 

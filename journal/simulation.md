@@ -64,6 +64,40 @@ The ledger was then tightened (see the review below), and the same 100,000 seeds
 | `service:200` | 0 | 34 |
 | `ambush:200` | 0 | 30 |
 
+## Crowds
+
+Three tiers run the real roles with 5 to 44 workers in one region, and 8 pieces a version.
+
+| Tier | Faults | Must hold |
+|---|---|---|
+| `crowd` | Those of `roles`, and as many of: lying or frozen feeders, false advice, mass restarts, both relays' disks lost, a trainer that dies in mid-stream | As `roles` |
+| `peer` | One worker dies, freezes, or tells one of nine kinds of lie, for good | While calm, nobody sends over 4 copies. Then no version is over 3 s later than the worst calm one |
+| `hostile` | One relay withholds and gives false advice, or half the workers lie, while a worker joins | 30 s for each version, 90 s for the joiner, and a bounded number of open requests |
+
+At first 6 of 64 `peer` schedules failed, and 15 of 32 `hostile` ones: see [bugs.md](bugs.md). Until then the
+simulation had not served the workers' routes at all, so every peer looked dead.
+
+`--seed 1000 --jobs 4`, at f1ce72c, gave:
+
+| Run | Violations |
+|---|---|
+| `peer:120` | 0. The delay was under 1 s in 99, under 2 s in 19, and under 3 s in 2 |
+| `roles:300`, `service:40`, `ambush:40` | 0 |
+| `crowd:100` | 1, the test's own: it killed a restore in place of a trainer, and never started it again |
+| `hostile:60` | 3: 42 and 54 s under black holes, and 32 s with half the workers declining |
+
+After a fix for the first two, the same `hostile:60` gave **one violation, which is open**: seed 1056, 31 s
+under a relay that withholds and invents drafts. The 32 s passed by timing alone, and can come back. So
+`make simulate` can still fail in this tier. The likely cause of both is the relays' ration of offers.
+
+Eleven more bugs were planted in the new paths. One run of `--mutations` caught all 42.
+
+**The ledger forgives one more thing.** A chunk is now hashed when it is staged, and not again at the commit
+unless that was `scrub_pause_s` ago. So a bit that rots in between is activated (`roles` seed 55), and left
+to the scrub. Just that bit is forgiven, and only if its chunk's hash is that fresh.
+
+A reply is delivered whole here, so no peer can trickle, and bandwidth delays nobody.
+
 ## Can it fail?
 
 One run of `--mutations`, just before the fix to `restore`, caught all 31 planted bugs, each on a
