@@ -2,7 +2,7 @@
 
 import re
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 from itertools import accumulate, pairwise
@@ -23,7 +23,10 @@ MAX_SPAN_BYTES = 16 << 20
 MAX_SPAN_CHUNKS = 4096
 MAX_PIECE_SPANS = 8
 MAX_PIECE_BYTES = MAX_PIECE_SPANS * MAX_SPAN_BYTES + CHUNK_BYTES
-_LEAST_DELTA_PIECES = 64  # With fewer, the stages would overlap less.
+# Each hop stores a whole piece before it forwards it, so even a small model needs many. But a
+# delta's piece must stay large beside the request that fetches it.
+_LEAST_SPANS, _LEAST_SPAN_BYTES = 128, CHUNK_BYTES // 2
+_LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES = 64, 2 * CHUNK_BYTES
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -109,7 +112,7 @@ def decode_piece(data: bytes | memoryview) -> Piece:
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
     _, version, fence, nonce, index, folded, first, count = _HEADER.unpack_from(body)
     table_end = _HEADER.size + 4 * count
-    if folded > 1 or count > MAX_PIECE_SPANS * MAX_SPAN_CHUNKS or table_end > len(body):
+    if folded > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
         raise Corrupt("a piece has a malformed header")
     sizes = struct.unpack_from(f"<{count}I", body, _HEADER.size)
     edges = list(accumulate(sizes, initial=table_end))
@@ -121,16 +124,9 @@ def decode_piece(data: bytes | memoryview) -> Piece:
 
 
 def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
-    """A small model gets smaller spans, so that stages still overlap."""
-    limit_bytes = min(MAX_SPAN_BYTES, max(2 * CHUNK_BYTES, layout.size_bytes // 32))
-    start, stop, _ = within.indices(layout.chunk_count)
-    edges, size_bytes = [start], 0
-    for chunk in layout.chunks[within]:
-        size_bytes += chunk.size_bytes
-        if size_bytes > limit_bytes or chunk.index - edges[-1] == MAX_SPAN_CHUNKS:
-            edges.append(chunk.index)
-            size_bytes = chunk.size_bytes
-    return [range(a, b) for a, b in pairwise([*edges, stop]) if a < b]
+    limit_bytes = min(max(layout.size_bytes // _LEAST_SPANS, _LEAST_SPAN_BYTES), MAX_SPAN_BYTES)
+    chunks = (range(index, index + 1) for index in range(layout.chunk_count)[within])
+    return _join(layout, chunks, limit_bytes, MAX_SPAN_CHUNKS)
 
 
 @lru_cache(maxsize=4)
@@ -138,9 +134,19 @@ def all_spans(layout: Layout) -> list[range]:
     return plan_spans(layout)
 
 
-def plan_delta_pieces(layout: Layout, within: slice = slice(None)) -> list[range]:
-    spans = plan_spans(layout, within)
-    count = layout.size_bytes // (_LEAST_DELTA_PIECES * MAX_SPAN_BYTES)
-    count = min(max(count, 1), MAX_PIECE_SPANS)
-    groups = (spans[start : start + count] for start in range(0, len(spans), count))
-    return [range(group[0].start, group[-1].stop) for group in groups]
+def plan_delta_pieces(layout: Layout) -> list[range]:
+    limit_bytes = max(layout.size_bytes // _LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES)
+    limit_bytes = min(limit_bytes, MAX_PIECE_SPANS * MAX_SPAN_BYTES)
+    return _join(layout, all_spans(layout), limit_bytes, MAX_SPAN_CHUNKS)
+
+
+def _join(layout: Layout, runs: Iterable[range], limit_bytes: int, most_chunks: int) -> list[range]:
+    """Joins each run to the one before it, as long as the two stay within the limits."""
+    joined: list[range] = []
+    for run in runs:
+        both = range(joined[-1].start if joined else run.start, run.stop)
+        if joined and len(both) <= most_chunks and layout.span_bytes(both) <= limit_bytes:
+            joined[-1] = both
+        else:
+            joined.append(run)
+    return joined

@@ -10,7 +10,7 @@ from weightrelay.protocol.heads import HeadQuery
 
 # A worker whose feeders have failed may take a stripe from the relay. If a whole slow fleet did,
 # the relay would be swamped: so a few may at once, and then one whenever the relay has been idle.
-_OFFERS = 6
+_OFFERS = 4
 _OFFERS_REGAINED_S = 30.0
 _IDLE_S = 1.0
 

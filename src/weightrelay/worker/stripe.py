@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from itertools import filterfalse
 from typing import TypeVar
 
-from weightrelay.codec.piece import Item, attempt_of
+from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Declined, Missing, WeightRelayError
 from weightrelay.io.client import Client, Sources, summarize
 from weightrelay.io.remote import offer_path
@@ -64,6 +64,7 @@ class Stripe:
         self._passed_over_until_s: dict[str, float] = {}
         self._chosen = ""  # the spare that it moved to, which comes first whatever the relay says
         self._chosen_until_s = 0.0
+        self._lent_for = Attempt(0, 0, 0)
         self._waited_s = 0.0
         self._held_by: dict[str, float] = {}  # since when each other relay has had what didn't come
         self._was_refused = False  # A refusal ends a want before its rounds can reach a relay.
@@ -141,8 +142,12 @@ class Stripe:
 
     def _feeders(self, want: Want) -> list[str]:
         feeders = [*self._peers(want), *([] if want.peers_only else self._relays.addresses)]
-        chosen = self._chosen if now_s() < self._chosen_until_s else None
-        return sorted(feeders, key=lambda feeder: (self._passed_over_s(feeder), feeder != chosen))
+        relays, chosen = self._relays.addresses, self._chosen
+        # A relay lends its help for one version. Otherwise a few slow moments would add up.
+        is_spent = chosen in relays and want.is_newest and attempt_of(want.item) > self._lent_for
+        if is_spent or now_s() >= self._chosen_until_s or self._passed_over_s(chosen):
+            chosen = ""
+        return sorted(feeders, key=lambda f: (f != chosen, f in relays, self._passed_over_s(f)))
 
     def _patience_s(self, want: Want) -> float:
         """It grows with each move, so that some transfer ends. False offers mustn't add to it."""
@@ -171,6 +176,7 @@ class Stripe:
                 spare = spare or await self._first_to_offer([relay], want)
         if spare:
             want.moves, want.left = want.moves + 1, feeder
+            self._lent_for = attempt_of(want.item)
             self._move(feeder, spare)
             if are_silent and self._client.is_quiet(feeder):
                 self._relays.prefer(spare)  # Nobody that its own relay named has answered.
@@ -178,7 +184,8 @@ class Stripe:
             want.request.cancel()  # No spare will ever show that the feeder is withholding it.
 
     def _move(self, feeder: str, spare: str) -> None:
-        self._pass_over(feeder)
+        if spare not in self._relays.addresses:
+            self._pass_over(feeder)
         self._passed_over_until_s.pop(spare, None)
         self._chosen, self._chosen_until_s = spare, now_s() + _PASSED_OVER_S
         for want in self._wants.values():
