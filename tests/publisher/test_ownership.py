@@ -99,7 +99,7 @@ def test_replicas_share_the_work_and_make_up_for_a_busy_rank() -> None:
 
 def test_the_order_takes_turns_between_ranks() -> None:
     plan = make_plan([[rows(512 * rank, 512 * (rank + 1), 1024, width=MIB)] for rank in (0, 1)])
-    assert plan.order[:4] == [0, 32, 1, 33]
+    assert plan.order[:4] == [0, 64, 1, 65]
 
 
 def test_only_the_smaller_side_of_an_edge_travels() -> None:

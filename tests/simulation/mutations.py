@@ -101,7 +101,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a peer's inventions hide a delay", "peer", "worker/stripe.py",
      " if w.item in self._own]", "]"),
     ("a relay's advice overrides a worker's choice", "hostile", "worker/stripe.py",
-     "if now_s() < self._chosen_until_s else", "if False else"),
+     "if holds and now_s() < self._chosen_until_s else", "if False else"),
     ("a worker never changes its relay", "hostile", "worker/stripe.py",
      "self._relays.prefer(relay)", "pass"),
     ("what has been deleted is awaited for ever", "hostile", "worker/stripe.py",

@@ -14,7 +14,6 @@ import msgspec
 from weightrelay.codec import envelope, packing
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
-    MAX_PIECE_SPANS,
     MAX_SPAN_CHUNKS,
     Attempt,
     all_spans,

@@ -145,8 +145,8 @@ class Stripe:
         relays, chosen = self._relays.addresses, self._chosen
         # A relay lends its help for one version. Otherwise a few slow moments would add up.
         is_spent = chosen in relays and want.is_newest and attempt_of(want.item) > self._lent_for
-        if is_spent or now_s() >= self._chosen_until_s or self._passed_over_s(chosen):
-            chosen = ""
+        holds = not (is_spent or self._passed_over_s(chosen))
+        chosen = chosen if holds and now_s() < self._chosen_until_s else ""
         return sorted(feeders, key=lambda f: (f != chosen, f in relays, self._passed_over_s(f)))
 
     def _patience_s(self, want: Want) -> float:
@@ -180,6 +180,8 @@ class Stripe:
             self._move(feeder, spare)
             if are_silent and self._client.is_quiet(feeder):
                 self._relays.prefer(spare)  # Nobody that its own relay named has answered.
+            elif spare in self._relays.addresses[1:] and not want.bulk:
+                self._relays.prefer(spare)  # A seat there costs it nothing, and a loan does.
         elif want.request and want.is_hopeless:
             want.request.cancel()  # No spare will ever show that the feeder is withholding it.
 
