@@ -129,8 +129,9 @@ class Seating:
         return Guide(feeders, seeded=bench is self._joiners and self.has_current)
 
     def _top_rows(self, bench: _Bench) -> int:
-        """A row of joiners hangs from each current row. With none, they hang from the relay."""
-        return (bench is self._joiners and self._current.row_count) or TOP_ROWS
+        """A row of joiners hangs from each current row. With none, one row hangs from the relay,
+        which would take twice as long to send a keyframe to two."""
+        return max(1, self._current.row_count) if bench is self._joiners else TOP_ROWS
 
     def _above(self, row: _Row) -> _Row | None:
         top_rows = self._top_rows(row.bench)
