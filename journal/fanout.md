@@ -3,6 +3,20 @@
 Two relays can't send 300 copies, so workers pass pieces on. We chose striped trees
 (`protocol/fanout.py`).
 
+## The design, and what was turned down on paper
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| Who knows the members? | Each relay seats whoever polls it for the head. The two relays need not agree, and nothing crosses the link. | A roster in etcd: 900 leases over the links. Ranks by hash: one joiner shifts everyone's parents. |
+| What shape? | Rows of four, as the nodes of a tree. A seat keeps its feeders as the fleet grows. | Rotating one order for each stripe, which depends on the fleet's size. |
+| Push or pull? | Pull, through: a feeder fetches what it is asked for. A pinned or lagging worker then holds up nobody. | Push, which needs a way to repair as well. |
+| When to leave a feeder? | After a second of waiting, if a spare has *had the piece for half a second*. | A timeout: while streaming, the piece may not exist yet. Asking two at once: doubles the traffic just when it is slow. |
+| Where do joiners get the weights? | From current workers' buffers, coded on demand. | The relay's keyframe: 15 joiners a step would be 1.4 TB from two relays. |
+
+Wrong at first: any worker that had waited could turn to a relay and stay for 20 s. Low rows rightly
+wait that long, so a relay sent 5.7 copies under churn. Its help is now rationed, asked for last, and
+good for one version.
+
 ## The comparison
 
 Striped trees beat one tree when a peer fails or the region is large. They are not the quickest: an

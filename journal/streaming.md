@@ -1,0 +1,65 @@
+# Streaming: from the sum of the stages to the slowest
+
+**Problem.** Each stage waited for the one before it. On `standin` the commit came at 3.35 s, the last
+piece reached the relays at 5.3 to 6.4 s, and the last worker served at 6.9 s, though no stage alone
+took more than 3.5 s ([peers.md](peers.md) has the breakdown).
+
+## What a worker may do before the commit
+
+| Option | Verdict |
+|---|---|
+| A signed preface to the manifest, with the layout and the pieces | A second signed format, and a second path that could be wrong about what is served. |
+| **An unsigned hint, and guess** | Chosen. The worker decodes signed pieces against what it serves, and notes the hashes of what came out. The commit compares those with the manifest. |
+
+The guess needs no trust: the standby buffer was already keyed by hash, so a failed attempt, a lying
+relay or a rotten base only leave chunks that don't match, and those are built the old way. The price
+is that a changed layout, and a keyframe, are streamed only as far as the relays.
+
+A draft never revokes a pin. If a long rollout still holds the standby buffer, that worker stages
+late or not at all, and goes on forwarding.
+
+## How a relay learns that a piece exists
+
+| Option | After the last piece is stored | Verdict |
+|---|---|---|
+| Ask for every piece at once, and let the store hold the request | half a round trip | A held request looks like a slow link or a withholding sibling, and both the window and the patience rest on telling those apart. |
+| **A store says which pieces it has, and the relay then asks** | 1.5 to 2.5 round trips | Chosen. The read of the head takes 1.5 anyway, so the loss is about 0.15 s at 150 ms. |
+
+Inside a region requests *are* held, at the relay's door and down the rows, since 150 workers can't each
+be told of each piece. That is why a worker judges its feeder by its spares and not by a timeout.
+
+## Pieces were too small
+
+With streaming in place, the simulator put 140 GB at 34 s. Nothing was short but the event loops: a
+piece cost a relay 1.4 ms to fetch and 1 ms for each copy, two thirds of it by the request and not by
+the byte, and there were 8,354 pieces of 180 KB.
+
+| Option | Verdict |
+|---|---|
+| Several pieces in one request | Framing at every hop, and each piece still has its own signature, file and fsync. |
+| Larger pieces throughout | A keyframe's would be 85 MB, in the memory of every store and relay. |
+| Cut a piece when it reaches 2 MB | Nobody could name the next piece before it exists. |
+| **Deltas get up to eight spans to a piece; keyframes keep one** | Chosen. 1,045 pieces at 140 GB. Threads still work a span at a time, side by side on one piece. |
+
+`slice` (`make bench-fleet PROFILE=slice ARGS="--versions 5 --rest 5.5"`), old and new in turn on an
+otherwise idle 32-core EPYC. The median and the worst of four versions:
+
+| | Time-to-fleet, s | A relay's CPU for a version, s |
+|---|---|---|
+| 433 pieces (eeb1156) | 2.5 (4.5), 2.36 (2.80), 2.58 (3.49) | 1.70, 2.09 |
+| 73 pieces (a10e2f4) | 1.7 (1.8), 1.64 (1.98), 1.80 (1.87) | 0.78, 0.84 |
+
+The first run of each was cut off after its last version, so its figures are from the log. The
+simulator's 140 GB fell to 16 s. It costs something elsewhere: a fold reads each delta's piece once for
+every span in it, and a delta in which nearly everything changed has pieces of 60 MB.
+
+Small models had the opposite trouble. A hop stores a whole piece before it forwards it, and 28 MB made
+only 17 for a keyframe, each 2 s on its NIC. Spans are now a 128th of the model.
+
+## Hashing twice
+
+A chunk that was hashed more than `scrub_pause_s` before the swap is hashed again, as nothing scrubs
+the standby buffer. With streaming, a build lasts as long as the trainer's coding, and at 140 GB that
+would put a second pass over much of the model after the commit. So the allowance grows by 0.2 s for
+each GB. That widens the window in which rot goes unseen from 10 s to 38 s, beside a scrub that takes
+minutes at that size.
