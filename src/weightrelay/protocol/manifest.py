@@ -128,8 +128,7 @@ class Manifest:
         if len(self.chunk_hashes) != count * HASH_BYTES or covered != count:
             raise Corrupt("malformed manifest: its chunks do not match its layout")
         if not all(
-            0 < piece.chunk_count <= MAX_SPAN_CHUNKS
-            and 0 < piece.size_bytes <= MAX_PIECE_BYTES
+            0 < piece.chunk_count <= MAX_SPAN_CHUNKS and 0 < piece.size_bytes <= MAX_PIECE_BYTES
             for piece in self.pieces
         ) or any(self.layout.span_bytes(chunks) > MAX_PIECE_BYTES for chunks in self.piece_chunks):
             raise Corrupt("malformed manifest: a piece is empty or too large")
