@@ -25,7 +25,7 @@ _PATIENCE_S = 1.0
 _BULK_PATIENCE_S = 20.0  # while bytes are flowing: leaving would waste those of a large piece
 _PASSED_OVER_S = 20.0
 _OFFER_TIMEOUT_S = 1.0
-_CHANGE_RELAY_S = 8.0
+_INSIST_S = 5.0
 _ROUNDS_IF_EXPIRED = 3
 _LURES = 3
 
@@ -66,7 +66,7 @@ class Stripe:
         self._chosen_until_s = 0.0
         self._lent_for = Attempt(0, 0, 0)
         self._waited_s = 0.0
-        self._held_by: dict[str, float] = {}  # since when each other relay has had what didn't come
+        self._held_by: dict[str, float] = {}  # since when each relay has had what didn't come
         self._was_refused = False  # A refusal ends a want before its rounds can reach a relay.
         self._changes = Changes()
 
@@ -211,18 +211,16 @@ class Stripe:
             await self._client.request(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S, control=True)
         except WeightRelayError as error:
             want.spares_lack_it |= isinstance(error, Missing)
-            if isinstance(error, Declined) and spare in self._relays.addresses[1:]:
-                self._note_held_by(spare, want)
-            return None
+            is_held = isinstance(error, Declined) and spare in self._relays.addresses
+            return spare if is_held and self._must_insist(spare, want) else None
         return spare
 
-    def _note_held_by(self, relay: str, want: Want) -> None:
-        """It has no help to spare. But it can give a seat, if this worker's own relay is lying."""
+    def _must_insist(self, relay: str, want: Want) -> bool:
+        """It has the piece, and no help to spare. But a worker to which nothing has come for this
+        long has no honest feeder, and the 30 s matter more than the relay's ration."""
         held_at_s = self._held_by.setdefault(relay, now_s())
         silent = want.feeder in self._relays.addresses or self._client.is_quiet(want.feeder)
-        if silent and not want.bulk and now_s() - held_at_s > _CHANGE_RELAY_S:
-            self._held_by = {}
-            self._relays.prefer(relay)
+        return silent and not want.bulk and now_s() - held_at_s > _INSIST_S
 
     def _pass_over(self, feeder: str) -> None:
         ends_s = self._passed_over_until_s
