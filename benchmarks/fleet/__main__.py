@@ -32,7 +32,11 @@ T = TypeVar("T")
 UNSHAPED_CONTROL = "workers' reads of the head, and offers, are unshaped; links shape everything"
 WORKER_OWN_BYTES = 65_000_000  # beside its two buffers
 # glibc would keep what a keyframe's pieces once needed: 20 MB a worker, and so 18 GB for 900.
-FRUGAL_MALLOC = {"MALLOC_MMAP_THRESHOLD_": "131072", "MALLOC_TRIM_THRESHOLD_": "262144"}
+FRUGAL_MALLOC = {
+    "MALLOC_MMAP_THRESHOLD_": "131072",
+    "MALLOC_TRIM_THRESHOLD_": "262144",
+    "MALLOC_ARENA_MAX": "1",
+}
 
 
 def main(

@@ -78,7 +78,9 @@ class Load:
         self._stack.close()
 
     def expect(self, version: int, weights: SharedWeights) -> None:
-        tokens = {p: list(islice(generate(weights.data, p), LONG_TOKENS)) for p in self._prompts}
+        tokens = {
+            p: list(islice(generate(weights.data.data, p), LONG_TOKENS)) for p in self._prompts
+        }
         self.truths[version] = Truth(weights.hash(), tokens)
 
     def check_running(self) -> None:

@@ -52,7 +52,7 @@ class Trainer:
             assert data == self.history[version].tobytes()
 
     def expected_tokens(self, version: int, prompt: str, count: int) -> list[int]:
-        return list(islice(generate(self.history[version], prompt), count))
+        return list(islice(generate(self.history[version].data, prompt), count))
 
 
 Train = Callable[..., Trainer]

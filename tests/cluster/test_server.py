@@ -1,9 +1,11 @@
 import asyncio
 import socket
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
+from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import split_address
 from weightrelay.io.transport import report_loop_error
@@ -63,3 +65,12 @@ def test_nor_is_one_that_hangs_up_during_the_handshake(launch: Launch) -> None:
                     pass
     local.stop("store-1")
     assert "handshake" not in local.log_path("store-1").read_text()
+
+
+def test_tls_needs_no_room_for_temporary_files(
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
+) -> None:
+    local = launch()
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "nowhere"))
+    trainer = train(local)
+    trainer.assert_served(trainer.publish().number)

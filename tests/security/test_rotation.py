@@ -60,7 +60,7 @@ class Traffic:
     def assert_all_were_served(self) -> None:
         assert [reply.body for reply in self.replies if reply.status != 200] == []
         for reply in self.replies:
-            tokens = list(islice(generate(self.history[reply.json["version"]], "hi"), 4))
+            tokens = list(islice(generate(self.history[reply.json["version"]].data, "hi"), 4))
             assert reply.json["tokens"] == tokens
 
 

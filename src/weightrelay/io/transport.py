@@ -1,18 +1,22 @@
 """TCP and TLS under every connection: aiofastnet, which costs far less than asyncio's own.
 
-Two of its faults (in 1.2) are stepped round here. It crashes on an SNI callback, so callers are
+Three of its faults (in 1.2) are stepped round here. It crashes on an SNI callback, so callers are
 accepted one by one, each with the credentials of the moment. And what it has received but not yet
 decrypted when reading is paused stays there until more arrives, so it never receives more at once
-than it hands over at once.
+than it hands over at once. It reads each peer's certificate by way of a temporary file, so it is
+given files in memory: or a node whose disk was full could reach nobody.
 """
 
 import asyncio
 import contextlib
+import importlib
 import os
 import socket
 import ssl
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
+from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import aiofastnet
@@ -30,6 +34,20 @@ _KEEPALIVE_S = 8
 _RECEIVE_BYTES = 224 << 10  # With one record left over from before, still under 256 KiB.
 # What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
 _UNSENT_BYTES = 2 << 20
+
+
+@contextlib.contextmanager
+def _file_in_memory(**_: object) -> Iterator[SimpleNamespace]:
+    """It stays open until it is "unlinked"."""
+    fd = os.memfd_create("certificate")
+    yield SimpleNamespace(name=f"/proc/self/fd/{fd}", write=lambda pem: os.write(fd, pem.encode()))
+
+
+with contextlib.suppress(ImportError):  # Then it goes through the `ssl` module, and needs no file.
+    vars(importlib.import_module("aiofastnet.ssl_engine_direct")).update(
+        tempfile=SimpleNamespace(NamedTemporaryFile=_file_in_memory),
+        os=SimpleNamespace(**vars(os) | {"unlink": lambda path: os.close(int(Path(path).name))}),
+    )
 
 
 def take_over_connections() -> None:

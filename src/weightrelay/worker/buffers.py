@@ -13,8 +13,6 @@ import secrets
 from collections.abc import Callable
 from pathlib import Path
 
-import numpy as np
-
 from weightrelay.config import Settings
 from weightrelay.errors import NoSpace
 from weightrelay.io.tasks import Changes, in_thread, now_s
@@ -183,11 +181,12 @@ class Buffers:
 
 
 def _allocate(path: Path, size_bytes: int) -> mmap.mmap:
-    """Takes every page now: a mapped page that can't be had later kills the process."""
+    """Takes and maps every page now. One that can't be had later kills the process, and no version
+    should pay for the faults."""
     fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o640)
     try:
         os.posix_fallocate(fd, 0, size_bytes)
-        mapped = mmap.mmap(fd, size_bytes)
+        return mmap.mmap(fd, size_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE)
     except OSError as error:
         path.unlink()
         if error.errno not in (errno.ENOSPC, errno.ENOMEM):
@@ -198,5 +197,3 @@ def _allocate(path: Path, size_bytes: int) -> mmap.mmap:
         ) from None
     finally:
         os.close(fd)
-    np.frombuffer(mapped, np.uint8)[:: mmap.PAGESIZE] = 0  # so that no version pays for the faults
-    return mapped

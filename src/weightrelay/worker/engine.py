@@ -5,26 +5,32 @@ client that has a version's bits can recompute an answer, and so catch a wrong t
 docs/rollouts.md specifies it.
 """
 
+import struct
 from collections.abc import Iterator
 
-import numpy as np
-import numpy.typing as npt
 from blake3 import blake3
 
 _WINDOWS = 128
 _WINDOW_BYTES = 128
+_DRAWS = struct.Struct(f"<{_WINDOWS}Q")
 
 
-def generate(data: npt.NDArray[np.uint8], prompt: str) -> Iterator[int]:
+def generate(data: memoryview, prompt: str) -> Iterator[int]:
     """Endless. `data` is every tensor, end to end, in the layout's order."""
     size = len(data)
     stride = max(1, -(-size // _WINDOWS))
-    stripes = np.arange(_WINDOWS, dtype=np.uint64) * np.uint64(stride)
-    window = np.arange(_WINDOW_BYTES, dtype=np.int64)
+    last_start = size - _WINDOW_BYTES
     state = blake3(prompt.encode()).digest()
     while True:
-        draws = np.frombuffer(blake3(state).digest(8 * _WINDOWS), "<u8")
-        starts = (stripes + draws % np.uint64(stride)).astype(np.int64)
-        sample = data.take(starts[:, None] + window, mode="wrap").tobytes() if size else b""
-        state = blake3(state + sample).digest()
+        draws = _DRAWS.unpack(blake3(state).digest(_DRAWS.size)) if size else ()
+        starts = [stripe * stride + draw % stride for stripe, draw in enumerate(draws)]
+        windows = [
+            data[at : at + _WINDOW_BYTES] if at <= last_start else _wrapped(data, at)
+            for at in starts
+        ]
+        state = blake3(b"".join([state, *windows])).digest()
         yield int.from_bytes(state[:4], "little")
+
+
+def _wrapped(data: memoryview, start: int) -> bytes:
+    return bytes(data[at % len(data)] for at in range(start, start + _WINDOW_BYTES))

@@ -5,7 +5,6 @@ import contextlib
 from typing import Annotated
 
 import msgspec
-import numpy as np
 from aiohttp import web
 
 from weightrelay.errors import Corrupt, Stale, Unavailable
@@ -56,7 +55,7 @@ class Rollouts:
 
 async def _generate(pin: Pin, rollout: Rollout) -> list[int]:
     """A token is made without yielding the event loop, so a revocation falls between two."""
-    engine = generate(np.asarray(pin.buffer.data), rollout.prompt)
+    engine = generate(pin.buffer.data, rollout.prompt)
     tokens: list[int] = []
     while len(tokens) < rollout.max_tokens and not pin.revoked.is_set():
         tokens.append(next(engine))
