@@ -1,0 +1,12 @@
+"""Time-to-fleet on separate machines, which you start and shape. See journal/separate-machines.md.
+
+Start the nodes of a cluster from `weightrelay init`, then:
+
+    clock   on one machine of the region
+    count   beside each store and relay
+    watch   beside each worker
+    train   on the trainer's machine
+
+Each writes a record, and none speaks to another except to read the clock. Gather the records in one
+folder and `report`. To compare sizes of fleet, start or stop workers while the trainer goes on.
+"""
