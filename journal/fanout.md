@@ -179,9 +179,10 @@ all of `results/`.
 | fleet900, one region, three runs | 8 | 3.6 to 3.9 | 3.0 | -18 to -23% |
 | the same, two runs | 40; 48 | 3.8; 4.1 | 4.2; 4.2 | +10%; +1% |
 | the same, with churn and its joiners | 150 | 7.8 | 5.5 | -29% |
+| [Separate machines](separate-machines.md), 700 MB | 10; 100; 300 | 2.2; 2.8; 3.4 | 2.6; 2.8; 3.0 | +18%; -3%; -12% |
 
-So for our design it is mostly too quick, by up to 29%. These runs were short of cores, and in all
-of them NICs were the limit. None checks the case where loops are, as at 140 GB. Nor can it show the
+So for our design it is mostly too quick, by up to 29%. All but the last were short of cores,
+and in all of them NICs were the limit. None checks the case where loops are, as at 140 GB. Nor can it show the
 storms of TLS handshakes that real relays have met once their answers came late.
 
 ### What gives way

@@ -1,4 +1,6 @@
-# Power loss, a lost machine and partitions, on separate machines
+# On separate machines
+
+## Power loss, a lost machine and partitions
 
 Killing a process leaves its page cache, so no test on one machine can show that we fsync.
 
@@ -25,3 +27,70 @@ power again. Their pieces came back damaged, and the export failed.
 machine destroyed, and a region cut off for 17 s. All 27 exports were right, and 96 versions and 12,047
 rollouts broke no promise. Two of the six workers' histories were not collected before the machines
 were released. Nothing is known of those two, and the checker reports them as not converged.
+
+## 300 workers against 10
+
+The aim is that 300 take at most 1.5 times as long as 10. **They took 1.52 times as long: a narrow
+miss.** Resampling the versions gives 1.36 to 1.59 (95%), so this one run can't tell it from 1.5.
+
+**Set-up**, at e78d0cc, with `python -m benchmarks.machines` and seed 2033975714.
+
+- 306 virtual machines (AMD EPYC): a trainer with 4 cores, three with 2 that each ran a store and an
+  etcd member, two relays with 2, and 300 workers with one. TLS, and the default settings.
+- 1/200 of the job: 700 MB, 3% changed, so deltas of 8.0 MB in 44 pieces, one every 9 s. The link had
+  50 Mbit/s and a round trip of 90 ms. NICs had 125 Mbit/s, or 500 at the trainer and the stores.
+  Control traffic was shaped too. Cores don't scale that far, so this tests the network, not the codec.
+- The first keyframe spread before the limits were set. We ran 300 workers, then took machines away to
+  leave 100, then 10. The first five deltas and the four after each change are left out below.
+- A client on each worker's machine sent about 19 short rollouts a second, and no long ones. A time
+  runs from the call of `publish` to the first answer from that version, so it is up to 50 ms late.
+  Clocks differed by up to 78 ms. They were corrected to a relay's, within 2 ms for workers and
+  46 ms for the trainer.
+- Traffic went through tunnels that use the machines' own cores, in packets of up to 60 kB. Such
+  machines can differ in speed by a factor of two. On a smaller cluster with the same limits, plain
+  TCP got 47 Mbit/s of the link and 124 of a NIC.
+
+| Workers | 10 | 100 | 300 |
+|---|---|---|---|
+| Versions | 16 | 10 | 16 |
+| **Time-to-fleet**, median; worst | **2.26**; 2.74 s | **2.86**; 3.20 s | **3.44**; 4.82 s |
+| Each worker, median; 99th percentile | 2.21; 2.74 s | 2.47; 3.04 s | 2.90; 4.41 s |
+| The first worker, median | 2.16 s | 2.24 s | 2.61 s |
+| Median by rows from the relay | 2.21 | 2.40, 2.46, 2.53 | 2.74, 2.85, 2.89, 2.98 |
+| Copies from the busier relay, median; worst | 2.5; 2.8 | 2.5; 3.0 | 2.8; **4.3** |
+| Copies over the link, headers not counted | 1.00 | 1.00 | 1.00 |
+| Requests over the link, each version | 73 | 74 | 71 |
+| The busier relay's CPU, each version | 0.7 s | 0.8 s | 1.0 s |
+
+Over the whole run, 1.8 million rollouts were answered, and none was wrong. After version 1, none was
+refused. Each worker's whole buffer was also hashed, apart from the system's own hashes, at every
+version in the table; all 10,159 such checks in the run matched the trainer's.
+
+**Where the extra 1.2 s goes.** Depth costs only 0.08 s a row.
+
+| | |
+|---|---|
+| The top rows are later than all of 10 workers | 0.5 s |
+| The three rows beneath them | 0.2 s |
+| The last of 300 is later than the typical one in the lowest row | 0.4 s |
+
+News of the commit was no later (0.75 s against 0.80). But pieces reached the relays later: after 2 s
+they had 81% of a delta, against 97%. We don't know why. A relay sends 2.5 copies through a NIC 2.5
+times as fast as the link, so whatever else it sends may delay its own requests. But 300 also ran
+first, while relays may still have been learning the link, and the shaping may be less exact with
+so many machines. The five deltas left out at the start took 3.6 s at the median.
+
+**Relay copies passed 4** in two healthy versions of the 16, and in four after faults, at worst 4.5.
+Up to 24 workers were drawing on a relay, where the rows account for 16. A relay's help has been
+rationed more tightly since, which this run doesn't test.
+
+| Fault | Time-to-fleet for the others |
+|---|---|
+| At 300, three workers of the top rows frozen in turn, 0 to 0.9 s into a version | 3.2, 4.1 and 4.2 s |
+| 200 of the 300 machines destroyed at once | 8.9 s, then 3.6 |
+| 90 of the remaining 100 likewise | 2.9 s at worst |
+
+**The simulator** (`make bench-fanout ARGS="check REPORT"`) gives 2.6, 2.8 and 3.0 s: off by +18%, -3%
+and -12%. It has 300 take 1.14 times as long as 10, so it understates what size costs.
+
+An earlier cluster, at f1ce72c, took 2.35 s with 10 workers and 2.68 s with 30, over 8 versions each.

@@ -10,14 +10,20 @@ from pathlib import Path
 from benchmarks.alternatives.shapes import Shape
 from benchmarks.fanout import real
 from benchmarks.fanout.designs import Rows
-from benchmarks.fanout.jobs import AHEAD, APPLY_BYTES_PER_S, ENCODE_BYTES_PER_S, Costs, scaled
+from benchmarks.fanout.jobs import AHEAD, APPLY_BYTES_PER_S, ENCODE_BYTES_PER_S, Costs, Job, scaled
 from benchmarks.fanout.studies import Case, Figures, run_case
+from benchmarks.machines.watcher import ROLLOUT_EVERY_S
 
 
 def check(path: Path, costs: Costs) -> list[Figures]:
-    """Reads a result of `benchmarks.fleet`, or one of this benchmark's own."""
+    """Reads a result of `benchmarks.fleet` or `benchmarks.machines`, or this benchmark's own."""
     result = json.loads(path.read_text())
-    cases = _fleet_run(result) if "profile" in result else _own_runs(result.get("real", []))
+    if "profile" in result:
+        cases = _fleet_run(result)
+    elif "phases" in result:
+        cases = _machines_run(result)
+    else:
+        cases = _own_runs(result.get("real", []))
     rows = []
     for case in cases:
         simulated_s = run_case(replace(case, job=replace(case.job, costs=costs)))["time_to_fleet_s"]
@@ -58,6 +64,23 @@ def _fleet_run(result: Figures) -> Iterator[Case]:
         "real_s": result["time_to_fleet_s"]["median"] - late_s,
     }
     yield Case(labels, job)
+
+
+def _machines_run(result: Figures) -> Iterator[Case]:
+    """Takes each worker to have one core, and the rates to be scaled with the model."""
+    for phase in result["phases"]:
+        model_bytes, versions = phase["model_bytes"], phase["versions"]
+        publish_s = statistics.median(version["publish_s"] for version in versions)
+        job = replace(
+            scaled(model_bytes, publish_s - Job.commit_s, model_bytes / APPLY_BYTES_PER_S),
+            delta_bytes=statistics.median(version["size_bytes"] for version in versions),
+            workers=(phase["workers"],),
+            round_trips_s=(result["round_trip_s"],),
+            window=1 + AHEAD,
+        )
+        labels = {"run": "separate machines", "workers": phase["workers"], "shared_cores": False}
+        labels["real_s"] = phase["time_to_fleet_s"]["median"] - ROLLOUT_EVERY_S / 2
+        yield Case(labels, job)
 
 
 def _own_runs(runs: list[Figures]) -> Iterator[Case]:

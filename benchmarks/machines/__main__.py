@@ -67,6 +67,7 @@ def report(
             help="As 300:4-12, for the first 300 workers and those versions. One must follow."
         ),
     ],
+    round_trip_s: Annotated[float, Option(help="The link's, for the simulator's check.")] = 0.09,
     without: Annotated[list[str] | None, Option(help="A worker that was made to fail.")] = None,
 ) -> None:
     """Prints each phase's figures as JSON, and fails if any answer or buffer was wrong."""
@@ -76,7 +77,7 @@ def report(
         size, first, last = map(int, phase.replace(":", "-").split("-"))
         workers = [w.name for w in cluster.workers[:size] if w.name not in (without or [])]
         figures.append(run.phase(workers, range(first, last + 1)))
-    print(json.dumps({"phases": figures}, indent=2))
+    print(json.dumps({"round_trip_s": round_trip_s, "phases": figures}, indent=2))
     if any(phase["wrong_answers"] or phase["wrong_buffers"] for phase in figures):
         raise typer.Exit(1)
 

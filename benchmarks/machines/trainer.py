@@ -16,7 +16,7 @@ def train(config: Path, synth: Synth, rest_s: float, clock: str, record: Path) -
         for step in count():
             changed = synth.step() if step else None
             digest, offset = digest_of(synth.tensors), read_offset(clock)
-            tokens = {p: list(islice(generate(synth.data, p), TOKENS)) for p in PROMPTS}
+            tokens = {p: list(islice(generate(synth.data.data, p), TOKENS)) for p in PROMPTS}
             called_at = time.time()
             v = publisher.publish(synth.tensors, step=step)
             what = (v.number, v.hash, digest, tokens, v.raw_bytes, v.size_bytes, changed)

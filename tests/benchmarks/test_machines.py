@@ -1,0 +1,47 @@
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from benchmarks.machines.records import Answered, Checked, Counted, Offset, Published, Record
+from benchmarks.machines.report import Figures, Run
+from weightrelay.config import Cluster, RegionNode
+
+RELAY = RegionNode(name="relay", address="relay:1", region="eu")
+CLUSTER = Cluster(cluster="apart", etcd=[], stores=[], relays=[RELAY])
+TRUE_CLOCK = Offset(0.0, 0.0)
+PUBLISHED = Published(2, "hash", "digest", {"hi": [7]}, 10_000, 100, 0.03, 10.0, 10.5, TRUE_CLOCK)
+ANSWER = Answered("top", 12.0, "hi", 2, "hash", [7])
+CHECK = Checked("top", 2, "digest", TRUE_CLOCK, {}, {"relay": 100})
+
+
+def phase(workers: list[str], *records: Record) -> Figures:
+    totals = dict.fromkeys(("sent_bytes", "link_bytes", "cpu_s"), 0.0)
+    around: list[Record] = [
+        Counted("relay", 0.0, totals),
+        PUBLISHED,
+        replace(PUBLISHED, version=3, called_at=20.0),
+    ]
+    return Run(CLUSTER, [*around, *records]).phase(workers, range(2, 3))
+
+
+def test_the_fleet_is_as_late_as_its_last_worker_by_the_common_clock() -> None:
+    behind = Checked("low", 2, "digest", Offset(5.0, 0.0), {}, {"top": 100})
+    figures = phase(["top", "low"], ANSWER, CHECK, replace(ANSWER, node="low", at=8.0), behind)
+    assert figures["time_to_fleet_s"]["worst"] == 3.0
+    assert {depth: s["worst"] for depth, s in figures["by_depth_s"].items()} == {1: 2.0, 2: 3.0}
+    assert figures["wrong_answers"] == figures["wrong_buffers"] == 0
+
+
+def test_a_worker_that_left_no_record_never_served() -> None:
+    figures = phase(["top", "silent"], ANSWER, CHECK)
+    assert (figures["time_to_fleet_s"]["worst"], figures["unchecked_buffers"]) == (math.inf, 1)
+
+
+@pytest.mark.parametrize("lie", [{"tokens": [8]}, {"hash": "other"}, {"version": 9}])
+def test_an_answer_that_the_trainer_would_not_give_is_wrong(lie: dict[str, object]) -> None:
+    assert phase(["top"], replace(ANSWER, **lie), CHECK)["wrong_answers"] == 1
+
+
+def test_a_buffer_with_other_bytes_is_wrong() -> None:
+    assert phase(["top"], ANSWER, replace(CHECK, digest="other"))["wrong_buffers"] == 1
