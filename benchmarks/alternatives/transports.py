@@ -61,7 +61,7 @@ async def with_aiohttp(trial: Trial, *, fast: bool = False) -> None:
         return body
 
     if fast:
-        take_over_connections()
+        take_over_connections(Role.STORE)
     async with aiohttp.ClientSession(read_bufsize=1 << 20) as session:
         await trial.repeat(get)
 

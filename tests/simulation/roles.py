@@ -158,6 +158,7 @@ class RealFleet(Fleet):
 
     def _keys(self, role: str) -> Keyring:
         keys = SimpleNamespace(
+            role=role,
             is_secure=False,
             client_context=lambda _: None,
             sign=partial(self.sign, role),

@@ -70,7 +70,7 @@ class Client:
         self._pipelines: list[Pipeline] = []
 
     async def __aenter__(self) -> Self:
-        take_over_connections()
+        take_over_connections(self.keys.role)
         return self
 
     async def __aexit__(self, *_: object) -> None:

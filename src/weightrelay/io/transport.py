@@ -24,14 +24,16 @@ import aiohappyeyeballs
 
 from weightrelay.config import split_address
 from weightrelay.errors import BadConfig
-from weightrelay.io.keyring import Keyring
+from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.tasks import cancel, forever
 
 CONTROL_TOS = 0x48  # DSCP AF21: low-latency data
 
 _BACKLOG = 2048
 _KEEPALIVE_S = 8
-_RECEIVE_BYTES = 224 << 10  # With one record left over from before, still under 256 KiB.
+# Each connection has two buffers for TLS. Large ones save calls, but workers and relays have many.
+_ROOMY_BYTES = 224 << 10  # With one record left over from before, still under 256 KiB.
+_TIGHT_BYTES = 2 * ((16 << 10) + 64)  # two records
 # What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
 _UNSENT_BYTES = 2 << 20
 
@@ -50,10 +52,10 @@ with contextlib.suppress(ImportError):  # Then it goes through the `ssl` module,
     )
 
 
-def take_over_connections() -> None:
+def take_over_connections(role: Role) -> None:
     """Of the running loop, since aiohttp's client can't be handed a transport in any other way."""
     loop = asyncio.get_running_loop()
-    vars(loop)["create_connection"] = _create_connection
+    vars(loop)["create_connection"] = partial(_create_connection, _buffer_bytes(role))
     loop.set_exception_handler(report_loop_error)
 
 
@@ -73,6 +75,7 @@ async def connect(
     loop = asyncio.get_running_loop()
     places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
     await _create_connection(
+        _ROOMY_BYTES,
         lambda: protocol,
         sock=await aiohappyeyeballs.start_connection(places, socket_factory=make_socket),
         ssl=tls,
@@ -110,7 +113,7 @@ async def listening(
     tasks: set[asyncio.Task[None]] = set()
 
     async def shake_hands(connection: socket.socket) -> None:
-        options = _tls_options(keys.server_context())
+        options = _tls_options(keys.server_context(), _buffer_bytes(keys.role))
         with contextlib.suppress(OSError):
             await aiofastnet.connect_accepted_socket(loop, make_protocol, connection, **options)
 
@@ -130,13 +133,20 @@ async def listening(
             await cancel(tasks)
 
 
-async def _create_connection(*args: Any, **options: Any) -> tuple[asyncio.Transport, Any]:
-    options |= _tls_options(options.get("ssl"))
+async def _create_connection(
+    buffer_bytes: int, *args: Any, **options: Any
+) -> tuple[asyncio.Transport, Any]:
+    options |= _tls_options(options.get("ssl"), buffer_bytes)
     return await aiofastnet.create_connection(asyncio.get_running_loop(), *args, **options)
 
 
-def _tls_options(tls: ssl.SSLContext | None) -> dict[str, Any]:
-    return {"ssl": tls, "ssl_incoming_bio_size": _RECEIVE_BYTES} if tls else {}
+def _buffer_bytes(role: Role) -> int:
+    return _TIGHT_BYTES if role in (Role.WORKER, Role.RELAY) else _ROOMY_BYTES
+
+
+def _tls_options(tls: ssl.SSLContext | None, buffer_bytes: int) -> dict[str, Any]:
+    sizes = dict.fromkeys(("ssl_incoming_bio_size", "ssl_outgoing_bio_size"), buffer_bytes)
+    return {"ssl": tls, **sizes} if tls else {}
 
 
 def _bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
