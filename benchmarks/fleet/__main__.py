@@ -17,6 +17,7 @@ from typer import Option
 
 from benchmarks.fleet import compare, report, scenarios
 from benchmarks.fleet.cores import Cores, plan_cores
+from benchmarks.fleet.nursery import ClusterWithNursery
 from benchmarks.fleet.profiles import PROFILES, Profile
 from benchmarks.fleet.run import Run
 from benchmarks.fleet.scenarios import SCENARIOS
@@ -30,7 +31,7 @@ from weightrelay.local.units import parse_size
 T = TypeVar("T")
 
 UNSHAPED_CONTROL = "workers' reads of the head, and offers, are unshaped; links shape everything"
-WORKER_OWN_BYTES = 65_000_000  # beside its two buffers
+WORKER_OWN_BYTES = 50_000_000  # beside its two buffers
 # glibc would keep what a keyframe's pieces once needed: 20 MB a worker, and so 18 GB for 900.
 FRUGAL_MALLOC = {
     "MALLOC_MMAP_THRESHOLD_": "131072",
@@ -160,6 +161,7 @@ def _cluster(
     regions = len(profile.round_trips_s)
     if profile.frugal:
         os.environ.update(FRUGAL_MALLOC)
+        kind = ClusterWithNursery if kind is LocalCluster else kind
     with tempfile.TemporaryDirectory(prefix="cluster-", dir=output.parent) as folder:
         Path(folder, "logs").symlink_to(logs.absolute())
         with kind(

@@ -14,7 +14,7 @@ from typing import Literal
 import aiohttp
 import msgspec
 
-SHORT_TOKENS, LONG_TOKENS = 4, 64
+SHORT_TOKENS, LONG_TOKENS = 4, 12
 TIMEOUT_S = 60.0
 RETRY_S = 0.5
 

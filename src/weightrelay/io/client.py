@@ -41,6 +41,7 @@ STATUS_OF: dict[type[WeightRelayError], int] = {
 _ERROR_OF = {status: error for error, status in STATUS_OF.items()}
 
 _SMALL_REPLY_BYTES = 4 << 20
+_LINGER_S, _MOST_LINGERING = 5.0, 16
 _BLOCK_BYTES = 256 << 10
 _QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
 _PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
@@ -68,13 +69,14 @@ class Client:
         self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}  # in the order they began
         self._watches: dict[str, asyncio.Task[None]] = {}
         self._pipelines: list[Pipeline] = []
+        self._lingering: list[asyncio.Future[bytearray]] = []
 
     async def __aenter__(self) -> Self:
         take_over_connections(self.keys.role)
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await cancel(self._watches.values())
+        await cancel([*self._watches.values(), *self._lingering])
         for pipeline in self._pipelines:
             pipeline.close()
         await self._session.close()
@@ -96,10 +98,52 @@ class Client:
         *,
         timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
-        control: bool = False,
     ) -> bytearray:
-        """Small questions that `control` the rest go on marked connections of their own."""
-        session = self._control_session if control else self._session
+        return await self._send(self._session, address, method, path, body, timeout_s, limit_bytes)
+
+    async def ask(
+        self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float
+    ) -> bytearray:
+        """A small question that controls the rest, on a marked connection of its own.
+
+        If the asker gives up, the answer is still read, since that keeps the connection. A node
+        that is late for want of CPU would otherwise be given a handshake to do for each question.
+        """
+        sent = self._send(
+            self._control_session,
+            address,
+            method,
+            path,
+            body,
+            timeout_s + _LINGER_S,
+            _SMALL_REPLY_BYTES,
+        )
+        reply = asyncio.ensure_future(sent)
+        try:
+            await asyncio.wait([reply], timeout=timeout_s)
+        finally:
+            if not reply.done():
+                self._let_linger(reply)
+        if not reply.done():
+            raise Unavailable(f"{address}: no answer in time")
+        return reply.result()
+
+    def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
+        reply.add_done_callback(lambda done: done.cancelled() or done.exception())
+        self._lingering = [*(each for each in self._lingering if not each.done()), reply]
+        if len(self._lingering) > _MOST_LINGERING:
+            self._lingering.pop(0).cancel()
+
+    async def _send(
+        self,
+        session: aiohttp.ClientSession,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float | None,
+        limit_bytes: int,
+    ) -> bytearray:
         peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
         tls = self.keys.client_context(peer)
         with self._blaming(address):

@@ -8,7 +8,7 @@ import signal
 import ssl
 import sys
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from typing import Any, Self
@@ -260,8 +260,16 @@ class LocalCluster:
         command = self._etcd_command(name) if name in self._members else self.node_command(name)
         # etcd takes its settings from these as well, and refuses any that a flag repeats.
         env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
-        prefix = self.placements[name].prefix
-        self._processes.start(name, [*prefix, *command], self._cpus.get(name), env)
+        self._run(name, command, self._cpus.get(name), env)
+
+    def _run(
+        self,
+        name: str,
+        command: Sequence[str],
+        cpus: Collection[int] | None,
+        env: Mapping[str, str],
+    ) -> None:
+        self._processes.start(name, [*self.placements[name].prefix, *command], cpus, env)
 
     def _etcd_command(self, name: str) -> list[str]:
         member, members = self._members[name], list(self._members.values())

@@ -9,11 +9,21 @@ import time
 from collections.abc import Collection, Iterator, Mapping, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import Self
+from typing import Protocol, Self
 
 from weightrelay.local import janitor
 
 GRACE_S = 10.0
+
+
+class Child(Protocol):
+    pid: int
+
+    def poll(self) -> int | None: ...
+
+    def wait(self, timeout: float | None = None) -> int: ...
+
+    def send_signal(self, sig: int) -> None: ...
 
 
 class Processes:
@@ -23,7 +33,7 @@ class Processes:
         self._log_dir = log_dir
         self._litter = litter
         self._lock_fd = lock_fd
-        self._children: dict[str, subprocess.Popen[bytes]] = {}
+        self._children: dict[str, Child] = {}
 
     def __enter__(self) -> Self:
         self._log_dir.mkdir(exist_ok=True)
@@ -57,8 +67,16 @@ class Processes:
                 stdout=log,
                 stderr=log,
                 env=env,
-                process_group=self._janitor.pid,
+                process_group=self.group,
             )
+
+    @property
+    def group(self) -> int:
+        return self._janitor.pid
+
+    def adopt(self, name: str, child: Child) -> None:
+        """A child that was started in some other way, in `group`."""
+        self._children[name] = child
 
     def stop(self, names: Collection[str]) -> None:
         """Asks them all at once, and kills whichever outstays the grace period."""

@@ -129,7 +129,7 @@ class Heads:
         self.changes.announce()
 
     async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:
-        reply = await self._relays.client.request(
-            relay, "POST", "/head", messages.encode(query), timeout_s=timeout_s, control=True
+        reply = await self._relays.client.ask(
+            relay, "POST", "/head", messages.encode(query), timeout_s=timeout_s
         )
         return messages.decode(reply, HeadAnswer)

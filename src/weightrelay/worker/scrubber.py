@@ -6,6 +6,7 @@ It keeps its own time. A builder that is busy, or stuck behind a slow link, does
 import asyncio
 from collections.abc import Callable, Iterable
 
+from weightrelay.codec.piece import MAX_SPAN_BYTES
 from weightrelay.io.tasks import in_thread, logger, now_s
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import ChunkKey
@@ -53,11 +54,13 @@ class Scrubber:
             return
         if not buffer.header_is_intact():
             self._condemn(buffer, None)
-        for span in manifest.spans:
+        chunks = buffer.layout.chunks
+        step = max(1, len(chunks) * MAX_SPAN_BYTES // max(1, buffer.layout.size_bytes))
+        for start in range(0, len(chunks), step):
             if buffer.manifest is not manifest or buffer not in self._buffers.readable():
                 return
             began_s = now_s()
-            await self.check(buffer, (buffer.layout.chunks[index].key for index in span))
+            await self.check(buffer, (chunk.key for chunk in chunks[start : start + step]))
             await asyncio.sleep(min(1.0, (now_s() - began_s) / _DUTY))
         if buffer.manifest is manifest:
             buffer.scrubbed_at_s = now_s()

@@ -21,6 +21,7 @@ T = TypeVar("T")
 
 _TICK_S = 0.25
 _PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
+_STARVED_S, _STARVED_WEIGHT = 0.03, 0.2
 _PATIENCE_S = 1.0
 _BULK_PATIENCE_S = 20.0  # while bytes are flowing: leaving would waste those of a large piece
 _PASSED_OVER_S = 20.0
@@ -103,10 +104,13 @@ class Stripe:
     async def watch(self) -> None:
         """Counts ticks and not the clock, so that a pause of this worker is nobody's fault."""
         await self._changes.until(lambda: self._wants)
+        began_s = now_s()
         await asyncio.sleep(_TICK_S)
+        # Where cores are short everything is late, and changing feeders only adds to the work.
+        weight = 1.0 if now_s() - began_s < _TICK_S + _STARVED_S else _STARVED_WEIGHT
         if all(now_s() - want.asked_at_s < _PROMPT_S for want in self._wants.values()):
             return
-        self._waited_s += _TICK_S
+        self._waited_s += _TICK_S * weight
         for want in filterfalse(self._is_arriving, self._wants.values()):
             has_left = want.feeder == want.home != self._relays.addresses[0]
             if want.request and (has_left or want.feeder not in self._feeders(want)):
@@ -208,7 +212,7 @@ class Stripe:
     async def _offer(self, spare: str, want: Want) -> str | None:
         path = offer_path(want.item)
         try:
-            await self._client.request(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S, control=True)
+            await self._client.ask(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S)
         except WeightRelayError as error:
             want.spares_lack_it |= isinstance(error, Missing)
             is_held = isinstance(error, Declined) and spare in self._relays.addresses
