@@ -5,7 +5,7 @@ import math
 from weightrelay.config import Settings
 from weightrelay.io.tasks import now_s
 from weightrelay.protocol.fanout import Guide, Seating
-from weightrelay.protocol.freshness import MAX_BEHIND, read_period_s
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.heads import HeadQuery
 
 # A worker whose feeders have failed may take a stripe from the relay. If a whole slow fleet did,
@@ -18,8 +18,8 @@ _IDLE_S = 1.0
 class Usher:
     def __init__(self, settings: Settings) -> None:
         self._seating = Seating()
-        # A worker asks again as soon as it has an answer.
-        self._absent_s = max(2.0, 2.5 * read_period_s(settings.cutoff_s))
+        # Long, since each change of seats costs a dozen handshakes. Spares cover the meantime.
+        self._absent_s = max(2.0, 2 * settings.spacing_s)
         self._offers = float(_OFFERS)
         self._counted_at_s = now_s()
         self._busy_at_s = -math.inf

@@ -35,6 +35,8 @@ class Heads:
         self._cutoff_s = cluster.settings.cutoff_s
         self._period_s = read_period_s(cluster.settings.cutoff_s)
         self._timeout_s = max(4.0, 1.5 * cluster.settings.spacing_s)
+        # A worker that changes relays changes seats, so it is patient where the cutoff allows.
+        self._patience_s = max(self._period_s * 1.5 + 0.3, self._cutoff_s / 4)
         self._wanted = False
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
@@ -113,7 +115,7 @@ class Heads:
             self._witness.accept(state, before)
             return state, asked_at_s, relay, answer
 
-        hedge_s = max(0.3, self._period_s / 2) if urgent else self._period_s * 1.5 + 0.3
+        hedge_s = max(0.3, self._period_s / 2) if urgent else self._patience_s
         try:
             state, asked_at_s, relay, answer = await self._relays.race(ask, hedge_s=hedge_s)
         except WeightRelayError as error:

@@ -6,7 +6,7 @@ for a while. If one has, the feeder is behind it, whether dead, frozen, slow or 
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container
+from collections.abc import Awaitable, Callable, Container, Sequence
 from dataclasses import dataclass
 from itertools import filterfalse
 from typing import TypeVar
@@ -21,7 +21,7 @@ T = TypeVar("T")
 
 _TICK_S = 0.25
 _PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
-_STARVED_S, _STARVED_WEIGHT = 0.03, 0.2
+_ALL_LATE_WEIGHT = 0.15
 _PATIENCE_S = 1.0
 _BULK_PATIENCE_S = 20.0  # while bytes are flowing: leaving would waste those of a large piece
 _PASSED_OVER_S = 20.0
@@ -54,13 +54,18 @@ class Want:
 
 class Stripe:
     def __init__(
-        self, relays: Sources, peers: Callable[[Want], list[str]], own: Container[Item]
+        self,
+        relays: Sources,
+        peers: Callable[[Want], list[str]],
+        own: Container[Item],
+        stripes: Sequence["Stripe"],
     ) -> None:
         """`own` is what this worker is waiting for itself. The rest, only peers have asked for."""
         self._client: Client = relays.client
         self._relays = relays
         self._peers = peers
         self._own = own
+        self._stripes = stripes
         self._wants: dict[Item, Want] = {}  # oldest first
         self._passed_over_until_s: dict[str, float] = {}
         self._chosen = ""  # the spare that it moved to, which comes first whatever the relay says
@@ -104,13 +109,10 @@ class Stripe:
     async def watch(self) -> None:
         """Counts ticks and not the clock, so that a pause of this worker is nobody's fault."""
         await self._changes.until(lambda: self._wants)
-        began_s = now_s()
         await asyncio.sleep(_TICK_S)
-        # Where cores are short everything is late, and changing feeders only adds to the work.
-        weight = 1.0 if now_s() - began_s < _TICK_S + _STARVED_S else _STARVED_WEIGHT
         if all(now_s() - want.asked_at_s < _PROMPT_S for want in self._wants.values()):
             return
-        self._waited_s += _TICK_S * weight
+        self._waited_s += _TICK_S * (_ALL_LATE_WEIGHT if self._are_others_late_too() else 1)
         for want in filterfalse(self._is_arriving, self._wants.values()):
             has_left = want.feeder == want.home != self._relays.addresses[0]
             if want.request and (has_left or want.feeder not in self._feeders(want)):
@@ -123,6 +125,18 @@ class Stripe:
             for want in (oldest,) if newest is oldest else (oldest, newest):
                 if not self._is_arriving(want):
                     await self._look_elsewhere(want)
+
+    @property
+    def late_peers(self) -> set[str]:
+        late = (want for want in self._wants.values() if now_s() - want.asked_at_s > _TICK_S)
+        return {want.feeder for want in late}.difference(self._relays.addresses)
+
+    def _are_others_late_too(self) -> bool:
+        """One bad peer holds up only its own stripes. When several are late the cause is shared,
+        and if it is a shortage of cores, then asking round and changing feeders would add to it."""
+        own = self.late_peers
+        others = set().union(*(stripe.late_peers for stripe in self._stripes)) - own
+        return bool(own) and len(others) > 1
 
     def _is_arriving(self, want: Want) -> bool:
         """A large piece that is on its way in good time. Leaving would waste its bytes."""
@@ -184,8 +198,6 @@ class Stripe:
             self._move(feeder, spare)
             if are_silent and self._client.is_quiet(feeder):
                 self._relays.prefer(spare)  # Nobody that its own relay named has answered.
-            elif spare in self._relays.addresses[1:] and not want.bulk:
-                self._relays.prefer(spare)  # A seat there costs it nothing, and a loan does.
         elif want.request and want.is_hopeless:
             want.request.cancel()  # No spare will ever show that the feeder is withholding it.
 

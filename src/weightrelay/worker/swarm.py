@@ -58,7 +58,10 @@ class Swarm:
         self._buffers = buffers
         self._donor = Donor(buffers, lambda: self._delta_at_s)
         self._own = Counter[Item]()  # what the worker's builds are waiting for
-        self._stripes = [Stripe(relays, self._peers, self._own) for _ in range(STRIPES)]
+        self._stripes: list[Stripe] = []
+        self._stripes += [
+            Stripe(relays, self._peers, self._own, self._stripes) for _ in range(STRIPES)
+        ]
         self._flights = SingleFlight[Item, _Held]()
         self._cache: dict[Item, _Held] = {}  # oldest first
         self._cache_bytes = 0
