@@ -21,7 +21,6 @@ from weightrelay.io.tasks import core_count, each, first_of, in_thread, logger, 
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
 from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.fanout import STRIPES
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.layout import Chunk
@@ -35,6 +34,9 @@ _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by th
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _VERSIONS_KEPT = 8  # while they fit, for joiners to come level without troubling a relay
 _STAGE_AGAIN_S = 0.25
+# Each piece comes from another peer at full speed. Many at once overflow this NIC, and what is sent
+# again fills the peers' NICs, which other workers need for deltas.
+_GATHER_WIDTH = _THREADS + 1
 _BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
 
 
@@ -135,7 +137,7 @@ class Builder:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
         assert self._heads.state is not None
         if choose_keyframe(self._heads.state, held.entry if held else None):
-            gathered = await self._joiner.gather(_THREADS + STRIPES)
+            gathered = await self._joiner.gather(_GATHER_WIDTH)
         state = self._heads.state
         assert state.head is not None
         target = await named_manifest(self._swarm, state.head)

@@ -128,7 +128,9 @@ class Stripe:
 
     @property
     def late_peers(self) -> set[str]:
-        late = (want for want in self._wants.values() if now_s() - want.asked_at_s > _TICK_S)
+        """Not counting what only others asked for, which may be an invention."""
+        own = (want for want in self._wants.values() if want.item in self._own)
+        late = (want for want in own if now_s() - want.asked_at_s > _TICK_S)
         return {want.feeder for want in late}.difference(self._relays.addresses)
 
     def _are_others_late_too(self) -> bool:
