@@ -11,12 +11,13 @@ import weightrelay
 from benchmarks.link.rig import MB, Figures, Rig, Tensors, make_synth, open_rig
 from weightrelay.config import Settings
 from weightrelay.local.synth import Synth
+from weightrelay.weights.layout import CHUNK_BYTES
 
 RELAY = "us-relay-1"
 RELAY_CORES = 8
 SYNTH_BYTES = 1000 * MB
-# A delta of 140 GB has this many pieces, of 180 KB: what so many bytes of weights code to.
-SMALL_PIECES, SMALL_SPAN_BYTES = 8750, 272_000
+# A delta of 140 GB has this many pieces, of 1.4 MB: what so many bytes of weights code to.
+SMALL_PIECES, SMALL_SPAN_BYTES = 1045, 2 << 20
 
 
 def intake(idle_s: float, size_bytes: int) -> Figures:
@@ -48,7 +49,7 @@ def _publish_small_pieces(rig: Rig, synth: Synth) -> weightrelay.Version:
     spans = synth.data[: synth.data.size // SMALL_SPAN_BYTES * SMALL_SPAN_BYTES]
     rows = spans.view(dtype).reshape(-1, SMALL_SPAN_BYTES // 2)
     tensors = {f"t{n:05}": rows[n % len(rows)] for n in range(SMALL_PIECES)}
-    with mock.patch("weightrelay.codec.piece.MAX_SPAN_CHUNKS", 1):
+    with mock.patch("weightrelay.codec.piece.MAX_SPAN_CHUNKS", SMALL_SPAN_BYTES // CHUNK_BYTES):
         return rig.publisher.publish(tensors, keyframe=True)
 
 
