@@ -46,6 +46,7 @@ class Pipeline:
         self._open_requests = 0
         self._retired = False
         self._window_bytes = 0
+        self._is_bound = False
         self._clamped_at_s = 0.0
 
     @property
@@ -75,12 +76,16 @@ class Pipeline:
             if self._retired:
                 self.retire()
 
-    def set_window(self, size_bytes: int) -> None:
-        """Bounds what the other end may have on its way. What it was allowed still comes."""
+    def set_window(self, size_bytes: int, *, binding: bool = True) -> None:
+        """Bounds what the other end may have on its way. What it was allowed still comes.
+
+        Until one has been `binding`, a window only sets how much is read at a time.
+        """
+        self._is_bound |= binding
         is_far_off = not self._window_bytes / 2 < size_bytes < 2 * self._window_bytes
         is_due = is_far_off or now_s() - self._clamped_at_s > _CLAMP_EVERY_S
         self._window_bytes = size_bytes
-        if is_due and self._stream.transport and not self.is_closed:
+        if self._is_bound and is_due and self._stream.transport and not self.is_closed:
             self._clamped_at_s = now_s()
             with contextlib.suppress(OSError):
                 connection = self._stream.transport.get_extra_info("socket")

@@ -27,6 +27,7 @@ class Meter:
     def __init__(self) -> None:
         self.owed_bytes = 0  # asked for, and yet to arrive
         self.bytes_per_s = 0.0
+        self.rounds = 0
         self._is_growing = False
         self._latest_bytes_per_s = 0.0
         self._rates = deque[float](maxlen=3)
@@ -62,9 +63,10 @@ class Meter:
 
     def forget(self) -> None:
         self._rates.clear()
-        self.bytes_per_s = 0.0
+        self.bytes_per_s, self.rounds = 0.0, 0
 
     def _end_round(self, bytes_per_s: float) -> None:
+        self.rounds += 1
         before = self.bytes_per_s
         if not self._rested or bytes_per_s > before:
             self._rates.append(bytes_per_s)

@@ -25,6 +25,8 @@ _BACKLOG_BYTES = 96 << 20
 # A lane that has stopped reading lets the kernel fill its buffer at this share of the usual pace.
 # With none at all, BBR would take the trickle for the link's rate, and need many seconds after.
 _YIELDING_SHARE = 1 / 8
+# TCP finds a link's rate by doubling, and BBR stops that for good at the first window it meets.
+_STARTING_ROUNDS = 16
 _LOOK_AGAIN_S = 0.05
 
 
@@ -171,6 +173,8 @@ class Lane:
             turn.settle(size_bytes)
             self._room.announce()
             await self._hold_back(pipeline, size_bytes)
+            has_started = connection.meter.rounds >= _STARTING_ROUNDS
+            pipeline.set_window(self._share_bytes(), binding=has_started)
 
         try:
             return await self._client.get_through(pipeline, path_of(item), limit_of(item), pace)
@@ -181,6 +185,7 @@ class Lane:
     async def _hold_back(self, pipeline: Pipeline, read_bytes: int) -> None:
         """Not reading is what slows the store: TCP does the rest."""
         if pause_s := self._limit.spend(read_bytes, now_s()):
+            pipeline.set_window(self._share_bytes())
             await asyncio.sleep(pause_s)
         while self._backlog_bytes > _BACKLOG_BYTES:
             await self._checked.next()
@@ -188,7 +193,6 @@ class Lane:
             pipeline.set_window(int(self._share_bytes() * _YIELDING_SHARE))
             await self._let_pass()
             self._window.meter.look_away(now_s() + self._window.round_s)
-        pipeline.set_window(self._share_bytes())
 
     def _share_bytes(self) -> int:
         """Up to twice an even share of the window, as some connections are gathering speed."""
