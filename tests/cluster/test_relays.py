@@ -11,11 +11,12 @@ from weightrelay.codec.piece import decode_piece
 from weightrelay.config import Settings
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.stores import ask_head
 from weightrelay.io.tasks import cancel
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery
+from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery, state_tag
 
 RELAYS = ["us-relay-1", "us-relay-2"]
 
@@ -159,3 +160,20 @@ def test_one_worker_in_a_hurry_does_not_have_the_others_answered(launch: Launch)
             return was_answered
 
     assert not asyncio.run(hurry_beside_one_who_waits())
+
+
+def test_a_state_that_the_relay_knows_does_not_cross_the_link_again(launch: Launch) -> None:
+    local = launch(workers=0)
+    store, root = local.address("store-1"), bytes(NONCE_BYTES)
+
+    async def read() -> None:
+        async with Client(local.cluster, Keyring(local.cluster, Role.RELAY)) as client:
+            whole, state = await ask_head(client, store, root, 60)
+            path = f"/head?known={state_tag(whole.state)}"
+            reply = await client.request(store, "POST", path, root, timeout_s=60)
+            assert whole.state not in reply
+            for known in (whole.state, b"another state"):
+                head, read_state = await ask_head(client, store, root, 60, known=known)
+                assert (head.state, read_state) == (whole.state, state)
+
+    asyncio.run(read())

@@ -16,7 +16,7 @@ from weightrelay.io.remote import Remote, path_of
 from weightrelay.io.tasks import cancel, now_s, retry
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, unvouched
+from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Progress, Secure
 
@@ -139,12 +139,22 @@ class Stores:
 
 
 async def ask_head(
-    client: Client, store: str, root: bytes, timeout_s: float, *, remember: bool = False
+    client: Client,
+    store: str,
+    root: bytes,
+    timeout_s: float,
+    *,
+    remember: bool = False,
+    known: bytes = b"",
 ) -> tuple[SignedHead, LogState]:
-    """With `remember`, the store answers for itself alone, once what it read is on its disk."""
-    path = "/head?remember" if remember else "/head"
-    reply = await client.request(store, "POST", path, root, timeout_s=timeout_s)
+    """With `remember`, the store answers for itself alone, once what it read is on its disk.
+
+    If the state is still the `known` one, the store sends only its signature.
+    """
+    query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
+    reply = await client.request(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
     head = messages.decode(reply, SignedHead)
+    head = SignedHead(head.state or known, head.root, head.signature)
     return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
 
 

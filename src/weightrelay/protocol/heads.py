@@ -78,6 +78,14 @@ def sign_head(state: LogState, root: bytes, sign: Sign) -> SignedHead:
     return SignedHead(encoded, root, sign(_statement(encoded, root)))
 
 
+def state_tag(state: bytes) -> str:
+    """Names a state that the asker has, so that it needn't cross the link again.
+
+    It proves nothing: the asker puts the state back, and the signature must cover that.
+    """
+    return blake3(state).hexdigest(8)
+
+
 def open_head(head: SignedHead, root: bytes, verify: Verify) -> LogState:
     if head.root != root:
         raise Corrupt("the head was read for another question: it may be a replay")

@@ -105,7 +105,8 @@ class Heads:
         return None if reply.cancelled() else reply.result()
 
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
-        head, state = await ask_head(self._client, store, root, self._timeout_s)
+        known = messages.encode(self.state)
+        head, state = await ask_head(self._client, store, root, self._timeout_s, known=known)
         check_follows(state, self.state)
         return head, state
 

@@ -22,7 +22,7 @@ from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import forever, in_thread, together
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import NONCE_BYTES, sign_head, unvouched
+from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, sign_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.store.drafts import Drafts
@@ -121,6 +121,8 @@ class Store:
         else:
             state = await self._reader.vouch()
         head = sign_head(state, root, self._keys.sign)
+        if request.query.get("known") == state_tag(head.state):
+            head = SignedHead(b"", head.root, head.signature)
         return web.Response(body=messages.encode(head))
 
     async def _news(self, request: web.Request) -> web.Response:
