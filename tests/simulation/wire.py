@@ -6,6 +6,7 @@ import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, Self, cast
+from urllib.parse import parse_qsl
 
 from aiohttp import web
 
@@ -23,7 +24,7 @@ class Request:
     receiver: str
     method: str
     path: str
-    query: str
+    query: dict[str, str]
     body: bytes
     match_info: dict[str, str] = field(default_factory=dict)
 
@@ -111,7 +112,8 @@ class Wire:
         name, (path, _mark, query) = address.split(":")[0], target.partition("?")
         if name not in self._fleet.processes:  # A relay's advice may name any address.
             await asyncio.Event().wait()
-        request = Request(client.name, name, method, f"/{path}", query, bytes(data or b""))
+        fields = dict(parse_qsl(query, keep_blank_values=True))
+        request = Request(client.name, name, method, f"/{path}", fields, bytes(data or b""))
         answer: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
         server, loop = self.servers.get(name), self.loops.get(name)
         process, resets = self._fleet.processes[name], self._resets[name]
@@ -179,7 +181,7 @@ class Pipeline:
             asking.cancel()
             raise
 
-    def set_window(self, _size_bytes: int) -> None: ...
+    def set_window(self, _size_bytes: int, *, binding: bool = True) -> None: ...
 
     def retire(self) -> None: ...
 
