@@ -51,16 +51,47 @@ One relay on eight cores, three stores, mutual TLS, every piece checked and on d
 |---|---|---|
 | 424 pieces of 11 MB, on connections that have rested while they were published | 7.4 | 9.9 s, 13.0 s |
 | The same on new connections | 3.0; about 10 s to reach 4 | 21.3 s, 13.5 s |
-| 8,750 pieces of 180 KB | 0.85, or 583 a second | 17.4 s, 11.7 s |
+| 8,750 pieces of 180 KB, as a delta then had | 0.85, or 583 a second | 17.4 s, 11.7 s |
 
 **These miss 9 Gbit/s**, and 750 pieces a second. Nothing was resent, and the rested connections
 began at nearly their full rate, so the window was not the limit. aiofastnet holds the GIL while it
-decrypts, so one core is, and the table above puts that core at 6 to 7 Gbit/s on so busy a machine. If
-a quiet one falls short too, libcurl for large pieces is the next step. A region's two relays each
-cross with only half. The rest of 90 s, which is the benchmark's default, was not run.
+decrypts, so one core is, and the table above puts that core at 6 to 7 Gbit/s on so busy a machine. A
+region's two relays each cross with only half.
 
 Widening the window also showed that a depot parsed a manifest once for each piece that was waiting
 for it. That was 82% of a relay's time, before its first piece.
+
+### On a quiet machine
+
+A 32-core EPYC (Zen 3) VM that ran nothing else, `ARGS="intake --size 6GB"`: 4 GB to a keyframe. The
+nodes' folders were on tmpfs, in memory touched beforehand: without both, no run finished in 90 s.
+So no disk is timed here. Only the runs marked * also compared the relay's files with the stores'.
+
+| | Gbit/s | Over the second half | Last piece, s |
+|---|---|---|---|
+| New connections, bounded from their first byte | 2.8 | 6.9 | 14.8 |
+| **Free for their first 16 rounds** | 3.3, 3.4* | 5.4, 6.5* | 11.9, 11.8* |
+| After the rest of a publish, about 25 s | 5.4 | 5.5 | 6.5 |
+| The same, with glibc keeping freed memory | 5.8 | 6.3 | 6.2 |
+| After 90 s* | 6.9 | 7.2 | 5.5 |
+| 1,045 pieces of 1.4 MB | 2.9, or 260 a second | 3.1 | 4.6 |
+
+**9 Gbit/s is still missed, and the load was not the reason.** A rest costs nothing.
+
+- **The slow start was partly ours.** `ss` showed the store's one connection at 116 Mbit/s after 4 s,
+  held by our window. BBR takes any limit that it meets for the link's, stops doubling, and then
+  climbs by a quarter every eight rounds. With no bound for 16 rounds, a keyframe ends 3 s sooner.
+  `standin`, `keyframe` and `rate_limit` came out as before. What is left of the ramp is probably
+  that connections are opened one after another; opening all at once was not tried.
+- **The limit is the relay's loop.** It spends 1.1 s of CPU on a GB, so it can't pass about 7.3
+  Gbit/s, and 1.9 s on a GB of the small pieces. In a profile on the Xeon (py-spy, loopback), 40% of
+  the time with the GIL was inside aiofastnet, and 13% went on copying what came before it was asked
+  for. Each store's loop spends about 2.3 s on its third of 4 GB, and would be the next limit.
+- AES is 0.31 s of that GB, and AES-128 is no faster there (`openssl speed`: 3.2 GB/s for both).
+- Keeping freed memory (`MALLOC_TRIM_THRESHOLD_`) took the loop's page faults from 24,000 to 5,000,
+  and the relay's peak from 342 to 409 MB. The gain is within the spread, so it was left out.
+- Not built: decrypting outside the GIL, with libcurl or a process for each connection. Nothing smaller
+  looks able to close the gap. Publishing those 4 GB took about 25 s too, and was not profiled.
 
 ## The window
 
@@ -84,6 +115,45 @@ first version, the middle piece arrives half way, and the link carries 1.064 to 
 - **A miss:** on 2 Mbit/s (`ARGS=fleet900`) the link carries 1.102 to 1.110 times a delta of 330 KB,
   reads of the head included. It was 1.12 to 1.14 before the window was mended and three unread
   headers were dropped. Nothing is resent from the third delta on.
+
+## Where the bytes go on 2 Mbit/s
+
+One delta of 326,796 bytes to two relays, at 1.107, from a capture of every packet on the link:
+
+| | Bytes | Of the delta |
+|---|---|---|
+| Ethernet, IP and TCP headers of the replies | 15,642 | 4.8% |
+| 133 acknowledgements | 8,778 | 2.7% |
+| Six reads of the head | 4,656 | 1.4% |
+| 18 requests, with their headers | 2,887 | 0.9% |
+| Questions about the draft and the news | 1,450 | 0.4% |
+| HTTP and TLS round the replies | 1,392 | 0.4% |
+
+Most reads of the head bring a state that the relay has. It now names that state by a short hash, and
+the store sends only the signature, which covers the same bytes as before. An idle link carries 700
+bytes a second instead of 1,100.
+
+| | Before | After |
+|---|---|---|
+| `ARGS=fleet900`, deltas 2 to 10 (EPYC) | 1.102 to 1.104 | 1.097 to 1.101 |
+| Its first delta, just after the link is slowed: 143 packets are resent | 1.115 | 1.116 |
+| Last piece, s | 1.9 to 2.3 | 1.8 to 2.4 |
+| With four workers, seven deltas (Xeon, loaded) | 1.108 to 1.135 | 1.101 to 1.120 |
+
+The last row is `benchmarks.fleet --profile fleet900 --regions 1 --workers 4 --versions 6 --rest 3`,
+stopped early and counted from a capture, less the idle rate as the benchmark does. **The limit of 1.1
+is on the worst delta, and is still missed.** What varies is the acknowledgements: 137 to 204 in all.
+Three ways to thin them were tried, on four streamed deltas each, and none was kept:
+
+| | Acknowledgements | Ratio |
+|---|---|---|
+| As it is | 129 to 140 | 1.104 to 1.110 |
+| `TCP_QUICKACK` off, every 20 ms | 124 to 138 | 1.103 to 1.107 |
+| That, and reading only every 35 ms | 108 to 121 | 1.102 to 1.103, but it delays reads |
+| The same with no bound on the window | 114 to 139 | 1.101 to 1.107 |
+
+Linux acknowledges every second packet unless its window is closing. TCP's timestamps are another
+1.4%, but only a sysctl turns them off, and they guard a fast link against wrapped sequence numbers.
 
 ## A region's limit
 
