@@ -138,7 +138,7 @@ class Stripe:
         and if it is a shortage of cores, then asking round and changing feeders would add to it."""
         own = self.late_peers
         others = set().union(*(stripe.late_peers for stripe in self._stripes)) - own
-        return bool(own) and len(others) > 1
+        return bool(own) and len(others) > 1 and not self._was_refused
 
     def _is_arriving(self, want: Want) -> bool:
         """A large piece that is on its way in good time. Leaving would waste its bytes."""
