@@ -91,6 +91,11 @@ class Seating:
     def has_current(self) -> bool:
         return bool(self._current.seats)
 
+    @property
+    def rows_fed(self) -> int:
+        """By the relay itself."""
+        return min(TOP_ROWS, self._current.row_count) or min(1, self._joiners.row_count)
+
     def attend(self, worker: str, now_s: float, *, current: bool) -> None:
         if self._seen_at_s.pop(worker, None) is None and len(self._seen_at_s) >= MAX_SEATS:
             return

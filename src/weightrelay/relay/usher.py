@@ -2,16 +2,18 @@
 
 import math
 
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol.fanout import Guide, Seating
+from weightrelay.protocol.fanout import STRIPES, Guide, Seating
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.heads import HeadQuery
 
 # A worker whose feeders have failed may take a stripe from the relay. If a whole slow fleet did,
-# the relay would be swamped: so a few may at once, and then one whenever the relay has been idle.
-_OFFERS = 4
-_OFFERS_REGAINED_S = 30.0
+# the relay would be swamped. So it lends stripes until it is sending this many copies of a version,
+# which leaves room for its sibling's, and after that only when it has been idle.
+_COPIES = 3
+_ATTEMPTS_REMEMBERED = 16
 _IDLE_S = 1.0
 
 
@@ -20,8 +22,7 @@ class Usher:
         self._seating = Seating()
         # Long, since each change of seats costs a dozen handshakes. Spares cover the meantime.
         self._absent_s = max(2.0, 2 * settings.spacing_s)
-        self._offers = float(_OFFERS)
-        self._counted_at_s = now_s()
+        self._loans: dict[Attempt, int] = {}
         self._busy_at_s = -math.inf
 
     def seat(self, query: HeadQuery, head_version: int) -> Guide:
@@ -35,10 +36,12 @@ class Usher:
     def note_sending(self) -> None:
         self._busy_at_s = now_s()
 
-    def take_offer(self) -> bool:
-        regained = (now_s() - self._counted_at_s) * _OFFERS / _OFFERS_REGAINED_S
-        self._offers, self._counted_at_s = min(_OFFERS, self._offers + regained), now_s()
-        if self._offers < 1 and now_s() - self._busy_at_s < _IDLE_S:
+    def lend(self, attempt: Attempt) -> bool:
+        loans = self._loans.get(attempt, 0)
+        has_room = self._seating.rows_fed + (loans + 1) / STRIPES <= _COPIES
+        if not has_room and now_s() - self._busy_at_s < _IDLE_S:
             return False
-        self._offers, self._busy_at_s = max(0.0, self._offers - 1), now_s()
+        self._loans[attempt], self._busy_at_s = loans + 1, now_s()
+        if len(self._loans) > _ATTEMPTS_REMEMBERED:
+            del self._loans[next(iter(self._loans))]
         return True

@@ -197,9 +197,12 @@ class Stripe:
         if spare:
             want.moves, want.left = want.moves + 1, feeder
             self._lent_for = attempt_of(want.item)
+            is_second_loan = self._chosen == spare and now_s() < self._chosen_until_s
             self._move(feeder, spare)
             if are_silent and self._client.is_quiet(feeder):
                 self._relays.prefer(spare)  # Nobody that its own relay named has answered.
+            elif is_second_loan and spare in self._relays.addresses[1:]:
+                self._relays.prefer(spare)  # Its own has let it down twice running.
         elif want.request and want.is_hopeless:
             want.request.cancel()  # No spare will ever show that the feeder is withholding it.
 
