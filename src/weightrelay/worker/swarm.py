@@ -141,7 +141,7 @@ class Swarm:
             # One who is current has it, or is about to. A joiner has to ask those above it.
             patient = self._is_gift(item) and not self._heads.guide.seeded
             if data := await self._donor.give(step.manifest, item.index, patient=patient):
-                return self._keep(item, data, await in_thread(None, decode_piece, data))
+                return _Held(data, await in_thread(None, decode_piece, data), now_s())  # not kept
             if patient:
                 raise Missing(f"{item} can't be made from this worker's buffers")
         is_newest = attempt_of(item).version >= self._heads.version
