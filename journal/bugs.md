@@ -191,3 +191,15 @@ Still open, all by reading:
 - A relay's ration of offers is shared, and one hostile worker can use it up. In a region of one row, with
   no spare peers, its victims then wait 8 s and change relay, where it can do the same.
 - A peer that trickles a keyframe's piece is left only after 20 to 40 s.
+
+## By running 900 workers, and by the hostile tiers
+
+- **TLS needed a temporary file.** Seen in a profile: the library decodes each peer's certificate through
+  one. With no room for it, no connection could be made. It is given a file in memory.
+- **A cached manifest outlived its refusal.** One with the trainer's signature and the committed attempt's
+  name, but not the log's checksum, stayed in a worker's cache and was refused for ever.
+  `test_forgery.py` found it. A build that fails as corrupt now empties the cache.
+- **The relay's ration could starve honest workers.** With half the workers lying, `hostile` was 31 to
+  36 s late in about one schedule in twenty, and one lying peer cost 4.2 s (`peer`, seed 7). Loans are
+  now counted by the version, a worker to which nothing has come for 5 s insists, and one that is lent
+  to twice by the other relay moves there.

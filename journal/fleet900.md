@@ -2,7 +2,7 @@
 
 `make bench-fleet PROFILE=fleet900`; `ARGS=--help` lists the scenarios. All figures here are from a
 shared 32-core Xeon (Sapphire Rapids) whose load average was 30 to 160, so times are pessimistic.
-They are from fleets smaller than 900, at the profile's rates: 28 MB, links of 2 Mbit/s, NICs of 5.
+Unless they say otherwise they are from fleets smaller than 900, at the profile's rates: 28 MB, links of 2 Mbit/s, NICs of 5.
 
 ## The harness
 
@@ -52,6 +52,32 @@ Reads of the head and offers now go on connections of their own, marked DSCP AF2
 lets those pass NICs unshaped. Links shape and count everything. Telling control traffic by the size
 of its packets was not tried: each piece's last packet would overtake the rest. After that, 1 x 150
 with churn took 8.0 s at the median and 15.0 s at worst, all exact, with no rollout refused.
+
+## All 900: handshakes
+
+The first five runs at full size failed. Each line is one run, with the machine to itself.
+
+| Change before it | What happened |
+|---|---|
+| | Out of memory during version 1, with 115 GB in use. |
+| No numpy in a worker (5 MB) | 123 GB, and version 2 never came. |
+| TLS buffers of 32 KB, not 256 | Version 2 took 43 s, and then it ran out. A wrong guess: an idle connection costs only 54 KB. |
+| Workers forked from one process; a question that is given up keeps its connection; long rollouts of 12 tokens, not 64 | Idle, the cores were 15% busy. Versions took 36 s, with all the workers' cores full. |
+| A worker whose feeders are *all* late stays with them; seats are kept for 10 s | 21, 16 and 41 s, the last with cores to spare. |
+
+**Cores.** A worker has a fortieth of one. A TLS handshake costs 5 ms at the server alone, and workers
+were making 100 to 240 each. Being late had them ask their spares, change feeders and change relays;
+each change moved other seats, and every new pair had to shake hands, which made all of them later.
+I first tried to have a worker notice its own starvation by how late its timer fired. That did nothing
+that I could see. What helped is that one bad peer holds up only its own stripes: if several feeders
+are late, the cause is shared, and changing can't mend it.
+
+**Donors.** With cores to spare, some workers were resending half of their packets. The likely cause is
+that a joiner took five pieces at once, from peers that each sent at the whole rate of its NIC, and
+that BBR doesn't slow for loss. A joiner with one thread now takes two.
+
+On the way: aiofastnet wrote every peer's certificate to a temporary file, so a node with a full `/tmp`
+could have reached nobody.
 
 ## Scenarios
 

@@ -63,3 +63,10 @@ the standby buffer. With streaming, a build lasts as long as the trainer's codin
 would put a second pass over much of the model after the commit. So the allowance grows by 0.2 s for
 each GB. That widens the window in which rot goes unseen from 10 s to 38 s, beside a scrub that takes
 minutes at that size.
+
+## A pin can undo it
+
+With 6 s between versions and pins of up to 10 s, some worker's standby buffer was nearly always still
+pinned when the draft came. That worker staged late or not at all, and `standin` took 4.4 to 5.6 s
+where it otherwise takes 3.5. With the defaults, pins end 30 s before the next version. A trainer that
+steps faster than `pin_limit_s` should lower it.
