@@ -36,7 +36,6 @@ WORKER_OWN_BYTES = 50_000_000  # beside its two buffers
 FRUGAL_MALLOC = {
     "MALLOC_MMAP_THRESHOLD_": "131072",
     "MALLOC_TRIM_THRESHOLD_": "262144",
-    "MALLOC_ARENA_MAX": "1",
 }
 
 

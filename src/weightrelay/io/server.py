@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ctypes
 import fcntl
 import ipaddress
 import logging
@@ -35,6 +36,7 @@ REQUESTS = prometheus_client.Counter(
 )
 
 _SMALL_BODY_BYTES = 1 << 20
+_M_ARENA_MAX = -8
 _BAD_HTTP = (HttpProcessingError, web.RequestPayloadError)
 
 
@@ -63,6 +65,7 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     logger.setLevel(logging.INFO)
     logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
+    _share_one_heap()
 
     async def until_signalled() -> None:
         task = asyncio.create_task(main)
@@ -72,6 +75,12 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
             await task
 
     asyncio.run(until_signalled())
+
+
+def _share_one_heap() -> None:
+    """glibc gives each thread a heap, and each keeps the most pieces that it ever held at once."""
+    with contextlib.suppress(AttributeError):  # another C library
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:

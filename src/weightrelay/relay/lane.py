@@ -21,7 +21,7 @@ _MOST_CONNECTIONS = 9
 # In a round trip. Linux's usual send buffer lets a connection carry little more.
 _BYTES_PER_CONNECTION = 2_800_000
 # Of pieces that have arrived, and wait for their check or for the disk.
-_BACKLOG_BYTES = 96 << 20
+_BACKLOG_BYTES = 64 << 20
 # A lane that has stopped reading lets the kernel fill its buffer at this share of the usual pace.
 # With none at all, BBR would take the trickle for the link's rate, and need many seconds after.
 _YIELDING_SHARE = 1 / 8
