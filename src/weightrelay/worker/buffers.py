@@ -50,10 +50,10 @@ class Buffer:
         """Before a span is written."""
         self.holds[span.start : span.stop] = [None] * len(span)
 
-    def close(self, span: range, hashes: list[bytes | None]) -> None:
-        """After it has been written, and hashed where it lies."""
+    def close(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
+        """After it has been written and hashed where it lies, all of that later than `since_s`."""
         self.holds[span.start : span.stop] = hashes
-        self.hashed_at_s[span.start : span.stop] = [now_s()] * len(span)
+        self.hashed_at_s[span.start : span.stop] = [since_s] * len(span)
 
     def has(self, manifest: Manifest, span: range) -> bool:
         held = b"".join(filter(None, self.holds[span.start : span.stop]))

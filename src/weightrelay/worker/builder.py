@@ -113,6 +113,7 @@ class Builder:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
 
         def apply(span: range) -> None:
+            began_s = now_s()
             standby.open(span)
             chains: Iterator[list[Decoding]] = (
                 [
@@ -125,7 +126,7 @@ class Builder:
                 ]
                 for c in standby.chunks(span)
             )
-            standby.close(span, list(make_chunks(chains)))
+            standby.close(span, list(make_chunks(chains)), began_s)
 
         spans = plan_spans(standby.layout, slice(piece.span.start, piece.span.stop))
         await together(*(in_thread(self._pool, apply, span) for span in spans))
@@ -179,9 +180,11 @@ class Builder:
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
+        began_s = now_s()
         standby.open(span)
         mended = await self._rebuilder.fill(route, target, slots)
-        standby.close(span, list(map(target.chunk_hash, span)))
+        # Mending can take long, and comes after the other chunks were hashed.
+        standby.close(span, list(map(target.chunk_hash, span)), began_s if mended else now_s())
         # Their base may have rotted, and rollouts are reading it.
         if mended and (active := self._buffers.active):
             await self.scrubber.check(active, (slot.chunk.key for slot in mended))
