@@ -79,6 +79,29 @@ that BBR doesn't slow for loss. A joiner with one thread now takes two.
 On the way: aiofastnet wrote every peer's certificate to a temporary file, so a node with a full `/tmp`
 could have reached nobody.
 
+## The first whole run
+
+`make bench-fleet PROFILE=fleet900`, seed 2050823200, at b095099: 28 versions, with 45 workers killed and
+replaced at each of 24. From version 8 on, four processes of the test suite shared the workers' cores.
+
+| | Measured | Limit |
+|---|---|---|
+| Exact | every worker at every version; 685,223 rollouts, none wrong or refused | |
+| Time-to-fleet | median 16.5 s; **31.0 s** for the first delta, and 11 to 19 s for the rest | 30 |
+| `link_bytes_ratio` | **1.44** for the first delta, and **1.12 to 1.20** for the rest, a sent keyframe apart | 1.1 |
+| A relay's copies | **4.3** at the median, **16** at worst | 4 |
+| 1,080 joins | 58 s at the median, **93 s** at worst | 90 |
+| Requests over a link | about **62** a version, where 4 workers make 30 | |
+
+Workers use 0.74 s of CPU each for a version, so 900 of them keep their 24 cores full for most of that
+time, and much of this measures the machine: 300 on their own machines take 3.4 s
+([separate-machines.md](separate-machines.md)). But some of it is ours:
+
+- The first delta pays for a handshake between every new pair, as all were joiners until then.
+  Connecting to new feeders while idle would take that off the path.
+- The extra requests are probably reads of the head, which each late or starting worker can hurry.
+- A relay that has been idle for a second lends beyond its ration, and a slow fleet leaves it idle a lot.
+
 ## Scenarios
 
 | `--scenario` | Fleet | Result |
@@ -89,14 +112,10 @@ could have reached nobody.
 | `relay-disks` | 1 x 8 | the next versions took 4.6 s at worst; a new worker joined in 45 s; no keyframe crossed |
 | `dead-publisher` | 1 x 8 | nothing of it was served; the next publish was a delta, on the fleet in 15 s with the restore |
 
-## Missed
+## Earlier misses, in smaller fleets
 
-- **`link_bytes_ratio` is 1.09 to 1.13**, and 1.15 in the slowest version, against 1.1. A delta is only
-  330 kB. Headers add 4.6%, and the rest is acknowledgements of single packets and about 30 requests,
-  none of which shrink with the model. Requests don't grow with the fleet: 30 a version for 4 workers,
-  32 for 150.
-- **A relay sent up to 5.7 copies** at 1 x 150 with churn, and 4.7 after a bad peer, against 4. The
-  rows account for 2.5. The rest is probably workers that turn to a relay and stay for 20 s.
-- **New workers in an empty region**: one alone took 81 s. 12 at once had not served after 3 minutes,
-  nor 24 after 115 s, against 90. The relays' NICs were full and had dropped a sixth of their packets,
-  replies were cut short, and each relay passed the other over. The cause is not yet known.
+- **`link_bytes_ratio` was 1.09 to 1.13.** A delta is only 330 kB, and [link.md](link.md) counts where the
+  rest goes.
+- **24 new workers in an empty region** had not served after 115 s. Each hop stored a piece of 1.1 MB
+  before it forwarded it, and the relay fed two rows. With pieces a quarter the size and one row, 40 took
+  84 s to about 100 s, with deltas arriving all the while. The limit is 90. 300 have not been tried.

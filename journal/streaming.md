@@ -70,3 +70,20 @@ With 6 s between versions and pins of up to 10 s, some worker's standby buffer w
 pinned when the draft came. That worker staged late or not at all, and `standin` took 4.4 to 5.6 s
 where it otherwise takes 3.5. With the defaults, pins end 30 s before the next version. A trainer that
 steps faster than `pin_limit_s` should lower it.
+
+## Where it stands
+
+`make bench-fleet`, seed 50417, at 7638911, on a nearly idle 32-core Xeon: 25 deltas, a keyframe sent
+during nine of them, all exact. One run.
+
+| | Measured | Target |
+|---|---|---|
+| Time-to-fleet | median 3.59 s, worst 4.51 s, or 1.26 times | 1.5 times |
+| Beside full weights | 31 times faster than line rate; 38 times than shardcast, which was timed earlier | 25 |
+| Beside XOR + zstd (9.78 s) | 2.7 times faster | 2.5 |
+| Beside the slowest stage (encode 2.11 s, apply 1.62, link 1.43) | **1.70 times** | 1.3 |
+
+Half of the excess is in `publish`, which takes 2.8 s: the trainer's one core also signs each piece and
+sends it three times over TLS. The other half comes after the commit, and grows with the round trip. Two
+things would shorten that: a read of the head that waits at the store, and asking for the last pieces
+before the store has them.

@@ -1,0 +1,30 @@
+# Keyframes: fold them in the region, or send them
+
+**Problem.** A region needs a recent keyframe, or a cold start must replay the whole chain. One is 93 GB,
+or 75 s of the link, in a step of 90. Relays can instead fold one from the last keyframe and the deltas
+since, which they hold anyway. Both are built, and each has a setting.
+
+One `standin` run has both (`make bench-fleet`, seed 50417, at 7638911, on a 32-core Xeon that was
+otherwise nearly idle). Version 11's keyframe was sent, and version 21's was folded from ten deltas.
+
+| | Neither | Sent | Folded at the relays |
+|---|---|---|---|
+| Over each link | | 1,974 MB, or 62 deltas | nothing |
+| Took | | 9 versions, about 125 s | under 2 versions |
+| A relay's CPU, beyond the usual | | 20 s | 18 s |
+| Time-to-fleet meanwhile | 3.0 to 3.7 s | 3.4 to 4.5 s | 3.6 to 3.8 s |
+
+Stores fold either way, for 21 s of CPU each.
+
+**The choice.** Fold every 20 versions, and send every 200. Sending costs a relay as much CPU as folding,
+since a folded piece has no signature and must be decoded to be checked. So on cost, folding wins outright.
+Sending stays for what folding can't do: a relay that lost its disk, and whose sibling did too, has nothing
+to fold from.
+
+**What it costs elsewhere.** A fold's work grows with the chain: at 140 GB and twenty deltas it projects
+to half an hour of one core, or a quarter of the time between folds on the four threads that it is given.
+And in that run stores peaked at 540 MB and relays at 586 MB, over the limit of 500. Nodes have since been
+given one heap for all their threads.
+
+Since joiners draw on their peers' buffers ([fanout.md](fanout.md)), the relays' keyframe serves only a
+region in which no worker is current. So an emptied relay no longer fetches one unasked.
