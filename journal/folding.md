@@ -24,7 +24,7 @@ to fold from.
 **What it costs elsewhere.** A fold's work grows with the chain: at 140 GB and twenty deltas it projects
 to half an hour of one core, or a quarter of the time between folds on the four threads that it is given.
 And in that run stores peaked at 540 MB and relays at 586 MB, over the limit of 500. Nodes have since been
-given one heap for all their threads.
+given one heap for all their threads, and a run with one region and one worker peaked at 239 and 245 MB.
 
 Since joiners draw on their peers' buffers ([fanout.md](fanout.md)), the relays' keyframe serves only a
 region in which no worker is current. So an emptied relay no longer fetches one unasked.

@@ -87,3 +87,14 @@ Half of the excess is in `publish`, which takes 2.8 s: the trainer's one core al
 sends it three times over TLS. The other half comes after the commit, and grows with the round trip. Two
 things would shorten that: a read of the head that waits at the store, and asking for the last pieces
 before the store has them.
+
+Before and after, in turn, on an otherwise idle 32-core EPYC (`ARGS="--versions 6 --compare none"`). The
+median and the worst of five deltas:
+
+| | Time-to-fleet, s | `publish`, s |
+|---|---|---|
+| Stored and forwarded (473c981) | 7.80 (8.19), 7.23 (7.95), 7.26 (8.43) | 3.6, 3.5, 3.6 |
+| Streamed (ef0a739) | 3.86 (4.12), 4.04 (**6.55**), 3.94 (4.08) | 3.3, 3.1, 3.2 |
+
+The 6.55 s was a run's first delta, and is over 1.5 times the median. It is not explained. It costs
+memory, too: 150 MB more for a worker, and 220 MB for the publisher.
