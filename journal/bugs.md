@@ -203,3 +203,9 @@ Still open, all by reading:
   36 s late in about one schedule in twenty, and one lying peer cost 4.2 s (`peer`, seed 7). Loans are
   now counted by the version, a worker to which nothing has come for 5 s insists, and one that is lent
   to twice by the other relay moves there.
+- **One failed gift threw away the others in flight** (`make faults`, seed 38663, `donor_lost`). They
+  arrived, were dropped, and were asked for again at the next head, so a join on a slow NIC took over
+  90 s. A round now keeps them, and takes at most three at once. Still so: a join that outlasts
+  retention starts again from the keyframe.
+- **A question that failed just as it was given up logged a traceback** (the same run). Its error is
+  now always marked as seen.

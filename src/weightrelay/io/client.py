@@ -119,6 +119,7 @@ class Client:
             _SMALL_REPLY_BYTES,
         )
         reply = asyncio.ensure_future(sent)
+        reply.add_done_callback(lambda done: done.cancelled() or done.exception())
         try:
             await asyncio.wait([reply], timeout=timeout_s)
         finally:
@@ -129,7 +130,6 @@ class Client:
         return reply.result()
 
     def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
-        reply.add_done_callback(lambda done: done.cancelled() or done.exception())
         self._lingering = [*(each for each in self._lingering if not each.done()), reply]
         if len(self._lingering) > _MOST_LINGERING:
             self._lingering.pop(0).cancel()

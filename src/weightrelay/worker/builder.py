@@ -36,7 +36,7 @@ _VERSIONS_KEPT = 8  # while they fit, for joiners to come level without troublin
 _STAGE_AGAIN_S = 0.25
 # Each piece comes from another peer at full speed. Many at once overflow this NIC, and what is sent
 # again fills the peers' NICs, which other workers need for deltas.
-_GATHER_WIDTH = _THREADS + 1
+_GATHER_WIDTH = min(_THREADS + 1, 3)
 _BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
 
 

@@ -6,7 +6,6 @@ takes. Deltas then bring it all level, as they would for any worker that is a fe
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from functools import partial
 
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.rebuild import Supply, named_manifest
@@ -48,9 +47,10 @@ class Joiner:
                 self._standby, self._oldest, self._gathered = standby, target, set()
             if not (spans := [span for span in target.spans if self._lacks(standby, span)]):
                 return self._oldest
-            take = partial(self._take, standby, target, spans[0])
             try:
-                await first_of(each(spans, take, width=width), self._fail_if_fruitless())
+                await first_of(
+                    self._round(standby, target, spans, width), self._fail_if_fruitless()
+                )
             except WeightRelayError as error:
                 # A head that has moved may be the reason, but it can't be the excuse for ever.
                 is_fruitless = self._patience_left_s() <= 0
@@ -75,9 +75,24 @@ class Joiner:
     def _lacks(self, standby: Buffer, span: range) -> bool:
         return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))
 
-    async def _take(self, standby: Buffer, target: Manifest, first: range, span: range) -> None:
-        """The first is taken even if the head has moved, so that every round gains something."""
-        if self._heads.version == target.version or span == first:
-            await self._build(standby, Route(None, (Step(target, folded=True),)), target, span)
-            self._gathered.update(span)
-            self._gained_at_s = now_s()
+    async def _round(
+        self, standby: Buffer, target: Manifest, spans: list[range], width: int
+    ) -> None:
+        """Until the head moves or a span fails. Those on their way by then are still kept."""
+        route, errors = Route(None, (Step(target, folded=True),)), list[WeightRelayError]()
+
+        async def take(span: range) -> None:
+            # The first is taken even if the head has moved, so that every round gains something.
+            if errors or (self._heads.version != target.version and span != spans[0]):
+                return
+            try:
+                await self._build(standby, route, target, span)
+            except WeightRelayError as error:
+                errors.append(error)
+            else:
+                self._gathered.update(span)
+                self._gained_at_s = now_s()
+
+        await each(spans, take, width=width)
+        if errors:
+            raise errors[0]
