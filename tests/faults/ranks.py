@@ -10,13 +10,14 @@ from typing import Any
 
 import weightrelay
 from tests.faults import holds
+from tests.faults.calls import Alternating
 
 STARTED = "started a rank as process"
 
 
 class Sharded:
     def __init__(self, publisher: weightrelay.Publisher, pipes: list[Connection]) -> None:
-        self._publisher = publisher
+        self._publisher = Alternating(publisher)
         self._pipes = pipes
 
     def publish(self, arrays: dict[str, Any]) -> weightrelay.Version:
@@ -63,7 +64,8 @@ def _follow(config: Path, ranks: weightrelay.Ranks, pipe: Connection) -> None:
         contextlib.suppress(EOFError, OSError, weightrelay.WeightRelayError),
         weightrelay.Publisher(config, ranks=ranks, threads=2) as publisher,
     ):
+        alternating = Alternating(publisher)
         while True:
             shard = pipe.recv()
             with contextlib.suppress(weightrelay.WeightRelayError):
-                publisher.publish(shard)
+                alternating.publish(shard)

@@ -14,6 +14,7 @@ import numpy.typing as npt
 
 import weightrelay
 from tests.faults import client, holds, ranks, reference
+from tests.faults.calls import Alternating
 from tests.faults.history import (
     MAX_TOKENS,
     PROMPTS,
@@ -35,7 +36,7 @@ FENCED_TRIES = 3
 FENCED_EXIT = 3
 
 Arrays = dict[str, npt.NDArray[Any]]
-Publisher = weightrelay.Publisher | ranks.Sharded
+Publisher = Alternating | ranks.Sharded
 
 
 class Truth(NamedTuple):
@@ -117,7 +118,7 @@ class Trainer:
             publisher: Publisher = (
                 stack.enter_context(ranks.sharded(config, count))
                 if count > 1
-                else stack.enter_context(weightrelay.Publisher(config))
+                else Alternating(stack.enter_context(weightrelay.Publisher(config)))
             )
         except weightrelay.WeightRelayError as error:
             self._recorder.write(Opened(self._name, start, client.describe(error)))
