@@ -18,7 +18,6 @@ from weightrelay.errors import BadConfig
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
-from weightrelay.weights.layout import CHUNK_BYTES
 
 STORES = ["store-1", "store-2", "store-3"]
 IMPATIENT = replace(QUICK, publish_timeout_s=6.0)
@@ -65,9 +64,10 @@ def publish(local: LocalCluster, ranks: list[Rank], step: int, number: int) -> A
     return version
 
 
-def is_small(version: Any) -> bool:
-    """Too small for one full chunk to have been coded without its base, at 9 bits a weight."""
-    return not version["keyframe"] and bool(version["size_bytes"] < CHUNK_BYTES / 4)
+def is_small(version: Any, steps: int = 1) -> bool:
+    """Too small for a chunk, or the tail of "big", to have been coded without its base."""
+    limit_bytes = steps * version["raw_bytes"] / 500
+    return not version["keyframe"] and bool(version["size_bytes"] < limit_bytes)
 
 
 def test_any_number_of_ranks_carries_on_with_a_delta_and_the_same_hash(
@@ -129,7 +129,7 @@ def test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served(
         assert ranks[victim].hear().startswith(("Unavailable", "Uncertain"))
     else:
         ranks = start(local, 3)
-    assert is_small(publish(local, ranks, step=3, number=2))
+    assert is_small(publish(local, ranks, step=3, number=2), steps=2)
 
 
 def test_a_rank_that_comes_late_can_not_add_its_old_weights_to_a_later_version(

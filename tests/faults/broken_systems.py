@@ -179,6 +179,12 @@ BROKEN = {
         "us-relay-1 sent",
         [Patch("protocol/fanout.py", "TOP_ROWS = 2", "TOP_ROWS = 99\nSTRIPES = 1")],
     ),
+    "gives the tensors back too soon": Broken(
+        stage.three_versions,
+        promises.numbered,
+        "a hash that is not its weights'",
+        [Patch("publisher/blocking.py", "tensors.released.wait()", "pass")],
+    ),
     "swaps on a draft": Broken(
         stage.draft_dies,
         promises.tagged,

@@ -240,6 +240,10 @@ def test_no_reply_harms_a_client(data: bytes) -> None:
             async with Client(cluster, Keyring(cluster, Role.RELAY)) as client:
                 with contextlib.suppress(WeightRelayError):
                     await client.request(address, "GET", "/", timeout_s=0.3)
+                with contextlib.suppress(WeightRelayError):  # A link's lanes parse replies by hand.
+                    pipeline = client.pipeline(address, None)
+                    got = await client.get_through(pipeline, "/", 99, lambda _: asyncio.sleep(0))
+                    assert got in reply, "its buffer starts out holding any old memory"
 
     asyncio.run(ask())
 

@@ -92,6 +92,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "return self.has(manifest, span) and min(", "return min("),
     ("what was staged long ago is not hashed again", "roles", "worker/buffers.py",
      "span.stop]) > since_s", "span.stop]) > -math.inf"),
+    ("a swap puts off the scrub", "roles", "worker/buffers.py",
+     "min(self._standby.hashed_at_s, default=now_s())", "now_s()"),
     ("a draft is staged in a pinned buffer", "roles", "worker/buffers.py",
      "await self._changes.until(lambda: not standby.pins)", "standby.pins.clear()"),
     ("nobody forwards", "peer", "worker/heads.py",

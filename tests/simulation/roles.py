@@ -129,6 +129,7 @@ class RealFleet(Fleet):
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.builder._THREADS": 1,
             "weightrelay.worker.builder._WIDTH": 8,
+            "weightrelay.worker.builder._GATHER_WIDTH": 17,
             "weightrelay.worker.donor._THREADS": 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,
         }
@@ -321,9 +322,11 @@ class RealFleet(Fleet):
         def watched_swap(manifest: Manifest) -> None:
             buffer = buffers._standby
             assert buffer is not None
-            forgiven = self._fresh_rot(buffer)
+            fresh = self._fresh_rot(buffer)
             swap(manifest)
             assert buffers.active is buffer
+            # Only if the scrub that will find it is timed from that hashing, not from the swap.
+            forgiven = [at for at, hashed_s in fresh if buffer.scrubbed_at_s <= hashed_s]
             self._rotten.discard(buffer)
             _flip(buffer, forgiven)
             self.ledger.activated(name, manifest, _tensors(buffer))
@@ -339,11 +342,11 @@ class RealFleet(Fleet):
             await asyncio.sleep(self.rng.expovariate(5 / self.shape.cutoff_s))
             self._spawn(self._roll_out(name, worker))
 
-    def _fresh_rot(self, buffer: Buffer) -> list[int]:
+    def _fresh_rot(self, buffer: Buffer) -> list[tuple[int, float]]:
         """A staged chunk is not hashed again unless a scrub of it is due (guarantee 2)."""
         since_s = self.world.clock_s() - self._cluster.settings.scrub_pause_s * DRIFT_MARGIN
         rot = self._staged_rot.pop(buffer, [])
-        return [at for at, hashed_s in rot if since_s < hashed_s == _hashed_at_s(buffer, at)]
+        return [(at, then_s) for at, then_s in rot if since_s < then_s == _hashed_at_s(buffer, at)]
 
     async def _roll_out(self, name: str, worker: Worker) -> None:
         head = self.ledger.true_head
