@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -306,10 +306,11 @@ def pinned(t: Timeline) -> Verdicts:
 
 def once(t: Timeline) -> Verdicts:
     """Between faults, a link carries at most 1.1 times each version, and a little control."""
+    samples = t.history.of(LinkSample)
     for region in sorted(set(t.run.workers.values())):
         relays = list(t.run.relays.values()).count(region)
         keyframes = _SentKeyframes(t)
-        for first, last, calls, emptied in _calm_stretches(t, region):
+        for first, last, calls, emptied in _calm_stretches(t, region, samples):
             payload = sum(call.result.size_bytes for call in calls if call.result)
             limit = LINK_FACTOR * payload + CONTROL_BYTES_PER_S * relays * (last.at - first.at)
             carried = max(last.down_bytes - first.down_bytes, last.up_bytes - first.up_bytes)
@@ -352,7 +353,7 @@ class _SentKeyframes:
 
 
 def _calm_stretches(
-    t: Timeline, region: str
+    t: Timeline, region: str, of_all_links: Iterable[LinkSample]
 ) -> Iterator[tuple[LinkSample, LinkSample, list[Call], bool]]:
     """With the calls whose bytes may have crossed in each, and whether a keyframe is owed.
 
@@ -360,7 +361,7 @@ def _calm_stretches(
     keyframe gets a stretch of its own, as a tenth of it would hide many deltas.
     """
     workers = [worker for worker, home in t.run.workers.items() if home == region]
-    samples = [sample for sample in t.history.of(LinkSample) if sample.region == region]
+    samples = [sample for sample in of_all_links if sample.region == region]
 
     def delivered(version: int) -> float:
         return max(t.served[worker].reaches(version) for worker in workers) + t.slack_s
@@ -395,8 +396,10 @@ def _gaps_between_faults(t: Timeline, workers: list[str]) -> Iterator[tuple[floa
 def forwarded(t: Timeline) -> Verdicts:
     """Until the first fault, no relay sends more than 4 copies of the deltas."""
     calm_until = min((outage.fault.at for outage in t.outages), default=math.inf)
+    # Relays are no longer asked in the last moments before it, so a stretch mustn't end there.
+    samples = [sample for sample in t.history.of(LinkSample) if sample.relay_bytes]
     for region in sorted(set(t.run.workers.values())):
-        for first, last, calls, _ in _calm_stretches(t, region):
+        for first, last, calls, _ in _calm_stretches(t, region, samples):
             results = [call.result for call in calls if call.result]
             has_keyframe = any(
                 r.keyframe or r.version >= t.run.send_keyframe_every for r in results
