@@ -210,6 +210,44 @@ The 41 were refusals within 1.1 s. At a load average near 300, etcd lost its lea
 touched it, and the relay could read no head for over 4 s. Nothing was changed for that. The run's other crowd
 was lost to a crash of the harness, in `clock_jump`: see [bugs.md](bugs.md).
 
+## A second reader's run
+
+`make faults SEED=38663 ARGS="--faults 201 --size 10MB --jobs 10 --minutes 4.5 --keep"`, with the package as at
+9dcc911, on the same machine, shared, in 454 s. From this run on, every second call of the trainer and
+its ranks is a `submit`, whose tensors are zeroed as soon as it returns.
+
+**200 faults of all 67 kinds, 83,315 rollouts checked, 9 violations, from two bugs.** None was a wrong
+answer or tag, a lost version, a step back or a stale admission.
+
+| Violations | Cause |
+|---|---|
+| Three workers logged tracebacks | `Client.ask` was cancelled in the turn in which its request failed, and nobody read the error. No client saw it. |
+| In `donor_lost` a joiner wasn't current within 90 s, which ended that crowd's run and left five workers one version short. Another took 87 s | One failed gift made the joiner drop all 17 on their way. They still arrived, behind them came the same spans of a newer version, and the join outlasted retention. |
+
+Seconds for a join whose NIC needs 7.5, with `--seed 38663 --kinds donor_lost --faults 4 --jobs 4`:
+
+| As it was | Keeping what is on its way | Taking 3 at once |
+|---|---|---|
+| 55, 67 | 14, 14, 51, 53 | 10, 11, 11, 23 |
+
+Both changes were made, and `ask` was fixed. At acbfac5, `--seed 38663 --kinds donor_lost slow_join many_joiners
+--faults 12 --jobs 8` gave no violation, and its eight slow joins took 10 to 36 s. The other kinds were not
+run again. **Open:** a joiner whose oldest span falls out of retention takes a whole keyframe, not just that span.
+
+The changes made to existing tests since 473c981 were read too:
+
+| Change | Verdict |
+|---|---|
+| The simulation forgives rot in a freshly hashed chunk | Guarantee 2 allows it. It is now forgiven only if the scrub is timed from that hashing, and a planted bug shows that. |
+| `is_small`, in the ranks' tests | It had been made five times laxer, for one delta that spans two steps. Only that one now gets more room. |
+| The link in `test_in_flight.py`, from 200 to 50 Mbit/s | Laxer, and left so. At 200 it failed once in 23 runs, on a busy machine, for a reason that wasn't recorded. |
+| The simulation's own `Pipeline` | It hides the real one's parser, which nothing fuzzed. Now it is fuzzed. |
+| The planted bug "never insists", in place of "never changes its relay" | Caught, by `hostile` seed 35. None now covers a change of relay. |
+| `forwarded` | It had checked nothing in four of the five crowds, as its stretch ended on a sample without counters. Fixed: the same histories give 2.1 to 2.5 copies. |
+
+No recorded history checks these, which rest on other tests: guarantee 9's 3 s, that a region which loses
+its relays' disks is sent nothing old, `link_limit_mbit_per_s`, what ranks other than 0 are told, and lying relays.
+
 ## What this doesn't show
 
 - Disks are tmpfs, so nothing here tests fsync. etcd's disk is never full or rotten, nor its clock

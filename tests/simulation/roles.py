@@ -129,7 +129,7 @@ class RealFleet(Fleet):
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.builder._THREADS": 1,
             "weightrelay.worker.builder._WIDTH": 8,
-            "weightrelay.worker.builder._GATHER_WIDTH": 17,
+            "weightrelay.worker.builder._GATHER_WIDTH": 3,
             "weightrelay.worker.donor._THREADS": 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,
         }
