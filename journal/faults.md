@@ -256,3 +256,17 @@ its relays' disks is sent nothing old, `link_limit_mbit_per_s`, what ranks other
 - The campaign doesn't check guarantee 8, `/readyz` or a change of layout.
 - The power cut was made at 8419039, and not again. Nothing has timed the second hashing of a build
   that outlasts `scrub_pause_s`, as one of 140 GB would.
+
+## After those fixes
+
+At ff3f549, both at once on one machine, at a load of about 40:
+
+| Seed | Faults | Rollouts | Violations |
+|---|---|---|---|
+| 38663, as above | 201 | 71,422 | 0 |
+| 1, as CI runs it | 67 | 29,161 | 29, in one episode |
+
+The 29 are refusals, for about 2 s, with two stores down. The third said "too few stores": it had
+missed the log for `cutoff / 3`, and so would not sign alone. etcd had held an election ten seconds
+before, though that this was the break is not shown. guarantees.md allows this and the campaign does
+not, as with seed 24423. It is not fixed. Seed 1 had passed at e2e2da3, with the same `src/`.
