@@ -24,7 +24,7 @@ from weightrelay.errors import (
 )
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.pipeline import Pace, Pipeline
-from weightrelay.io.tasks import SingleFlight, cancel, now_s
+from weightrelay.io.tasks import SingleFlight, cancel, mark_seen, now_s
 from weightrelay.io.transport import make_control_socket, make_socket, take_over_connections
 from weightrelay.protocol.patience import Paces
 
@@ -119,7 +119,7 @@ class Client:
             _SMALL_REPLY_BYTES,
         )
         reply = asyncio.ensure_future(sent)
-        reply.add_done_callback(lambda done: done.cancelled() or done.exception())
+        reply.add_done_callback(mark_seen)
         try:
             await asyncio.wait([reply], timeout=timeout_s)
         finally:

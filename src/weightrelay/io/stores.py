@@ -13,7 +13,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Forbidden, Missing, NoSpace, Unavailable, WeightRelayError
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.remote import Remote, path_of
-from weightrelay.io.tasks import cancel, now_s, retry
+from weightrelay.io.tasks import cancel, mark_seen, now_s, retry
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
@@ -131,7 +131,7 @@ class Stores:
             self._let_straggle(task, max(size_bytes, _STRAGGLER_MIN_BYTES))
 
     def _let_straggle(self, task: asyncio.Future[Any], size_bytes: int) -> None:
-        task.add_done_callback(lambda done: done.cancelled() or done.exception())
+        task.add_done_callback(mark_seen)
         self._stragglers = deque(pair for pair in self._stragglers if not pair[0].done())
         self._stragglers.append((task, size_bytes))
         while sum(size for _, size in self._stragglers) > _STRAGGLING_BYTES:

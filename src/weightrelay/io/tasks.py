@@ -93,12 +93,12 @@ async def _outlast(futures: list[asyncio.Future[Any]]) -> None:
         except asyncio.CancelledError as error:
             cancelled = error
     for future in futures:
-        _mark_seen(future)
+        mark_seen(future)
     if cancelled:
         raise cancelled
 
 
-def _mark_seen(future: asyncio.Future[Any]) -> None:
+def mark_seen(future: asyncio.Future[Any]) -> None:
     if not future.cancelled():
         future.exception()
 
@@ -177,7 +177,7 @@ class SingleFlight(Generic[K, T]):
         return await asyncio.shield(self.start(key, work))
 
     def _land(self, key: K, flight: asyncio.Task[T]) -> None:
-        _mark_seen(flight)
+        mark_seen(flight)
         if self._flights.get(key) is flight:
             del self._flights[key]
 

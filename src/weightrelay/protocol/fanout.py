@@ -16,6 +16,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from weightrelay.codec.piece import Attempt, Item
+from weightrelay.protocol.freshness import MAX_BEHIND
 
 STRIPES = 4
 TOP_ROWS = 2
@@ -40,6 +41,11 @@ class Guide(msgspec.Struct, frozen=True, array_like=True):
 
     def feeders_of(self, stripe: int) -> list[str]:
         return self.feeders[stripe] if stripe < len(self.feeders) else []
+
+
+def is_current(active_version: int, head_version: int) -> bool:
+    """Otherwise the worker is a joiner."""
+    return active_version >= max(1, head_version - MAX_BEHIND)
 
 
 def stripe_of(item: Item) -> int:

@@ -5,8 +5,7 @@ import math
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol.fanout import STRIPES, Guide, Seating
-from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.fanout import STRIPES, Guide, Seating, is_current
 from weightrelay.protocol.heads import HeadQuery
 
 # A worker whose feeders have failed may take a stripe from the relay. If a whole slow fleet did,
@@ -29,7 +28,7 @@ class Usher:
         self._seating.unseat_absent(now_s() - self._absent_s)
         if query.address is None:
             return Guide(seeded=self._seating.has_current)
-        current = query.active_version >= max(1, head_version - MAX_BEHIND)
+        current = is_current(query.active_version, head_version)
         self._seating.attend(query.address, now_s(), current=current)
         return self._seating.guide(query.address)
 

@@ -165,13 +165,9 @@ class Builder:
         self.swap_pause_s = now_s() - swapped_s
         self._joiner.forget()
         self._swarm.forget(up_to_version=target.version - _VERSIONS_KEPT)
-        way = (
-            "peers and a chain"
-            if gathered
-            else "a chain"
-            if route.origin
-            else "a keyframe and chain"
-        )
+        way = "a chain" if route.origin else "a keyframe and chain"
+        if gathered:
+            way = "peers and a chain"
         logger.info(
             "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
             *(target.version, way, len(route.steps), now_s() - began_s),

@@ -11,8 +11,8 @@ from weightrelay.io.tasks import Changes, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft, may_commit
-from weightrelay.protocol.fanout import Guide
-from weightrelay.protocol.freshness import MAX_BEHIND, Read, read_period_s
+from weightrelay.protocol.fanout import Guide, is_current
+from weightrelay.protocol.freshness import Read, read_period_s
 from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
 
@@ -54,7 +54,7 @@ class Heads:
     @property
     def is_current(self) -> bool:
         """If not, it is a joiner."""
-        return self._active_version() >= max(1, self.version - MAX_BEHIND)
+        return is_current(self._active_version(), self.version)
 
     @property
     def draft(self) -> Draft | None:
