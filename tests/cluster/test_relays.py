@@ -162,6 +162,13 @@ def test_one_worker_in_a_hurry_does_not_have_the_others_answered(launch: Launch)
     assert not asyncio.run(hurry_beside_one_who_waits())
 
 
+def test_a_commit_reaches_a_worker_without_waiting_for_a_read(launch: Launch, train: Train) -> None:
+    local = launch(settings=Settings(cutoff_s=3600))  # The next read is five minutes away.
+    wait_until(lambda: all(local.status(w.name)["head"] == 0 for w in local.cluster.workers))
+    trainer = train(local)
+    trainer.assert_served(trainer.publish().number)
+
+
 def test_a_state_that_the_relay_knows_does_not_cross_the_link_again(launch: Launch) -> None:
     local = launch(workers=0)
     store, root = local.address("store-1"), bytes(NONCE_BYTES)

@@ -25,7 +25,7 @@ from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.remote import open_manifest, path_of
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import Batch, HeadAnswer, HeadQuery, sign_head
+from weightrelay.protocol.heads import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Manifest, PieceInfo
 from weightrelay.weights.hashing import hash_chunk
@@ -217,6 +217,19 @@ def test_replaying_an_old_head_does_not_keep_a_worker_fresh(scene: Scene, disgui
     refusal = rollout(scene.local, WORKER)
     assert refusal.status == 503
     assert "cut off" in refusal.json["error"]
+
+
+def test_news_without_end_does_not_keep_a_worker_fresh(scene: Scene) -> None:
+    """It is signed, and the head that it names is the true one. It only doesn't say when."""
+    store, news = Keyring(scene.local.cluster, Role.STORE), Batch([PUBLIC_NONCE])
+
+    def as_news(exchange: Exchange) -> bytes:
+        state = messages.decode(messages.decode(exchange.truth, HeadAnswer).head.state, LogState)
+        return messages.encode(news.news(sign_head(state, news.root, store.sign)))
+
+    scene.lie_about({"head"}, as_news)
+    wait_until(lambda: "cut off" in str(scene.local.status(WORKER)["reason"]))
+    assert rollout(scene.local, WORKER).status == 503
 
 
 def test_a_worker_cannot_pose_as_a_relay(cluster: tuple[LocalCluster, Trainer]) -> None:

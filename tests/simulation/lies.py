@@ -14,14 +14,16 @@ def false_head(
     rng: random.Random, nonce: bytes, old: HeadAnswer, uncommitted: Entry | None
 ) -> HeadAnswer:
     batch = Batch([nonce])
-    match rng.randrange(3):
+    match rng.randrange(4):
         case 0:
             return old
         case 1:  # The old signature, under a root that does cover this question.
             return batch.answer(replace(old.head, root=batch.root), 0)
+        case 2:  # True once, and passed off as what has just happened.
+            return replace(old, is_news=True)
         case _:
             state = messages.decode(old.head.state, LogState)
             head = state.head and (uncommitted or state.head)
             state = replace(state, head=head, revision=state.revision + 9)
             forged = replace(old.head, state=messages.encode(state), root=batch.root)
-            return batch.answer(forged, 0)
+            return replace(batch.answer(forged, 0), is_news=rng.random() < 0.5)

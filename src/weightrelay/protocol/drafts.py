@@ -12,6 +12,8 @@ from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Natural
 
+FLOWING_S = 0.5  # While pieces reach a store this often, the next ones are expected.
+
 _MAX_PIECES = 1 << 18
 _Index = Annotated[int, msgspec.Meta(ge=0, lt=_MAX_PIECES)]
 

@@ -4,6 +4,9 @@ Every worker sends a fresh nonce. The relay hashes the nonces into one Merkle ro
 signs the log's state together with that root, having read the state after the root arrived. A
 worker that finds its own nonce under the signed root knows that the read is newer than its
 question. The relay can withhold the answer, but can neither forge it nor reuse an old one.
+
+A read for the public nonce is *news*. It shows that a version was committed, which is all that a
+swap needs, and says nothing of when. So it can be passed on at once, but keeps nobody fresh.
 """
 
 from collections.abc import Sequence
@@ -21,6 +24,7 @@ from weightrelay.protocol.fanout import Address, Guide
 from weightrelay.protocol.log import LogState
 
 NONCE_BYTES = 32
+PUBLIC_NONCE = bytes(NONCE_BYTES)
 Nonce = Annotated[bytes, msgspec.Meta(min_length=NONCE_BYTES, max_length=NONCE_BYTES)]
 
 
@@ -28,13 +32,14 @@ class HeadQuery(msgspec.Struct, frozen=True, array_like=True):
     """A worker asks its relay for a read of the log."""
 
     nonce: Nonce
-    # The relay may hold the query until its next read, unless the head is already beyond this.
     known_version: int
-    urgent: bool
+    urgent: bool  # If not, the relay holds the query until its next read.
     # The rest is for the fan-out. Without an address, the worker is given no seat.
     address: Address | None = None
     active_version: int = 0
     known_draft: Attempt | None = None
+    # Word of a later version or of another draft will do for an answer.
+    takes_news: bool = False
 
 
 class SignedHead(msgspec.Struct, frozen=True, array_like=True):
@@ -51,6 +56,7 @@ class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):
     # The relay's own advice, which no signature covers.
     guide: Guide = Guide()
     draft: Draft | None = None
+    is_news: bool = False  # The way up starts at the public nonce, and not at the asker's.
 
 
 class Batch:
@@ -66,6 +72,10 @@ class Batch:
     def answer(self, head: SignedHead, index: int) -> HeadAnswer:
         path = [level[(index >> depth) ^ 1] for depth, level in enumerate(self._levels[:-1])]
         return HeadAnswer(head, index, path)
+
+    def news(self, head: SignedHead) -> HeadAnswer:
+        """The first of the nonces must have been the public one."""
+        return msgspec.structs.replace(self.answer(head, 0), is_news=True)
 
 
 def unvouched(nonce: bytes) -> bytes:

@@ -79,8 +79,13 @@ class Ahead:
 
         async def fetch(item: Item) -> None:
             async with waiting:
+                await self._drafts.until_expected(item)
+            try:
+                await self._depot.obtain(item)
+            except Missing:  # The trainer has paused.
                 await self._drafts.until_due(item)
-            await self._depot.obtain(item)
+                await self._depot.obtain(item)
+            self._drafts.note_fetched(item)
 
         await self._heads.changes.until(is_due)
         if draft := self._drafts.live:

@@ -1,31 +1,38 @@
 """Follows the attempt that the trainer is coding, and holds early requests until they are due.
 
-Nothing is asked for over the link before a store has said that it is there. So a request that
-takes long there is slow, and never merely early.
+A piece is asked for over the link so that the request reaches the store at about the time that the
+piece does. It is held there only for a moment, so one that takes long is slow, and not just early.
 """
 
 import asyncio
 import math
+from collections.abc import Callable
 from functools import partial
+from itertools import islice
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.errors import Missing
 from weightrelay.io.tasks import now_s
 from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Arrivals, Draft, may_commit
+from weightrelay.protocol.drafts import FLOWING_S, Arrivals, Draft, may_commit
 from weightrelay.relay.heads import Heads
 
 _MIN_GAP_S = 0.01
 _STALLED_S = 10.0  # A draft that gains nothing for this long is set aside until it does.
 _HOLD_S = 60.0
 _UNHEARD_OF_S = 1.0
+# Word of a piece is up to one and a half round trips old, and the request takes another half.
+_LEAD_ROUND_TRIPS = 2
 
 
 class Drafts:
     def __init__(self, heads: Heads) -> None:
         self._heads = heads
         self._arrivals: Arrivals | None = None
-        self._gained_at_s = -math.inf
+        self._began_at_s = self._gained_at_s = -math.inf
+        self._items: list[Item] = []  # of the draft, in order
+        self._expected: set[Item] = set()
+        self._fetched: set[Item] = set()
 
     @property
     def live(self) -> Draft | None:
@@ -49,18 +56,42 @@ class Drafts:
         arrivals = messages.decode(reply, Arrivals | None) if reply else None  # type: ignore[arg-type]
         if arrivals and arrivals.mark != known:
             told = self.for_workers
-            self._arrivals, self._gained_at_s = arrivals, now_s()
+            self._take(arrivals)
             if self.for_workers not in (None, told):
-                self._heads.hurry()  # Workers hear of it with the next read.
+                self._heads.spread_news()
+            self._heads.changes.announce()
+
+    def note_fetched(self, item: Item) -> None:
+        """A piece that was asked for early gets here before the word that the store has it."""
+        if not self.is_due(item):
+            self._fetched.add(item)
             self._heads.changes.announce()
 
     def is_due(self, item: Item) -> bool:
         """Whether the stores should have it by now."""
         committed = attempt_of(item).version <= self._heads.state.version
-        return committed or item in (self._arrivals or ())
+        return committed or item in (self._arrivals or ()) or item in self._fetched
 
     async def until_due(self, item: Item) -> None:
-        attempt, heads, is_due = attempt_of(item), self._heads, partial(self.is_due, item)
+        await self._until(item, partial(self.is_due, item))
+
+    async def until_expected(self, item: Item) -> None:
+        def is_expected() -> bool:
+            is_flowing = now_s() - self._gained_at_s < FLOWING_S
+            return (is_flowing and item in self._expected) or self.is_due(item)
+
+        await self._until(item, is_expected)
+
+    def _take(self, arrivals: Arrivals) -> None:
+        if self._arrivals is None or self._arrivals.draft.attempt != arrivals.draft.attempt:
+            self._began_at_s, self._items, self._fetched = now_s(), arrivals.draft.items, set()
+        self._arrivals, self._gained_at_s = arrivals, now_s()
+        lead_s = min(_LEAD_ROUND_TRIPS * self._heads.round_trip_s, FLOWING_S)
+        lead = math.ceil(arrivals.count * lead_s / max(now_s() - self._began_at_s, lead_s))
+        self._expected = set(islice((it for it in self._items if it not in arrivals), lead))
+
+    async def _until(self, item: Item, is_due: Callable[[], bool]) -> None:
+        attempt, heads = attempt_of(item), self._heads
 
         def is_coming() -> bool:
             return (live := self.live) is not None and live.attempt == attempt

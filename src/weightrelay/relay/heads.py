@@ -1,8 +1,12 @@
-"""Passes on the head. One read over the link answers every worker that asked before it was sent."""
+"""Passes on the head. One read over the link answers every worker that asked before it was sent.
+
+News of a commit or of a draft needs no read: it goes to the waiting workers as soon as it is here.
+"""
 
 import asyncio
 import math
 import secrets
+from collections import deque
 
 from weightrelay.config import Cluster, RegionNode
 from weightrelay.errors import Unavailable, WeightRelayError
@@ -11,7 +15,15 @@ from weightrelay.io.stores import ask_head
 from weightrelay.io.tasks import Changes, first_of, now_s
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import read_period_s
-from weightrelay.protocol.heads import NONCE_BYTES, Batch, HeadAnswer, HeadQuery, SignedHead
+from weightrelay.protocol.heads import (
+    NONCE_BYTES,
+    PUBLIC_NONCE,
+    Batch,
+    HeadAnswer,
+    HeadQuery,
+    SignedHead,
+    open_head,
+)
 from weightrelay.protocol.log import LogState, check_follows
 
 _MIN_GAP_S = 0.02  # Bounds the requests over the link, however many workers are in a hurry.
@@ -30,14 +42,23 @@ class Heads:
         self._all_due_at_s = now_s() + self._period_s
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
+        self._news: HeadAnswer | None = None  # that shows `state`
+        self._round_trips_s = deque([self._timeout_s], maxlen=8)
         self.state = LogState(cluster.cluster)
         self.first_version = 0  # the head when this relay first read the log
         self.changes = Changes()
 
-    async def answer(self, query: HeadQuery) -> HeadAnswer:
+    @property
+    def round_trip_s(self) -> float:
+        return min(self._round_trips_s)
+
+    async def answer(self, query: HeadQuery, *, lacks_draft: bool) -> HeadAnswer:
+        is_behind = lacks_draft or query.known_version < self.state.version
+        if is_behind and query.takes_news and self._news:
+            return self._news
         answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
         self._waiting[answer] = query
-        if self._cannot_wait(query) and not self._hurried:
+        if query.urgent and not self._hurried:
             self._hurried = True
             self.changes.announce()
         try:
@@ -58,7 +79,8 @@ class Heads:
         if for_all:
             self._all_due_at_s = math.inf
         waiting, self._hurried = dict(self._waiting), False
-        batch = Batch([secrets.token_bytes(NONCE_BYTES), *(q.nonce for q in waiting.values())])
+        own = secrets.token_bytes(NONCE_BYTES)
+        batch = Batch([PUBLIC_NONCE, own, *(query.nonce for query in waiting.values())])
         try:
             head, state = await self._stores.race(
                 lambda store: self._ask(store, batch.root), hedge_s=max(0.3, self._period_s / 2)
@@ -71,29 +93,30 @@ class Heads:
             raise
         finally:
             self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)
-        if state.version > self.state.version and self._waiting.keys() - waiting.keys():
-            self._hurried = True  # They asked too late for this read, and the news is for them too.
         if self._read_at_s == -math.inf:
             self.first_version = state.version
-        self.state, self._read_at_s = state, now_s()
-        self._trouble = "no store is answering"
-        self.changes.announce()
-        for index, (answer, query) in enumerate(waiting.items(), 1):
-            if (for_all or self._cannot_wait(query)) and not answer.done():
+        self._read_at_s, self._trouble = now_s(), "no store is answering"
+        # All ask again at once, so if one worker's hurry had all answered, a few in a hurry would
+        # keep the relay too busy to answer any in time.
+        for index, (answer, query) in enumerate(waiting.items(), 2):
+            is_owed = for_all or query.urgent or query.known_version < state.version
+            if is_owed and not answer.done():
                 answer.set_result(batch.answer(head, index))
-
-    def _cannot_wait(self, query: HeadQuery) -> bool:
-        """The rest wait for their turn. All ask again at once, so if one worker's hurry had all
-        answered, a few in a hurry would keep the relay too busy to answer any in time."""
-        return query.urgent or query.known_version < self.state.version
+        self._learn(state, batch.news(head))
 
     async def await_news(self) -> None:
-        """Has a store say when the head moves, so that the next read needn't wait its turn."""
-        known = self.state.version
-        reply = await self.listen(f"/news/{known}")
-        if reply and messages.decode(reply, int) > known and self.state.version == known:
-            self.hurry()
-            await self.changes.until(lambda: self.state.version > known, self._period_s)
+        await self.changes.until(lambda: self._news)
+        before, batch = self.state, Batch([PUBLIC_NONCE])
+        if reply := await self.listen(f"/news/{before.version}"):
+            head = messages.decode(reply, SignedHead)
+            state = open_head(head, batch.root, self._client.keys.verify_store)
+            check_follows(state, before)
+            self._learn(state, batch.news(head))
+
+    def spread_news(self) -> None:
+        for answer, query in self._waiting.items():
+            if query.takes_news and self._news and not answer.done():
+                answer.set_result(self._news)
 
     async def listen(self, path: str) -> bytearray | None:
         """Leaves a question with the store that answers reads. None if another takes its place."""
@@ -105,12 +128,17 @@ class Heads:
         return None if reply.cancelled() else reply.result()
 
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
-        known = messages.encode(self.state)
+        before, asked_at_s = self.state, now_s()
+        known = messages.encode(before)
         head, state = await ask_head(self._client, store, root, self._timeout_s, known=known)
-        check_follows(state, self.state)
+        check_follows(state, before)
+        self._round_trips_s.append(now_s() - asked_at_s)
         return head, state
 
-    def hurry(self) -> None:
-        """There is news for everyone."""
-        self._hurried, self._all_due_at_s = True, now_s()
+    def _learn(self, state: LogState, news: HeadAnswer) -> None:
+        if not self.state.is_after(state):  # News overtakes reads.
+            has_moved = state.version > self.state.version
+            self.state, self._news = state, news
+            if has_moved:
+                self.spread_news()
         self.changes.announce()

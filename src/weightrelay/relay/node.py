@@ -101,9 +101,9 @@ class Relay:
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
-        if (draft := self._drafts.for_workers) and draft.attempt != query.known_draft:
-            query = replace(query, urgent=True)
-        answer = await self._heads.answer(query)
+        draft = self._drafts.for_workers
+        lacks_draft = draft is not None and draft.attempt != query.known_draft
+        answer = await self._heads.answer(query, lacks_draft=lacks_draft)
         guide = self._usher.seat(query, self._heads.state.version)
         return web.Response(
             body=messages.encode(replace(answer, guide=guide, draft=self._drafts.for_workers))

@@ -1,12 +1,14 @@
 """Tells relays which pieces of the newest attempt have arrived, while the rest are being coded."""
 
+import math
+
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item
-from weightrelay.io.tasks import Changes
+from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.io.tasks import Changes, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Arrivals, Draft, may_commit
+from weightrelay.protocol.drafts import FLOWING_S, Arrivals, Draft, may_commit
 
 _HOLD_S = 20.0
 _MOST_EARLY = 64
@@ -17,11 +19,13 @@ class Drafts:
         self._witness = witness
         self._arrivals: Arrivals | None = None
         self._early: dict[Item, int] = {}  # the last few to arrive, which may have outrun a draft
+        self._gained_at_s = -math.inf
         self._changes = Changes()
 
     def note(self, item: Item, size_bytes: int) -> None:
         if self._arrivals:
             self._arrivals.add(item, size_bytes)
+            self._gained_at_s = now_s()
             self._changes.announce()
         self._early[item] = size_bytes
         if len(self._early) > _MOST_EARLY:
@@ -41,6 +45,16 @@ class Drafts:
         known = request.match_info["mark"]
         await self._changes.until(lambda: (live := self._live()) and live.mark != known, _HOLD_S)
         return web.Response(body=messages.encode(self._live()))
+
+    async def until_here(self, item: Item) -> None:
+        """Relays ask a little ahead, so their requests wait for as long as pieces keep coming."""
+
+        def is_coming() -> bool:
+            live = self._live()
+            return live is not None and live.draft.attempt == attempt_of(item) and item not in live
+
+        while is_coming() and (left_s := self._gained_at_s + FLOWING_S - now_s()) > 0:
+            await self._changes.until(lambda: not is_coming(), left_s)
 
     def _live(self) -> Arrivals | None:
         live = self._arrivals and may_commit(self._arrivals.draft.attempt, self._witness.seen)

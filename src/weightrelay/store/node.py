@@ -16,13 +16,21 @@ from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
 from weightrelay.io.etcd import Log
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import open_manifest, open_signed_piece
+from weightrelay.io.remote import item_of, open_manifest, open_signed_piece
 from weightrelay.io.server import Routes, own_folder, read_body, serving
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import forever, in_thread, together
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, sign_head, state_tag, unvouched
+from weightrelay.protocol.heads import (
+    NONCE_BYTES,
+    PUBLIC_NONCE,
+    Batch,
+    SignedHead,
+    sign_head,
+    state_tag,
+    unvouched,
+)
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.store.drafts import Drafts
@@ -97,7 +105,7 @@ class Store:
     def routes(self) -> Routes:
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
-                *self._depot.routes(),
+                *self._depot.routes(self._get_item),
                 web.post("/head", self._head),
                 web.get(r"/news/{version:[0-9]{1,19}}", self._news),
                 web.get("/draft/{mark}", self._drafts.get),
@@ -126,10 +134,17 @@ class Store:
         return web.Response(body=messages.encode(head))
 
     async def _news(self, request: web.Request) -> web.Response:
-        """Only a hint that a read is worth making. Nobody acts on its word."""
+        """Answers as soon as the head is beyond the asker's, or with nothing after a while."""
         known, witness = int(request.match_info["version"]), self._witness
-        await witness.changes.until(lambda: witness.seen.version > known, _NEWS_HOLD_S)
-        return web.Response(body=messages.encode(witness.seen.version))
+        if not await witness.changes.until(lambda: witness.seen.version > known, _NEWS_HOLD_S):
+            return web.Response()
+        head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._keys.sign)
+        return web.Response(body=messages.encode(head))
+
+    async def _get_item(self, request: web.Request) -> web.StreamResponse:
+        if "held" not in request.query:
+            await self._drafts.until_here(item_of(request))
+        return await self._depot.get_item(request)
 
     async def _inventory(self, _: web.Request) -> web.Response:
         return web.Response(body=messages.encode(await self._keeper.inventory(self._witness.seen)))

@@ -1,6 +1,7 @@
 """What the worker knows of the head, and since when."""
 
 import contextlib
+import math
 import secrets
 from collections.abc import Callable
 
@@ -13,7 +14,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft, may_commit
 from weightrelay.protocol.fanout import Guide, is_current
 from weightrelay.protocol.freshness import Read, read_period_s
-from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
+from weightrelay.protocol.heads import NONCE_BYTES, PUBLIC_NONCE, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
 
 _SEED_TIMEOUT_S = 1.0
@@ -33,6 +34,7 @@ class Heads:
         self._relays = relays
         self._witness = witness
         self._cutoff_s = cluster.settings.cutoff_s
+        self._spacing_s = cluster.settings.spacing_s
         self._period_s = read_period_s(cluster.settings.cutoff_s)
         self._timeout_s = max(4.0, 1.5 * cluster.settings.spacing_s)
         # A worker that changes relays changes seats, so it is patient where the cutoff allows.
@@ -62,7 +64,7 @@ class Heads:
         return self._draft if live else None
 
     async def read_in_turn(self) -> None:
-        """The relay answers with its next read: at once if the head moves."""
+        """The relay answers with its next read, or sooner with news."""
         await self._read(urgent=self.read is None)
 
     async def read_when_wanted(self) -> None:
@@ -101,17 +103,22 @@ class Heads:
         first = self._relays.addresses[0]
 
         async def ask(relay: str) -> tuple[LogState, float, str, HeadAnswer]:
-            before, asked_at_s = self._witness.seen, now_s()
+            before, asked_at_s, hurries = self._witness.seen, now_s(), urgent or relay != first
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
                 self.read.version if self.read else 0,
-                urgent or relay != first,
+                hurries,
                 self._address,
                 self._active_version(),
                 self._draft.attempt if self._draft else None,
+                takes_news=not hurries and self._is_fresh(),
             )
             answer = await self._ask(relay, query, self._timeout_s)
-            state = open_answer(answer, query.nonce, self._relays.client.keys.verify_store)
+            is_news = answer.is_news and query.takes_news
+            nonce = PUBLIC_NONCE if is_news else query.nonce
+            state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
+            if is_news:  # It may be of any age, so an older one is no sign that the log went back.
+                state, asked_at_s = before.or_later(state), -math.inf
             self._witness.accept(state, before)
             return state, asked_at_s, relay, answer
 
@@ -129,6 +136,10 @@ class Heads:
             self.guide, self._draft = answer.guide, answer.draft
         self.trouble = "no relay is answering"
         self.changes.announce()
+
+    def _is_fresh(self) -> bool:
+        """If not it wants a true read, or a relay could keep it busy with news and nothing else."""
+        return self.read is not None and now_s() - self.read.asked_at_s < self._spacing_s
 
     async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:
         reply = await self._relays.client.ask(
