@@ -24,7 +24,8 @@ def plan_cores(profile: Profile, available: Sequence[int]) -> Cores:
         of_host = {name: list(islice(turns, count)) for name, count in counts.items()}
         return Cores(of_host, list(turns), shared=False)
     # A relay that queued behind its share of 900 workers would be all that a run measured.
-    apart = len(available) // 4 if profile.workers > len(available) else 0
+    # With only a few workers to a core, the quarter that is set apart would be the crowded part.
+    apart = len(available) // 4 if profile.workers > 4 * len(available) else 0
     theirs, ours = available[apart:], available[:apart] or available
     turns, workers_turns = cycle(ours), cycle(theirs)
     of_host = {
