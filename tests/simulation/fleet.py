@@ -67,6 +67,7 @@ class Fleet(ABC):
         # etcd's keys, each with its value and revision, after every write so far.
         self.log_history: list[dict[str, tuple[Any, int]]] = [{}]
         self.log_era = 0  # Requests that were under way when the log was lost never land.
+        self.log_edits = 0  # how often an old record was put back into members that ran on
         self._signed_s: dict[bytes, float] = {}
 
     def start(self, name: str) -> None:

@@ -24,7 +24,7 @@ async def answer(fleet: Fleet, request: Request) -> Reply:
         fleet.world.after(0, member, settle, agreed, result)
 
     fleet.through_raft(member.name, apply, is_write=is_write)
-    return Reply(200, json.dumps({"header": {}, **await agreed}).encode())
+    return Reply(200, json.dumps({"header": {"member_id": member.name}, **await agreed}).encode())
 
 
 def state_in(log: dict[str, tuple[Any, int]]) -> LogState:
@@ -36,8 +36,11 @@ def _state(value: str) -> LogState:
 
 
 def _range(fleet: Fleet, arguments: Any) -> dict[str, object]:
-    pair = fleet.log_history[-1].get(arguments["key"])
-    return {"kvs": [{"value": pair[0], "mod_revision": str(pair[1])}]} if pair else {}
+    log = fleet.log_history[-1]
+    if not (pair := log.get(arguments["key"])):
+        return {}
+    writes = state_in(log).revision + fleet.log_edits
+    return {"kvs": [{"value": pair[0], "mod_revision": str(pair[1]), "version": str(writes)}]}
 
 
 def _transaction(fleet: Fleet, arguments: Any) -> dict[str, object]:

@@ -31,7 +31,7 @@ from tests.simulation.disks import Disks, flipped
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
 from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
-from tests.simulation.wire import Pipeline, Reply, Request, Server, Wire, serve
+from tests.simulation.wire import Pipeline, Pool, Reply, Request, Server, Wire, serve
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
@@ -112,8 +112,10 @@ class RealFleet(Fleet):
             "weightrelay.io.tasks.time": clock,
             f"{secrets.__name__}.token_bytes": self.rng.randbytes,
             f"{secrets.__name__}.randbits": self.rng.getrandbits,
-            f"{aiohttp.__name__}.ClientSession": lambda **_: self._wire,
-            f"{aiohttp.__name__}.TCPConnector": lambda **_: None,
+            f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
+                self._wire, self, connector
+            ),
+            f"{aiohttp.__name__}.TCPConnector": lambda socket_factory, **_: socket_factory,
             f"{web.__name__}.StreamResponse": Reply,
             "weightrelay.io.client.Pipeline": lambda *args: Pipeline(self._wire, *args),
             "os.fsync": self._disks.fsync,
@@ -181,6 +183,16 @@ class RealFleet(Fleet):
         super().kill(name)
         self._wire.hang_up(name)
         self._workers.pop(name, None)
+
+    def lose_log(self, backup: dict[str, tuple[Any, int]], survivors: int | None = None) -> None:
+        """A majority start again from old disks, or else all run on and the record is put back."""
+        super().lose_log(backup)
+        survivors = self.rng.choice((0, 1, len(MEMBERS))) if survivors is None else survivors
+        self.log_edits += survivors == len(MEMBERS)
+        for member in self.rng.sample(MEMBERS, len(MEMBERS) - survivors):
+            if self.processes[member].alive:
+                self.kill(member)
+                self.start(member)
 
     def _spawn(self, coroutine: Coroutine[Any, Any, None]) -> None:
         def report(task: asyncio.Task[None]) -> None:

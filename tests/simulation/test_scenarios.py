@@ -6,6 +6,8 @@ from functools import partial
 from typing import Any, TypeVar
 from unittest.mock import patch
 
+import pytest
+
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.runs import ignore_abandoned_coroutines
@@ -98,7 +100,7 @@ def test_a_publisher_that_loses_the_log_while_fetching_its_base_raises_a_declare
     assert play(_lose_the_log_while_the_base_is_fetched)
 
 
-def _wake_a_fenced_publisher_in_a_log_that_went_back(fleet: RealFleet) -> int:
+def _wake_a_fenced_publisher_in_a_log_that_went_back(fleet: RealFleet, survivors: int = 0) -> int:
     """Only a store and a worker that slept through the takeover are there to see its commit."""
     world, nodes = fleet.world, fleet.processes
     sleepers = [TRAINERS[0], STORES[0], *fleet.relays, *fleet.workers]
@@ -110,15 +112,38 @@ def _wake_a_fenced_publisher_in_a_log_that_went_back(fleet: RealFleet) -> int:
     world.run_until(lambda: head + 1 in fleet.ledger.returned_s, 60)
     for name in (TRAINERS[1], *STORES[1:]):
         fleet.kill(name)
-    fleet.lose_log(backup)
+    fleet.lose_log(backup, survivors)
     for name in sleepers:
         world.thaw(nodes[name])
     world.run(60)
     return fleet.ledger.counts["forks"]
 
 
-def test_a_store_that_lagged_does_not_vouch_for_a_log_that_went_back() -> None:
-    assert play(_wake_a_fenced_publisher_in_a_log_that_went_back) > 0
+@pytest.mark.parametrize("survivors", [0, 1, 3])
+def test_a_store_that_lagged_does_not_vouch_for_a_log_that_went_back(survivors: int) -> None:
+    """However many of etcd's members ran on."""
+    assert play(partial(_wake_a_fenced_publisher_in_a_log_that_went_back, survivors=survivors)) > 0
+
+
+def _admitting_after_the_last_store_lagged(fleet: RealFleet, frozen: tuple[str, ...]) -> int:
+    world, nodes = fleet.world, fleet.processes
+    for name in (*STORES[1:], MEMBERS[0]):
+        fleet.kill(name)
+    for name in frozen:
+        nodes[name].freezes += 1
+    world.run(_SHAPE.cutoff_s / 2)
+    for name in frozen:
+        world.thaw(nodes[name])
+    world.run(2 * _SHAPE.cutoff_s)
+    world.current = nodes[fleet.workers[0]]
+    return fleet.would_admit(fleet.workers[0]) or 0
+
+
+@pytest.mark.parametrize("frozen", [STORES[:1], MEMBERS[1:]])
+def test_the_last_store_vouches_after_a_break_if_most_of_etcd_ran_on(
+    frozen: tuple[str, ...],
+) -> None:
+    assert play(partial(_admitting_after_the_last_store_lagged, frozen=frozen)) > 0
 
 
 def _have_the_relays_ask_as_a_publisher_does(fleet: RealFleet) -> int:

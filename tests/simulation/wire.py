@@ -3,14 +3,16 @@
 import asyncio
 import contextlib
 import re
+import socket
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
 from dataclasses import dataclass, field
 from typing import Any, Self, cast
 from urllib.parse import parse_qsl
 
+import aiohttp
 from aiohttp import web
 
-from tests.simulation.fleet import Fleet
+from tests.simulation.fleet import MEMBERS, Fleet
 from tests.simulation.loop import Loop, settle
 from weightrelay.io.pipeline import Pace
 from weightrelay.io.server import Service, _errors_as_statuses
@@ -102,12 +104,8 @@ class Wire:
         for reset in list(self._resets[name].values()):
             reset()
 
-    async def close(self) -> None: ...
-
     @contextlib.asynccontextmanager
-    async def request(
-        self, method: str, url: str, data: bytes | None, **_: object
-    ) -> AsyncIterator[Reply]:
+    async def request(self, method: str, url: str, data: bytes | None) -> AsyncIterator[Reply]:
         client, (address, _slash, target) = self._world.current, url.split("//")[1].partition("/")
         name, (path, _mark, query) = address.split(":")[0], target.partition("?")
         if name not in self._fleet.processes:  # A relay's advice may name any address.
@@ -152,6 +150,28 @@ class Wire:
         if receiver.alive and not self._fleet.network.send(sender, receiver, action):
             pause_s = _RESEND_S * (0.3 + 8 * self._world.rng.random() ** 2)
             self._world.after(pause_s, self._world.outside, self._send, sender, receiver, action)
+
+
+class Pool:
+    """Makes a socket whenever a real pool would: no connection outlives a failure, or a process."""
+
+    def __init__(self, wire: Wire, fleet: Fleet, sockets: aiohttp.SocketFactoryType) -> None:
+        self._wire, self._processes, self._sockets = wire, fleet.processes, sockets
+        self._idle: dict[str, object] = {}  # the process at the far end of each connection
+
+    async def close(self) -> None: ...
+
+    @contextlib.asynccontextmanager
+    async def request(
+        self, method: str, url: str, data: bytes | None, **_: object
+    ) -> AsyncIterator[Reply]:
+        name = url.split("//")[1].split(":")[0]
+        process = self._processes.get(name)
+        if self._idle.pop(name, None) is not process and name in MEMBERS:  # Nobody else counts.
+            self._sockets((socket.AF_INET, socket.SOCK_STREAM, 0, "", ("", 0))).close()
+        async with self._wire.request(method, url, data) as reply:
+            self._idle[name] = process
+            yield reply
 
 
 class Pipeline:

@@ -29,6 +29,7 @@ from weightrelay.io.transport import make_control_socket, make_socket, take_over
 from weightrelay.protocol.patience import Paces
 
 T = TypeVar("T")
+Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
 
 # How errors cross HTTP. Any other status that isn't a success means Declined.
 STATUS_OF: dict[type[WeightRelayError], int] = {
@@ -63,6 +64,7 @@ class Client:
         }
         self._session = _new_session(make_socket)
         self._control_session = _new_session(make_control_socket)
+        self._sessions = [self._session, self._control_session]
         self._heard_at_s: dict[str, float] = {}
         self._suspects: set[str] = set()
         self._probes = SingleFlight[str, bool]()
@@ -79,8 +81,8 @@ class Client:
         await cancel([*self._watches.values(), *self._lingering])
         for pipeline in self._pipelines:
             pipeline.close()
-        await self._session.close()
-        await self._control_session.close()
+        for session in self._sessions:
+            await session.close()
 
     def introduce(self, address: str, role: Role) -> None:
         """For a peer that the configuration doesn't list."""
@@ -128,6 +130,13 @@ class Client:
         if not reply.done():
             raise Unavailable(f"{address}: no answer in time")
         return reply.result()
+
+    def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> Post:
+        """For requests that share no connection with any others, and have no timeout."""
+        self._sessions.append(session := _new_session(sockets))
+        return lambda path, body: self._send(
+            session, address, "POST", path, body, None, _SMALL_REPLY_BYTES
+        )
 
     def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
         self._lingering = [*(each for each in self._lingering if not each.done()), reply]

@@ -6,16 +6,17 @@ the members, which is safe for writes too: each is a compare-and-swap, so only o
 
 import base64
 import json
-from collections.abc import Callable
-from typing import TypeVar
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple, TypeVar
 
 import msgspec
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Unavailable, WeightRelayError
-from weightrelay.io.client import Client, Sources
+from weightrelay.io.client import Client, Post, Sources
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
-from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.manifest import Entry, Natural
 
 T = TypeVar("T")
 
@@ -27,6 +28,8 @@ _HISTORY_VERSIONS = 10_000
 class _Pair(msgspec.Struct):
     value: bytes
     mod_revision: str
+    create_revision: str = ""
+    version: Natural = 0  # how often it has been written
 
 
 class _Range(msgspec.Struct):
@@ -37,6 +40,15 @@ class _Range(msgspec.Struct):
 class _Transaction(msgspec.Struct):
     header: dict[str, str]
     succeeded: bool = False
+
+
+class Sighting(NamedTuple):
+    """The log, as one member has it."""
+
+    member: str
+    state: LogState
+    # Each change writes the record once, so this moves only if it is deleted or put back by hand.
+    lineage: tuple[str, int]
 
 
 class Log:
@@ -86,16 +98,9 @@ class Log:
         return (await self._call("txn", transaction, _Transaction)).succeeded
 
     async def _call(self, verb: str, arguments: object, kind: type[T]) -> T:
-        body = json.dumps(arguments).encode()
-
-        async def ask(address: str) -> T:
-            try:
-                reply = await self._members.client.request(
-                    address, "POST", f"/v3/kv/{verb}", body, timeout_s=_TIMEOUT_S
-                )
-                return msgspec.json.decode(reply, type=kind)
-            except (WeightRelayError, ValueError, RecursionError, msgspec.DecodeError) as error:
-                raise Unavailable(str(error)) from None  # etcd's statuses don't mean what ours do.
+        def ask(address: str) -> Awaitable[T]:
+            post = partial(self._members.client.request, address, "POST", timeout_s=_TIMEOUT_S)
+            return _call(post, verb, arguments, kind)
 
         try:
             return await self._members.race(ask, hedge_s=_HEDGE_S)
@@ -109,7 +114,29 @@ class Log:
         return {"request_put": {"key": self._key(key), "value": encoded}}
 
     def _key(self, key: str) -> str:
-        return base64.b64encode(f"/weightrelay/{self._name}/{key}".encode()).decode()
+        return _key(self._name, key)
+
+
+async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sighting:
+    query = {"key": _key(cluster_name, "state"), "serializable": not linearizable}
+    match await _call(post, "range", query, _Range):
+        case _Range({"member_id": member}, [pair]):
+            state = _decode(pair.value, LogState)
+            lineage = pair.create_revision, pair.version - state.revision
+            return Sighting(member, state, lineage)
+    raise Unavailable("the log is empty")
+
+
+async def _call(post: Post, verb: str, arguments: object, kind: type[T]) -> T:
+    try:
+        reply = await post(f"/v3/kv/{verb}", json.dumps(arguments).encode())
+        return msgspec.json.decode(reply, type=kind, strict=False)  # Its numbers come as text.
+    except (WeightRelayError, ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise Unavailable(str(error)) from None  # etcd's statuses don't mean what ours do.
+
+
+def _key(cluster_name: str, key: str) -> str:
+    return base64.b64encode(f"/weightrelay/{cluster_name}/{key}".encode()).decode()
 
 
 def _history_key(version: int) -> str:

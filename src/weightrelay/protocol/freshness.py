@@ -60,15 +60,18 @@ class Vigil:
         self._cutoff_s = cutoff_s
         self._last = Read(0, -math.inf, cutoff_s)
         self._breaks = self._mended = 0
+        self.broken_at_s = -math.inf  # when the first of the unmended breaks began
 
     def note(self, state: LogState, asked_at_s: float, answered_at_s: float) -> None:
         if answered_at_s - self._last.asked_at_s >= self._last.cutoff_s / MAX_BEHIND:
+            if self.unmended_breaks is None:
+                self.broken_at_s = self._last.asked_at_s
             self._breaks += 1
         self._last = self._last.merged(Read.of(state, asked_at_s, self._cutoff_s))
 
     @property
     def unmended_breaks(self) -> int | None:
-        """Pass it to `mend` once two stores have agreed. A break meanwhile then stays unmended."""
+        """Pass it to `mend` once nothing can have been missed. A break meanwhile stays unmended."""
         return self._breaks if self._breaks > self._mended else None
 
     def mend(self, breaks: int) -> None:

@@ -20,6 +20,7 @@ from weightrelay.io.remote import item_of, open_manifest, open_signed_piece
 from weightrelay.io.server import Routes, own_folder, read_body, serving
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import forever, in_thread, together
+from weightrelay.io.tethers import Tethers
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import (
@@ -58,7 +59,10 @@ class Store:
         self._keys = client.keys
         self._log = Log(cluster, client, first=cluster.stores.index(node))
         self._witness = Witness(cluster.cluster, folder)
-        self._reader = Reader(cluster.settings, self._log, self._witness, Stores(cluster, client))
+        self._tethers = Tethers(cluster, client)
+        self._reader = Reader(
+            cluster.settings, self._log, self._witness, Stores(cluster, client), self._tethers
+        )
         peers = [store for store in cluster.stores if store != node]
         self._depot = Depot(
             Archive(folder, cluster.settings.disk_limit_bytes, durable=True),
@@ -75,6 +79,7 @@ class Store:
     async def run(self) -> None:
         await together(
             forever("read the log", self._reader.poll),
+            self._tethers.keep(),
             forever("collect garbage", lambda: self._on_change(self._keeper.collect)),
             forever("repair", lambda: self._on_change(self._keeper.repair)),
             forever("fold a keyframe", lambda: self._on_change(self._keeper.fold)),

@@ -2,30 +2,37 @@
 
 A store that reads without a break sees every fence and all but one commit, so it would notice a log
 that went back. After a break it might not. It then catches up before it answers alone: a second
-store must accept the same state, and one of any two has seen every published version.
+store must accept the same state, and one of any two has seen every published version. Failing that,
+etcd's members must show that they have run throughout (`io/tethers.py`).
 """
 
 import asyncio
 import math
+from functools import partial
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.etcd import Log
 from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import now_s
+from weightrelay.io.tasks import first_of, now_s
+from weightrelay.io.tethers import Tethers
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.freshness import Vigil, read_period_s
 from weightrelay.protocol.log import LogState
 
 _READY_S = 5.0
 _SECOND_TIMEOUT_S = 2.0
+_SECOND_HEAD_START_S = 0.1  # Its word is the better, as it assumes nothing of etcd.
 
 
 class Reader:
-    def __init__(self, settings: Settings, log: Log, witness: Witness, stores: Stores) -> None:
+    def __init__(
+        self, settings: Settings, log: Log, witness: Witness, stores: Stores, tethers: Tethers
+    ) -> None:
         self._log = log
         self._witness = witness
         self._stores = stores
+        self._tethers = tethers
         self._period_s = min(1.0, read_period_s(settings.cutoff_s))
         self._vigil = Vigil(settings.cutoff_s)
         self._read_at_s = -math.inf
@@ -41,7 +48,10 @@ class Reader:
         """A read that workers may rely on. It doesn't wait for the disk."""
         state = await self._read()
         if (breaks := self._vigil.unmended_breaks) is not None:
-            state = await self._stores.agree_on_log(_SECOND_TIMEOUT_S)
+            state = await first_of(
+                self._stores.agree_on_log(_SECOND_TIMEOUT_S),
+                self._read_across(self._vigil.broken_at_s),
+            )
             self._vigil.mend(breaks)
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._witness.seen)
@@ -53,6 +63,12 @@ class Reader:
     def check_ready(self) -> None:
         if now_s() - self._read_at_s > _READY_S:
             raise Unavailable(self._trouble)
+
+    async def _read_across(self, broken_at_s: float) -> LogState:
+        await asyncio.sleep(_SECOND_HEAD_START_S)
+        # It gives up later than the other way, which a failure here must not cut short.
+        read = partial(self._tethers.read, broken_at_s, 2 * _SECOND_TIMEOUT_S)
+        return await self._witness.check(read)
 
     async def _read(self) -> LogState:
         asked_at_s = now_s()
