@@ -35,6 +35,7 @@ from weightrelay.io.rebuild import (
     manifests_after,
     named_manifest,
 )
+from weightrelay.io.recent import Recent
 from weightrelay.io.remote import (
     ITEM_PATHS,
     SENT_BYTES,
@@ -127,11 +128,9 @@ class Depot:
         self._may_fold = may_fold
         self._spill = None if archive.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
-        self._kept_at_s: dict[Item, float] = {}  # the last few to be fetched
+        self._kept_at_s = Recent[Item, float](_RECENT_ITEMS)
         self._removing = asyncio.Lock()
-        self._openings = SingleFlight[
-            Attempt, Manifest
-        ]()  # Every piece that is asked for wants it.
+        self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
         self._flights = SingleFlight[Item, None]()
         self._fold_pool = background_pool(FOLD_THREADS)
         self._folder = Rebuilder(self, self._fold_pool)
@@ -263,8 +262,6 @@ class Depot:
         if failures:
             raise failures[0]
         self._kept_at_s[item] = now_s()
-        if len(self._kept_at_s) > _RECENT_ITEMS:
-            del self._kept_at_s[next(iter(self._kept_at_s))]
 
     async def _fold_route(self, step: Step, index: int) -> Route | None:
         """The way to fold this piece from an older keyframe, if that keyframe is held here."""

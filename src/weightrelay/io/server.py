@@ -18,7 +18,7 @@ from collections.abc import (
     Mapping,
 )
 from pathlib import Path
-from typing import Any, Protocol, cast
+from typing import Any, Protocol, TypeVar, cast
 
 import prometheus_client
 from aiohttp import web
@@ -26,10 +26,12 @@ from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, WeightRelayError
-from weightrelay.io.client import STATUS_OF
+from weightrelay.io.client import STATUS_OF, Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.tasks import logger
 from weightrelay.io.transport import listening
+
+N = TypeVar("N", bound=Node)
 
 REQUESTS = prometheus_client.Counter(
     "weightrelay_requests", "Requests from callers with a certificate.", ["caller"]
@@ -59,6 +61,10 @@ class Service(Protocol):
         """Raises, with the reason, unless the node can do its job."""
 
 
+class Daemon(Service, Protocol):
+    async def run(self) -> None: ...
+
+
 def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     """Runs `main` until it fails or the process is told to stop."""
     logging.basicConfig(format=f"%(asctime)s {name} %(levelname)s %(message)s")
@@ -75,6 +81,16 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
             await task
 
     asyncio.run(until_signalled())
+
+
+async def run_service(
+    cluster: Cluster, node: N, role: Role, make: Callable[[Cluster, N, Client], Daemon]
+) -> None:
+    with own_folder(cluster.data_dir(node)):
+        async with Client(cluster, Keyring(cluster, role)) as client:
+            service = make(cluster, node, client)
+            async with serving(cluster, node, client.keys, service):
+                await service.run()
 
 
 def _share_one_heap() -> None:

@@ -1,7 +1,7 @@
 """Remembers how far the log has been seen to go, across restarts, to refuse one that goes back."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from pathlib import Path
 
 from weightrelay.codec import envelope
@@ -24,19 +24,21 @@ class Witness:
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
             )
 
-    async def check(self, read: Callable[[], Awaitable[LogState]]) -> LogState:
-        """Makes a read of the log, and returns it only if it follows from what has been seen."""
-        # Reads overtake each other, so each answers only to what was known when it was issued.
-        before = self.seen
-        self.accept(state := await read(), before)
-        return state
+    def expect(self) -> Callable[[LogState], LogState]:
+        """Call it as a read of the log is issued, and pass the answer through what it returns.
 
-    def accept(self, state: LogState, before: LogState) -> None:
-        """`before` is what had been seen when this read was issued."""
-        check_follows(state, before)
-        if state.is_after(self.seen):
-            self.seen = state
-            self.changes.announce()
+        Reads overtake each other, so each must follow only from what had been seen by its start.
+        """
+        before = self.seen
+
+        def accept(state: LogState) -> LogState:
+            check_follows(state, before)
+            if state.is_after(self.seen):
+                self.seen = state
+                self.changes.announce()
+            return state
+
+        return accept
 
     async def save(self) -> None:
         """A disk that can't be written costs this safeguard, but doesn't stop the node."""

@@ -12,9 +12,9 @@ from weightrelay.errors import Declined, Missing
 from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client
 from weightrelay.io.depot import Depot
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keyring import Role
 from weightrelay.io.remote import OFFER_PATHS, item_of
-from weightrelay.io.server import Routes, own_folder, serving
+from weightrelay.io.server import Routes, run_service
 from weightrelay.io.tasks import forever, together
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
@@ -27,12 +27,7 @@ from weightrelay.relay.usher import Usher
 
 
 async def run_relay(cluster: Cluster, name: str) -> None:
-    node = find_node(cluster.relays, name)
-    with own_folder(cluster.data_dir(node)):
-        async with Client(cluster, Keyring(cluster, Role.RELAY)) as client:
-            relay = Relay(cluster, node, client)
-            async with serving(cluster, node, client.keys, relay):
-                await relay.run()
+    await run_service(cluster, find_node(cluster.relays, name), Role.RELAY, Relay)
 
 
 class Relay:

@@ -5,6 +5,7 @@ import math
 from aiohttp import web
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
+from weightrelay.io.recent import Recent
 from weightrelay.io.tasks import Changes, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
@@ -18,7 +19,7 @@ class Drafts:
     def __init__(self, witness: Witness) -> None:
         self._witness = witness
         self._arrivals: Arrivals | None = None
-        self._early: dict[Item, int] = {}  # the last few to arrive, which may have outrun a draft
+        self._early = Recent[Item, int](_MOST_EARLY)  # They may have outrun their draft.
         self._gained_at_s = -math.inf
         self._changes = Changes()
 
@@ -28,8 +29,6 @@ class Drafts:
             self._gained_at_s = now_s()
             self._changes.announce()
         self._early[item] = size_bytes
-        if len(self._early) > _MOST_EARLY:
-            del self._early[next(iter(self._early))]
 
     async def put(self, request: web.Request) -> web.Response:
         draft = messages.decode(await request.read(), Draft)

@@ -15,9 +15,9 @@ from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
 from weightrelay.io.etcd import Log
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keyring import Role
 from weightrelay.io.remote import item_of, open_manifest, open_signed_piece
-from weightrelay.io.server import Routes, own_folder, read_body, serving
+from weightrelay.io.server import Routes, read_body, run_service
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import forever, in_thread, together
 from weightrelay.io.tethers import Tethers
@@ -45,12 +45,7 @@ _TRAINER_SHARE = 0.7
 
 
 async def run_store(cluster: Cluster, name: str) -> None:
-    node = find_node(cluster.stores, name)
-    with own_folder(cluster.data_dir(node)):
-        async with Client(cluster, Keyring(cluster, Role.STORE)) as client:
-            store = Store(cluster, node, client)
-            async with serving(cluster, node, client.keys, store):
-                await store.run()
+    await run_service(cluster, find_node(cluster.stores, name), Role.STORE, Store)
 
 
 class Store:

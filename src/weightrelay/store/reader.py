@@ -8,7 +8,6 @@ etcd's members must show that they have run throughout (`io/tethers.py`).
 
 import asyncio
 import math
-from functools import partial
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
@@ -66,14 +65,14 @@ class Reader:
 
     async def _read_across(self, broken_at_s: float) -> LogState:
         await asyncio.sleep(_SECOND_HEAD_START_S)
+        accept = self._witness.expect()
         # It gives up later than the other way, which a failure here must not cut short.
-        read = partial(self._tethers.read, broken_at_s, 2 * _SECOND_TIMEOUT_S)
-        return await self._witness.check(read)
+        return accept(await self._tethers.read(broken_at_s, 2 * _SECOND_TIMEOUT_S))
 
     async def _read(self) -> LogState:
-        asked_at_s = now_s()
+        accept, asked_at_s = self._witness.expect(), now_s()
         try:
-            state = await self._witness.check(self._log.read)
+            state = accept(await self._log.read())
         except WeightRelayError as error:
             self._trouble = str(error)
             raise

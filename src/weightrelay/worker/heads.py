@@ -103,7 +103,7 @@ class Heads:
         first = self._relays.addresses[0]
 
         async def ask(relay: str) -> tuple[LogState, float, str, HeadAnswer]:
-            before, asked_at_s, hurries = self._witness.seen, now_s(), urgent or relay != first
+            accept, asked_at_s, hurries = self._witness.expect(), now_s(), urgent or relay != first
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
                 self.read.version if self.read else 0,
@@ -118,9 +118,8 @@ class Heads:
             nonce = PUBLIC_NONCE if is_news else query.nonce
             state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
             if is_news:  # It may be of any age, so an older one is no sign that the log went back.
-                state, asked_at_s = before.or_later(state), -math.inf
-            self._witness.accept(state, before)
-            return state, asked_at_s, relay, answer
+                state, asked_at_s = self._witness.seen.or_later(state), -math.inf
+            return accept(state), asked_at_s, relay, answer
 
         hedge_s = max(0.3, self._period_s / 2) if urgent else self._patience_s
         try:
