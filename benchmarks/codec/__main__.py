@@ -11,9 +11,9 @@ from pathlib import Path
 from typing import Annotated
 
 import msgspec
-import typer
 from typer import Option
 
+from benchmarks import command
 from benchmarks.codec import report
 from benchmarks.codec.coders import Coder, delta_coders, has_zipnn, keyframe_coders
 from benchmarks.codec.pairs import Pair, file_pairs, synthetic_pair, versions_in
@@ -22,7 +22,7 @@ from benchmarks.codec.results import Delta, Keyframe, Machine, Results, Score
 from benchmarks.codec.scaling import measure_scaling
 from benchmarks.codec.targets import judge
 from weightrelay.codec.isa import use_isa
-from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.errors import BadConfig
 from weightrelay.local.units import parse_size
 
 _SHARES = [0.005, 0.015, 0.03, 0.1, 0.3, 0.8]
@@ -166,7 +166,4 @@ def _show(lines: Iterable[str]) -> None:
 
 
 if __name__ == "__main__":
-    try:
-        typer.run(main)
-    except (WeightRelayError, WrongBytes) as error:
-        raise SystemExit(f"bench-codec: {error}") from None
+    command.run(main, WrongBytes)

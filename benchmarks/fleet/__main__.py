@@ -2,8 +2,6 @@ import json
 import os
 import secrets
 import shutil
-import signal
-import sys
 import tempfile
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
@@ -15,6 +13,7 @@ import msgspec
 import typer
 from typer import Option
 
+from benchmarks import command
 from benchmarks.fleet import compare, report, scenarios
 from benchmarks.fleet.cores import Cores, plan_cores
 from benchmarks.fleet.nursery import ClusterWithNursery
@@ -22,7 +21,7 @@ from benchmarks.fleet.profiles import PROFILES, Profile
 from benchmarks.fleet.run import Run
 from benchmarks.fleet.scenarios import SCENARIOS
 from benchmarks.fleet.weights import Replay, Synthetic
-from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces, has_netem
 from weightrelay.local.network import Network, ShapedProxy
@@ -176,8 +175,4 @@ def _cluster(
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        typer.run(main)
-    except WeightRelayError as error:
-        sys.exit(f"benchmark: {error}")
+    command.run(main)

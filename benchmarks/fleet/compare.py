@@ -5,8 +5,6 @@ The result says what to repeat, so this can come long after the run, and one par
 
 import json
 import os
-import signal
-import sys
 from collections.abc import Callable, Sequence
 from operator import ge, le
 from pathlib import Path
@@ -15,12 +13,13 @@ from typing import Annotated
 import typer
 from typer import Argument, Option
 
+from benchmarks import command
 from benchmarks.fleet import report, stages
 from benchmarks.fleet.conditions import Conditions, Skipped
 from benchmarks.fleet.peers import baseline, full_weights, xor_zstd
 from benchmarks.fleet.profiles import PROFILES
 from benchmarks.fleet.report import Figures
-from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
+from weightrelay.errors import BadConfig, Unavailable
 
 PEERS: dict[str, Callable[[Conditions], Figures]] = {
     "xor_zstd": xor_zstd.measure,
@@ -185,8 +184,4 @@ def _save(result: Figures, path: Path) -> None:
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        typer.run(main)
-    except WeightRelayError as error:
-        sys.exit(f"benchmark: {error}")
+    command.run(main)
