@@ -1,7 +1,8 @@
 """One node is killed or frozen while a version is on its way, and brought back afterwards.
 
-The moment is chosen by the bytes that the kernel has counted on a NIC, and each strike records how
-far the version had got, so a result shows by itself whether the fault came in mid-transfer.
+The moment is chosen by the bytes that the kernel has counted on NICs, and the victim is the first
+of its role to have moved enough. Each strike records how far the version had got, so a result shows
+by itself whether the fault came in mid-transfer.
 """
 
 import threading
@@ -58,12 +59,14 @@ class Ambush:
         self._trigger_bytes = share * delta_bytes
         leader, self._follower = _leader_and_follower(cluster)
         self._watched = _watched(cluster, fault)
-        self.victim = leader if fault.moment == "commit" else self._watched
+        # Which store feeds a relay, and which relay is ahead, is theirs to choose.
+        self.suspects = [leader] if fault.moment == "commit" else self._watched
         self._stopping = threading.Event()
 
     def __enter__(self) -> Self:
+        self._before_bytes = {name: self._nic_bytes(name) for name in self._watched}
         self._thread = ThreadPoolExecutor(1, "ambush")
-        self._running = self._thread.submit(self._strike, self._nic_bytes())
+        self._running = self._thread.submit(self._strike)
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -73,21 +76,28 @@ class Ambush:
     def result(self) -> Strike:
         return self._running.result()
 
-    def _strike(self, before_bytes: int) -> Strike:
-        while self._nic_bytes() - before_bytes < self._trigger_bytes:
+    def _strike(self) -> Strike:
+        while self._moved_bytes(busiest := self._busiest()) < self._trigger_bytes:
             if self._stopping.wait(POLL_S):
-                raise Unavailable(f"{self._watched} moved too few bytes to set off {self._fault}")
+                raise Unavailable(f"no node moved enough bytes to set off {self._fault}")
+        victim = busiest if busiest in self.suspects else self.suspects[0]
         # The counters go with the process, so one that is to be killed is read while it is stopped.
         at = time.monotonic()
-        self._cluster.pause(self.victim)
-        moved_bytes = self._nic_bytes() - before_bytes
+        self._cluster.pause(victim)
+        moved_bytes = self._moved_bytes(busiest)
         if self._fault.way == "kill":
-            self._cluster.kill(self.victim)
+            self._cluster.kill(victim)
         committed = read_log(self._cluster, self._follower).version >= self._version
-        return Strike(self._fault, self.victim, at, moved_bytes, committed)
+        return Strike(self._fault, victim, at, moved_bytes, committed)
 
-    def _nic_bytes(self) -> int:
-        return nic_bytes(self._cluster, self._watched, self._counter)
+    def _busiest(self) -> str:
+        return max(self._watched, key=self._moved_bytes)
+
+    def _moved_bytes(self, name: str) -> int:
+        return self._nic_bytes(name) - self._before_bytes[name]
+
+    def _nic_bytes(self, name: str) -> int:
+        return nic_bytes(self._cluster, name, self._counter)
 
 
 def has_caught_up(cluster: LocalCluster, name: str, version: int) -> bool:
@@ -104,14 +114,14 @@ def has_caught_up(cluster: LocalCluster, name: str, version: int) -> bool:
         return False
 
 
-def _watched(cluster: LocalCluster, fault: Fault) -> str:
+def _watched(cluster: LocalCluster, fault: Fault) -> list[str]:
     """Relays and workers are taken from the last region, which has the longest link."""
-    config, turn = cluster.cluster, -1 if fault.way == "kill" else -2
+    config = cluster.cluster
     if fault.moment == "relaying":
-        return config.relays[turn].name
+        return [relay.name for relay in config.relays_of(cluster.regions[-1])]
     if fault.moment == "building":
-        return config.workers[turn].name
-    return config.stores[turn].name
+        return [config.workers[-1].name]
+    return [store.name for store in config.stores]
 
 
 def _leader_and_follower(cluster: LocalCluster) -> tuple[str, str]:

@@ -123,11 +123,12 @@ class Run:
         *,
         workers: list[str] | None = None,
         last: bool = False,
+        rest: bool = True,
     ) -> Round:
         """Times one version, checks it and rests. `during` ends once the fleet serves it.
 
         The fleet is whoever is connected, unless `workers` says. The next version is made during
-        the rest, unless this is the `last`.
+        the rest, unless this is the `last`. Without one, the next may find its buffers pinned.
         """
         number, changed, before = self.head + 1, self._changed, self.read_counters()
         with during or nullcontext():
@@ -141,7 +142,7 @@ class Run:
             self.load_next(number + 1)
         # A publish that came sooner after the last would only wait for its turn to commit.
         turn_at = published.returned_at + self.profile.settings.spacing_s * DRIFT_MARGIN
-        rested_at = max(serving_since.values()) + self.profile.rest_s
+        rested_at = max(serving_since.values()) + (self.profile.rest_s if rest else 0)
         time.sleep(max(rested_at - time.monotonic(), turn_at - time.monotonic(), 0))
         spent, log = self.read_counters() - before, read_log(self.cluster)
         load = os.getloadavg()[0]

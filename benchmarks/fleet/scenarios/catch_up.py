@@ -17,12 +17,13 @@ def paused(run: Run) -> Figures:
     sleeper = run.roll.workers[-1]
     absence = run.roll.send_away(sleeper, "paused")
     run.cluster.pause(sleeper)
-    for _ in range(MISSED_VERSIONS):
-        run.publish()
+    run.publish()
+    for _ in range(MISSED_VERSIONS - 1):
+        run.publish("missed", rest=False)
     run.resume(sleeper)
     meanwhile = _publish_until(run, "waking", lambda: not run.roll.returning())
     run.publish()
-    figures = report.returns(run, [absence]) | meanwhile
+    figures = {"missed_versions": MISSED_VERSIONS} | report.returns(run, [absence]) | meanwhile
     return {"paused": figures, "limits": {"serving_again_s": limit(absence.return_s, 30)}}
 
 

@@ -46,18 +46,17 @@ def _fault(run: Run, fault: Fault) -> Figures:
     """The victim stays down until every other worker serves the version."""
     cluster, number = run.cluster, run.head + 1
     ambush = Ambush(cluster, fault, number, run.last_bytes)
-    victim, catch_up_s = ambush.victim, 0.0
+    catch_up_s = 0.0
 
     @contextmanager
     def outage() -> Iterator[None]:
         nonlocal catch_up_s
-        run.down.add(victim)
-        if victim in run.roll.workers:
-            run.roll.send_away(victim, "fault")
+        run.down.update(ambush.suspects)
+        for worker in run.down.intersection(run.roll.workers):
+            run.roll.send_away(worker, "fault")
         with ambush:
             yield
-        ambush.result()
-        restored_at = time.monotonic()
+        victim, restored_at = ambush.result().victim, time.monotonic()
         if fault.way == "kill":
             run.start(victim)
         else:
@@ -70,7 +69,7 @@ def _fault(run: Run, fault: Fault) -> Figures:
         )
         catch_up_s = time.monotonic() - restored_at
 
-    done = run.publish(f"{fault.way} {victim}, {fault.moment}", outage())
+    done = run.publish(f"{fault.way}, {fault.moment}", outage())
     return _strike(ambush.result(), done) | _cost(run, done) | {"catch_up_s": catch_up_s}
 
 

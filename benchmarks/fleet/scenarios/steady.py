@@ -12,7 +12,7 @@ from benchmarks.fleet.run import Round, Run
 from weightrelay.config import Settings
 
 CURVE = (0.005, 0.01, 0.03, 0.1, 0.2, 0.35, 0.5, 0.8)
-VERSIONS_PER_POINT = 3
+VERSIONS_PER_POINT = 2
 SOAK_SAMPLES = 100
 # By how much the peak of a soak's last quarter may exceed that of its second: a share, and a sum.
 GROWTH_SHARE = 0.1
