@@ -5,7 +5,7 @@ import base64
 import shutil
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import pytest
@@ -52,8 +52,12 @@ def last_store_asleep(local: LocalCluster) -> Iterator[None]:
 
 
 def assert_it_reads_and_will_not_vouch(local: LocalCluster) -> None:
-    for member in MEMBERS:
-        wait_until(lambda: local.status(member).get("leader"))  # noqa: B023
+    def etcd_has_a_majority() -> bool:
+        with suppress(Unavailable):
+            return bool(local.probe(MEMBERS[-1]).ask("/v3/kv/range", {"key": "AA=="}))
+        return False
+
+    wait_until(etcd_has_a_majority)
     wait_until(lambda: local.status("store-1")["state"] == "up")
     assert [vouched_version(local) for _ in range(2)] == [None, None]
 
