@@ -1,4 +1,4 @@
-"""TCP and TLS under every connection: aiofastnet, which costs far less than asyncio's own.
+"""TCP and TLS on the event loop: aiofastnet, which costs far less than asyncio's own.
 
 Three of its faults (in 1.2) are stepped round here. It crashes on an SNI callback, so callers are
 accepted one by one, each with the credentials of the moment. And what it has received but not yet
@@ -69,18 +69,10 @@ def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
         loop.default_exception_handler(context)
 
 
-async def connect(
-    protocol: asyncio.BaseProtocol, address: str, tls: ssl.SSLContext | None, host_name: str
-) -> None:
+async def connect(address: str) -> socket.socket:
     loop = asyncio.get_running_loop()
     places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
-    await _create_connection(
-        _ROOMY_BYTES,
-        lambda: protocol,
-        sock=await aiohappyeyeballs.start_connection(places, socket_factory=make_socket),
-        ssl=tls,
-        server_hostname=host_name if tls else None,
-    )
+    return await aiohappyeyeballs.start_connection(places, socket_factory=make_socket)
 
 
 def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
