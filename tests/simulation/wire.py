@@ -37,8 +37,9 @@ class Request:
     async def read(self) -> bytes:
         return self.body
 
-    def clone(self, **_: object) -> Self:
-        return self
+    @property
+    def content(self) -> "Reply":
+        return Reply(body=self.body)
 
 
 @dataclass

@@ -43,7 +43,7 @@ _ERROR_OF = {status: error for error, status in STATUS_OF.items()}
 
 _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
-_BLOCK_BYTES = 256 << 10
+_LARGE_BODY_BYTES = 256 << 10
 _QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
 _PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
 _PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.
@@ -71,6 +71,7 @@ class Client:
         self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}  # in the order they began
         self._watches: dict[str, asyncio.Task[None]] = {}
         self._pipelines: list[Pipeline] = []
+        self._idle_uploaders: dict[str, list[Pipeline]] = {}
         self._lingering: list[asyncio.Future[bytearray]] = []
 
     async def __aenter__(self) -> Self:
@@ -101,6 +102,8 @@ class Client:
         timeout_s: float | None,
         limit_bytes: int = _SMALL_REPLY_BYTES,
     ) -> bytearray:
+        if body and len(body) > _LARGE_BODY_BYTES:
+            return await self._upload(address, method, path, body, timeout_s, limit_bytes)
         return await self._send(self._session, address, method, path, body, timeout_s, limit_bytes)
 
     async def ask(
@@ -161,8 +164,7 @@ class Client:
                 session.request(
                     method,
                     self.url(address) + path,
-                    data=_blocks(body) if body and len(body) > _BLOCK_BYTES else body,
-                    headers={"Content-Length": str(len(body))} if body else None,
+                    data=body,
                     allow_redirects=False,
                     ssl=tls or True,
                     server_hostname=peer.host_name if tls else None,
@@ -171,6 +173,26 @@ class Client:
                 if response.status != 200:
                     raise _refusal(address, response.status, await response.content.read(2048))
                 return await self._read(address, response, limit_bytes)
+
+    async def _upload(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes,
+        timeout_s: float | None,
+        limit_bytes: int,
+    ) -> bytearray:
+        idle = self._idle_uploaders.setdefault(address, [])
+        pipeline = self.pipeline(address, idle.pop() if idle else None)
+        with self._blaming(address):
+            async with asyncio.timeout(timeout_s):
+                status, reply = await pipeline.upload(method, path, body, limit_bytes)
+        idle.append(pipeline)
+        if status != 200:
+            raise _refusal(address, status, bytes(reply[:2048]))
+        self._hear(address)
+        return reply
 
     async def transfer(
         self,
@@ -192,7 +214,7 @@ class Client:
 
     def pipeline(self, address: str, last: Pipeline | None) -> Pipeline:
         """`last`, unless it is closed or the keys have changed since it was made."""
-        peer = self._roles[address]
+        peer = self._roles.get(address, Role.WORKER)
         tls = self.keys.client_context(peer)
         if last and not last.is_closed and last.tls is tls:
             return last
@@ -443,12 +465,6 @@ def summarize(errors: Sequence[WeightRelayError]) -> WeightRelayError:
     if errors and all(isinstance(error, Missing) for error in errors):
         return errors[0]
     return Unavailable("; ".join(map(str, errors)) or "there is nobody to ask")
-
-
-async def _blocks(body: bytes) -> AsyncIterator[memoryview]:
-    """TLS encrypts all that it is given at once, and each connection keeps a buffer that large."""
-    for start in range(0, len(body), _BLOCK_BYTES):
-        yield memoryview(body)[start : start + _BLOCK_BYTES]
 
 
 class _Failure(msgspec.Struct):

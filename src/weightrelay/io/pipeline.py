@@ -2,6 +2,7 @@
 
 A long link holds a thousand small pieces, and aiohttp's client would need a connection for each.
 Here they share one, arrive in order, and are decrypted straight into the buffer that is returned.
+Large uploads come this way too, one to a connection, for the sake of its thread.
 """
 
 import asyncio
@@ -59,11 +60,26 @@ class Pipeline:
 
     async def get(self, path: str, limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
         """Returns the status and the body, or raises OSError."""
+        return await self._exchange(f"GET {path} HTTP/1.1", b"", limit_bytes, pace)
+
+    async def upload(
+        self, method: str, path: str, body: bytes, limit_bytes: int
+    ) -> tuple[int, bytearray]:
+        """Likewise, but for a connection that is idle."""
+        head = f"{method} {path} HTTP/1.1\r\nContent-Length: {len(body)}"
+        reply = await self._exchange(head, body, limit_bytes, lambda _: asyncio.sleep(0))
+        if self._stream and not self._stream.has_sent_all:  # It was refused unread.
+            self.close()
+        return reply
+
+    async def _exchange(
+        self, head: str, body: bytes, limit_bytes: int, pace: Pace
+    ) -> tuple[int, bytearray]:
         self._open_requests += 1
         try:
             async with self._connecting:
                 stream = self._stream or await self._connect()
-            stream.write(f"GET {path} HTTP/1.1\r\nHost: {self.address}\r\n\r\n".encode())
+            stream.write(f"{head}\r\nHost: {self.address}\r\n\r\n".encode(), body)
             async with self._reading:
                 return await self._read_reply(stream, limit_bytes, pace)
         except BaseException:

@@ -1,8 +1,9 @@
-"""Decrypts many TLS records for one release of the GIL.
+"""Decrypts and encrypts many TLS records for one release of the GIL.
 
 The `ssl` module takes the GIL back after each record of 16 KiB, and aiofastnet never lets go of it,
-so with either a process decrypts on one core at best. OpenSSL's buffering filter reads on until its
-caller's buffer is full, and `ctypes` can call that. The handshake and all checks stay with `ssl`.
+so with either a process has one core for TLS at best. OpenSSL can do better, and `ctypes` can ask
+it to: its buffering filter reads on until the caller's buffer is full, and a write need not return
+after each record. The handshake and all checks stay with `ssl`.
 """
 
 import contextlib
@@ -21,6 +22,7 @@ ReadInto = Callable[[memoryview], int]
 NOT_YET = (BlockingIOError, ssl.SSLWantReadError, ssl.SSLWantWriteError)
 
 _BIO_C_SET_SSL, _BIO_NOCLOSE, _BIO_FLAGS_SHOULD_RETRY = 109, 0, 8
+_SSL_CTRL_CLEAR_MODE, _SSL_MODE_ENABLE_PARTIAL_WRITE = 78, 1
 _READ_AHEAD_BYTES = 256 << 10
 _LAST_KNOWN_PYTHON = (3, 14)  # whose `_SSLSocket` is laid out as `_session_of` expects
 _SIGNATURES: dict[str, list[Any]] = {  # the result, then the arguments
@@ -32,6 +34,7 @@ _SIGNATURES: dict[str, list[Any]] = {  # the result, then the arguments
     "BIO_read": [c_int, c_void_p, c_void_p, c_int],
     "BIO_test_flags": [c_int, c_void_p, c_int],
     "BIO_free_all": [None, c_void_p],
+    "SSL_ctrl": [c_long, c_void_p, c_int, c_long, c_void_p],
     "SSL_set_read_ahead": [None, c_void_p, c_int],
     "SSL_set_default_read_buffer_len": [None, c_void_p, c_size_t],
 }
@@ -55,12 +58,13 @@ _OPENSSL = _find_openssl()
 
 
 @contextlib.contextmanager
-def reading(connection: socket.socket) -> Iterator[ReadInto]:
+def in_bulk(connection: socket.socket) -> Iterator[ReadInto]:
     """For a socket that doesn't block, before its handshake. Nothing else may read from it."""
     if not (_OPENSSL and isinstance(connection, ssl.SSLSocket)):
         yield connection.recv_into
         return
     session = _session_of(connection)
+    _OPENSSL.SSL_ctrl(session, _SSL_CTRL_CLEAR_MODE, _SSL_MODE_ENABLE_PARTIAL_WRITE, None)
     _OPENSSL.SSL_set_read_ahead(session, True)
     _OPENSSL.SSL_set_default_read_buffer_len(session, _READ_AHEAD_BYTES)
     records = _OPENSSL.BIO_new(_OPENSSL.BIO_f_ssl())

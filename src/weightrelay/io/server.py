@@ -222,7 +222,16 @@ def _is_loopback(address: str) -> bool:
 
 
 async def read_body(request: web.Request, limit_bytes: int) -> bytes:
-    return await request.clone(client_max_size=limit_bytes).read()
+    """aiohttp's own copies a large one three times, and keeps one that is cut short in a cycle."""
+    blocks, size_bytes = list[bytes](), 0
+    try:
+        async for block in request.content.iter_any():
+            blocks.append(block)
+            if (size_bytes := size_bytes + len(block)) > limit_bytes:
+                raise web.HTTPRequestEntityTooLarge(limit_bytes, size_bytes)
+        return b"".join(blocks)
+    finally:
+        blocks.clear()
 
 
 @web.middleware

@@ -1,4 +1,4 @@
-"""A connection with a thread of its own, so that several decrypt at once, and none on the loop.
+"""A connection with a thread of its own, so that several do TLS at once, and none on the loop.
 
 Only that thread touches the TLS session. It reads when it is asked to, straight into the asker's
 buffer, and sends what has been written whenever it is reading.
@@ -10,18 +10,21 @@ import os
 import select
 import socket
 import ssl
+import struct
 import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
-from weightrelay.io.records import NOT_YET, reading
+from weightrelay.io.records import NOT_YET, in_bulk
 
 T = TypeVar("T")
 
 # With this much still to come, a pause saves waking, and taking the GIL, for every packet.
 _BULK_BYTES, _GATHER_S = 128 << 10, 0.002
+# Or the kernel would go on sending an upload that was given up, to a node that is already behind.
+_RESET_ON_CLOSE = struct.pack("ii", True, 0)
 
 
 class Stream:
@@ -31,28 +34,33 @@ class Stream:
         self._owned = contextlib.ExitStack()
         self._socket = self._owned.enter_context(plain)
         plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
         if tls:
             self._socket = self._owned.enter_context(
                 tls.wrap_socket(plain, server_hostname=host_name, do_handshake_on_connect=False)
             )
-        self._read_into = self._owned.enter_context(reading(self._socket))
+        self._read_into = self._owned.enter_context(in_bulk(self._socket))
         self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
         self._owned.callback(os.close, self._bell)
         self._thread = ThreadPoolExecutor(1, "stream")
-        self._unsent = deque[bytes]()
+        self._unsent = deque[memoryview]()
         self._is_closed = False
 
     async def shake_hands(self) -> None:
         if isinstance(self._socket, ssl.SSLSocket):
             await self._in_thread(self._when_ready, self._socket.do_handshake)
 
-    def write(self, data: bytes) -> None:
+    def write(self, *parts: bytes) -> None:
         self._check_open()
-        self._unsent.append(data)
+        self._unsent.extend(map(memoryview, filter(None, parts)))
         os.eventfd_write(self._bell, 1)
 
     async def read(self, target: memoryview, least_bytes: int) -> int:
         return await self._in_thread(self._read, target, least_bytes)
+
+    @property
+    def has_sent_all(self) -> bool:
+        return not self._unsent
 
     def has_hung_up(self) -> bool:
         poll = select.poll()
@@ -94,13 +102,19 @@ class Stream:
         return read_bytes
 
     def _send_and_read(self, target: memoryview) -> int:
-        with contextlib.suppress(*NOT_YET):  # The other end may not read until we have.
-            while self._unsent:
-                sent_bytes = self._socket.send(self._unsent[0])
-                self._unsent[0] = self._unsent[0][sent_bytes:]
-                if not self._unsent[0]:
-                    self._unsent.popleft()
+        if self._unsent:
+            with contextlib.suppress(*NOT_YET):  # The other end may not read until we have.
+                self._send()
         return self._read_into(target)
+
+    def _send(self) -> None:
+        """Corked, or each record would go out as a packet of its own."""
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
+        while self._unsent:
+            self._unsent[0] = self._unsent[0][self._socket.send(self._unsent[0]) :]
+            if not self._unsent[0]:
+                self._unsent.popleft()
+        self._socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
 
     def _when_ready(self, attempt: Callable[..., T], *args: object) -> T:
         while True:

@@ -19,7 +19,7 @@ from weightrelay.io.keyring import Role
 from weightrelay.io.remote import item_of, open_manifest, open_signed_piece
 from weightrelay.io.server import Routes, read_body, run_service
 from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import forever, in_thread, together
+from weightrelay.io.tasks import Budget, forever, in_thread, together
 from weightrelay.io.tethers import Tethers
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
@@ -42,6 +42,8 @@ _LOOK_AGAIN_S = 5.0
 _NEWS_HOLD_S = 20.0
 # The trainer may fill only this share of the disk limit. The rest is for the fold that frees it.
 _TRAINER_SHARE = 0.7
+# The trainer gives up on a store that lags. Its pieces must then go, and not queue for the disk.
+_WRITING_BYTES = 96 << 20
 
 
 async def run_store(cluster: Cluster, name: str) -> None:
@@ -69,6 +71,7 @@ class Store:
             draft_piece_bytes=lambda: MAX_SPAN_BYTES,
         )
         self._drafts = Drafts(self._witness)
+        self._writing = Budget(_WRITING_BYTES)
         self._keeper = Keeper(cluster, client, self._depot, self._log, self._reader.read)
 
     async def run(self) -> None:
@@ -152,6 +155,11 @@ class Store:
     async def _put_piece(self, request: web.Request) -> web.Response:
         name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
         data = await read_body(request, MAX_PIECE_BYTES)
+        async with self._writing.claim(len(data)):
+            await self._keep_piece(name, data)
+        return web.Response()
+
+    async def _keep_piece(self, name: PieceName, data: bytes) -> None:
         await in_thread(None, open_signed_piece, self._keys, name, data)
         try:
             await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
@@ -159,7 +167,6 @@ class Store:
             await self._keeper.collect(await self._reader.read())
             await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
         self._drafts.note(name, len(data))
-        return web.Response()
 
     async def _put_manifest(self, request: web.Request) -> web.Response:
         attempt = Attempt.parse(request.match_info["attempt"])
