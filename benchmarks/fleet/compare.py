@@ -4,6 +4,7 @@ The result says what to repeat, so this can come long after the run, and one par
 """
 
 import json
+import math
 import os
 from collections.abc import Callable, Sequence
 from operator import ge, le
@@ -29,6 +30,7 @@ PEERS: dict[str, Callable[[Conditions], Figures]] = {
 PARTS = ("stages", *PEERS)
 HELP = f"Any of {', '.join(PARTS)}, with commas; or all; or none."
 VERSIONS = 3
+HOPED_TIME_TO_FLEET_S = 5.0
 # None of the peers' workers forward. With hundreds to a relay, only its NIC would be measured.
 MAX_FAN_OUT = 30
 TARGETS = {
@@ -104,6 +106,19 @@ def ratios(result: Figures) -> Figures:
     return found | {"worst_over_median": result["time_to_fleet_s"]["worst"] / ours}
 
 
+def hardware(result: Figures) -> Figures | None:
+    """What 140 GB in 5 s needs, if threads add up and the path keeps its share of their speed."""
+    if not (projected := result.get("stages", {}).get("at_140_gb")):
+        return None
+    stage_s = HOPED_TIME_TO_FLEET_S * min(result["ratios"]["share_of_codec_speed"], 1.0)
+    return {
+        "trainer_threads": math.ceil(projected["threads"] * projected["encode_s"] / stage_s),
+        "worker_threads": math.ceil(projected["threads"] * projected["apply_s"] / stage_s),
+        "weights_gb_per_s": stages.FULL_SIZE_BYTES / 1e9 / stage_s,
+        "link_gbit_per_s": projected["size_bytes"] * 8e-9 / stage_s,
+    }
+
+
 def limits(result: Figures) -> Figures:
     """They are promised only for a profile's own size, links and share of changes."""
     profile, usual = result["profile"], PROFILES[result["profile"]["name"]]
@@ -134,6 +149,12 @@ def summary(result: Figures) -> list[str]:
     if projected := alone.get("at_140_gb"):
         line = "projected to 140 GB, {threads} threads: encode {encode_s:.1f} apply {apply_s:.1f}"
         lines.append(line.format(**projected))
+    if needs := result.get("hardware_for_5_s"):
+        lines.append(
+            "140 GB in 5 s needs {trainer_threads} threads to encode and {worker_threads} on each "
+            "worker, through {weights_gb_per_s:.0f} GB/s of weights, and a link of "
+            "{link_gbit_per_s:.1f} Gbit/s".format(**needs)
+        )
     return lines + [f"{name} {value:.2f}" for name, value in result.get("ratios", {}).items()]
 
 
@@ -177,6 +198,7 @@ def _save(result: Figures, path: Path) -> None:
     alone = result.get("stages", {})
     result["slowest_stage_s"] = alone[f"{alone['slowest']}_s"] if "slowest" in alone else None
     result["ratios"] = ratios(result)
+    result["hardware_for_5_s"] = hardware(result)
     result["limits"] |= limits(result)
     met = all(limit["met"] for limit in result["limits"].values())
     result["within_limits"] = result["all_exact"] and met

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Self
 
+from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.gauges import Counters, read_counters, read_log
 from benchmarks.fleet.load import Load
 from benchmarks.fleet.profiles import Profile
@@ -71,6 +72,7 @@ class Run:
         self.rounds: list[Round] = []
         self.idle: list[Counters] = []  # spent in quiet spells, after the first round and the last
         self.down: set[str] = set()  # Beside the workers on the roll, these may be dead.
+        self._trainer_cpus = trainer_cpus
         self._versions = iter(source)
         self._changed: float | None = None
         self._attachments = {name: Attachment(cluster.cluster, name) for name in self.roll.workers}
@@ -110,11 +112,12 @@ class Run:
 
     def load_next(self, number: int) -> None:
         """Makes the weights that will be published next, in place of any that have not been."""
-        try:
-            self._changed = next(self._versions)
-        except StopIteration:
-            raise BadConfig("this scenario needs more versions: replay more files") from None
-        self.load.expect(number, self.source.weights)
+        with borrowing(self._trainer_cpus):
+            try:
+                self._changed = next(self._versions)
+            except StopIteration:
+                raise BadConfig("this scenario needs more versions: replay more files") from None
+            self.load.expect(number, self.source.weights)
 
     def publish(
         self,

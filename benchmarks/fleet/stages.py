@@ -13,11 +13,12 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractContextManager, ExitStack, contextmanager, nullcontext
 from statistics import median
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from benchmarks.fleet.conditions import Conditions, Skipped
+from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.weights import SharedWeights, tensors_of
 from weightrelay.codec.chunk import Decoding
@@ -29,7 +30,6 @@ from weightrelay.local.network import Network
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.weights.hashing import hash_weights
-from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
 
@@ -41,59 +41,65 @@ LINK_TRIES = 3  # The first meets TCP's slow start, which is not the link's faul
 SOCKET_TIMEOUT_S = 120.0
 
 
+class Team(NamedTuple):
+    """The cores that encode, and those that apply."""
+
+    encode: Collection[int]
+    apply: Collection[int]
+
+
 def measure(conditions: Conditions) -> Figures:
     cores = conditions.cores.of_host
     worker = next(host.name for host in conditions.hosts if host.role == "worker")
-    rows, deltas = _time_codec(conditions, cores["trainer"], cores[worker])
+    teams = [Team(cores["trainer"], cores[worker])]
+    if not conditions.profile.links_scale:
+        teams.append(Team(*[conditions.all_cores[:PROJECTED_THREADS]] * 2))
+    with borrowing(conditions.all_cores):
+        (rows, *projected), deltas = _time_codec(conditions, teams)
     with _links(conditions) as links:
         for row, delta in zip(rows, deltas, strict=True):
             row["link_s"] = min(links.cross(delta) for _ in range(LINK_TRIES))
     figures: Figures = {f"{stage}_s": median(row[f"{stage}_s"] for row in rows) for stage in STAGES}
     figures["slowest"] = max(STAGES, key=lambda stage: figures[f"{stage}_s"])
-    figures["threads"] = {"encode": len(cores["trainer"]), "apply": len(cores[worker])}
-    if not conditions.profile.links_scale:
-        figures["at_140_gb"] = _project(conditions)
+    figures["threads"] = {stage: len(cpus) for stage, cpus in teams[0]._asdict().items()}
+    if projected:
+        figures["at_140_gb"] = _project(conditions, projected[0], len(teams[1].encode))
     return figures | {"versions": rows}
 
 
-def _project(conditions: Conditions) -> Figures:
+def _project(conditions: Conditions, rows: list[Figures], threads: int) -> Figures:
     """The codec's work is the same for every chunk, so its time grows with the size."""
-    cpus = conditions.all_cores[:PROJECTED_THREADS]
-    rows, _ = _time_codec(conditions, cpus, cpus)
     scale = FULL_SIZE_BYTES / conditions.profile.size_bytes
-    times = {key: scale * median(row[key] for row in rows) for key in ("encode_s", "apply_s")}
-    return times | {"threads": len(cpus), "versions": rows}
+    keys = ("encode_s", "apply_s", "size_bytes")
+    scaled = {key: scale * median(row[key] for row in rows) for key in keys}
+    return scaled | {"threads": threads, "versions": rows}
 
 
 def _time_codec(
-    conditions: Conditions, trainer_cpus: Collection[int], worker_cpus: Collection[int]
-) -> tuple[list[Figures], list[bytes]]:
-    """Returns the figures and the bytes of each delta."""
-    rows, deltas = [], []
+    conditions: Conditions, teams: Sequence[Team]
+) -> tuple[list[list[Figures]], list[bytes]]:
+    """Returns each team's figures for each delta, and the deltas. The versions are made once."""
+    tables: list[list[Figures]] = [[] for _ in teams]
+    deltas = []
     with conditions.versions() as versions:
         weights = next(versions)
-        layout, encoder, applier = weights.layout, Encoder(weights), Applier(weights.layout)
-        keyframe, _ = _timed(trainer_cpus, encoder.encode, plan_spans(layout))
-        _timed(worker_cpus, applier.apply, keyframe)
-        del keyframe
+        layout, spans = weights.layout, plan_spans(weights.layout)
+        encoders, applier = [Encoder(weights) for _ in teams], Applier(weights)
+        for encoder in encoders:
+            _timed(conditions.all_cores, encoder.encode, spans)
         for expected, _ in zip(conditions.hashes[1:], versions, strict=True):
             if weights.layout != layout:
                 raise Skipped("the layout changes between versions")
             applier.swap()
-            pieces, encode_s = _timed(trainer_cpus, encoder.encode, plan_spans(layout))
-            hashes, apply_s = _timed(worker_cpus, applier.apply, pieces)
-            if hash_weights(layout, b"".join(hashes)) != expected:
-                raise Corrupt("the codec, timed alone, gave wrong bits")
+            for team, encoder, rows in zip(teams, encoders, tables, strict=True):
+                pieces, encode_s = _timed(team.encode, encoder.encode, spans)
+                hashes, apply_s = _timed(team.apply, applier.apply, pieces)
+                if hash_weights(layout, b"".join(hashes)) != expected:
+                    raise Corrupt("the codec, timed alone, gave wrong bits")
+                times = {"encode_s": encode_s, "apply_s": apply_s, "load": os.getloadavg()[0]}
+                rows.append({"size_bytes": sum(map(len, pieces))} | times)
             deltas.append(b"".join(pieces))
-            rows.append(
-                {
-                    "size_bytes": len(deltas[-1]),
-                    "encode_s": encode_s,
-                    "apply_s": apply_s,
-                    "load": os.getloadavg()[0],
-                }
-            )
-    return rows, deltas
+    return tables, deltas
 
 
 def _timed(
@@ -121,9 +127,10 @@ class Encoder:
 class Applier:
     """Decodes from the active buffer into the standby one, and hashes what it made."""
 
-    def __init__(self, layout: Layout) -> None:
-        self._layout = layout
-        self._active, self._standby = (_used_shared_memory(layout.size_bytes) for _ in range(2))
+    def __init__(self, weights: SharedWeights) -> None:
+        self._layout = weights.layout
+        with ThreadPoolExecutor() as pool:
+            self._active, self._standby = pool.map(_shared_copy, [weights] * 2)
 
     def apply(self, data: bytes) -> bytes:
         """Returns the hashes of the piece's chunks."""
@@ -139,9 +146,9 @@ class Applier:
         self._active, self._standby = self._standby, self._active
 
 
-def _used_shared_memory(size_bytes: int) -> memoryview:
-    memory = memoryview(mmap.mmap(-1, size_bytes))
-    np.asarray(memory).fill(0)
+def _shared_copy(weights: SharedWeights) -> memoryview:
+    memory = memoryview(mmap.mmap(-1, weights.layout.size_bytes))
+    np.copyto(np.asarray(memory), weights.data)
     return memory
 
 

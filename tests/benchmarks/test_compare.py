@@ -96,6 +96,14 @@ def test_targets_are_judged_only_at_the_profiles_own_size() -> None:
     assert not compare.limits({"profile": profile | {"size_bytes": 1}, "ratios": ratios})
 
 
+def test_the_hardware_for_5_s_allows_for_what_the_path_loses() -> None:
+    projected = {"threads": 16, "encode_s": 10.0, "apply_s": 5.0, "size_bytes": 1.25e9}
+    result = {"stages": {"at_140_gb": projected}, "ratios": {"share_of_codec_speed": 0.5}}
+    assert compare.hardware(result) == pytest.approx(
+        {"trainer_threads": 64, "worker_threads": 32, "weights_gb_per_s": 56, "link_gbit_per_s": 4}
+    )
+
+
 def test_only_the_same_data_is_compared(tmp_path: Path) -> None:
     ours, other = write_result(tmp_path / "a.json"), write_result(tmp_path / "b.json", seed=2)
     with pytest.raises(BadConfig, match="same seed"):
