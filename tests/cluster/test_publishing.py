@@ -1,5 +1,7 @@
+import contextlib
 import json
 import shutil
+import socket
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +24,9 @@ from tests.cluster.kit import (
 )
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.config import split_address
 from weightrelay.errors import BadLog, BadWeights, NoSpace
+from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.witness import Witness
 from weightrelay.local.launcher import LocalCluster
 
@@ -286,3 +290,20 @@ def test_a_lost_log_is_refused_until_restored_above_every_number(
     trainer.restart()
     assert not trainer.publish().keyframe
     trainer.assert_served(5)
+
+
+def test_a_trainer_frozen_in_mid_upload_does_not_keep_the_next_one_out(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(workers=0)
+    tls = Keyring(local.cluster, Role.TRAINER).client_context(Role.STORE)
+    assert tls is not None
+    head = f"PUT /pieces/1-1-{0:016x}/p0 HTTP/1.1\r\nHost: x\r\nContent-Length: {100 << 20}\r\n\r\n"
+    with contextlib.ExitStack() as stack:
+        frozen = []
+        for store in STORES:
+            plain = socket.create_connection(split_address(local.address(store)))
+            frozen.append(tls.wrap_socket(plain, server_hostname=Role.STORE.host_name))
+            stack.enter_context(frozen[-1]).sendall(head.encode() + b"the first few bytes")
+        assert train(local).publish().number == 1
+        assert all(b" 503 " in connection.recv(1024) for connection in frozen)

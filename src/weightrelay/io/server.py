@@ -25,7 +25,7 @@ from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node, split_address
-from weightrelay.errors import BadConfig, Corrupt, Forbidden, WeightRelayError
+from weightrelay.errors import BadConfig, Corrupt, Forbidden, Unavailable, WeightRelayError
 from weightrelay.io.client import STATUS_OF, Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.tasks import logger
@@ -221,15 +221,19 @@ def _is_loopback(address: str) -> bool:
         return host == "localhost"
 
 
-async def read_body(request: web.Request, limit_bytes: int) -> bytes:
+async def read_body(request: web.Request, limit_bytes: int, stalled_s: float = 60.0) -> bytes:
     """aiohttp's own copies a large one three times, and keeps one that is cut short in a cycle."""
     blocks, size_bytes = list[bytes](), 0
     try:
-        async for block in request.content.iter_any():
-            blocks.append(block)
-            if (size_bytes := size_bytes + len(block)) > limit_bytes:
-                raise web.HTTPRequestEntityTooLarge(limit_bytes, size_bytes)
+        async with asyncio.timeout(stalled_s) as deadline:
+            async for block in request.content.iter_any():
+                blocks.append(block)
+                if (size_bytes := size_bytes + len(block)) > limit_bytes:
+                    raise web.HTTPRequestEntityTooLarge(limit_bytes, size_bytes)
+                deadline.reschedule(asyncio.get_running_loop().time() + stalled_s)
         return b"".join(blocks)
+    except TimeoutError:
+        raise Unavailable("the request's body stopped coming: send it again") from None
     finally:
         blocks.clear()
 

@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Mapping
 from weightrelay.io.tasks import Changes
 from weightrelay.weights.layout import Layout
 
-_ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.06
+_ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03
 _CODING_COST = 1.5  # times a span: a keyframe's coding is in memory twice for a moment
 
 

@@ -46,14 +46,13 @@ class Drafts:
         return web.Response(body=messages.encode(self._live()))
 
     async def until_here(self, item: Item) -> None:
-        """Relays ask a little ahead, so their requests wait for as long as pieces keep coming."""
+        """Relays ask a little ahead, so a request waits for a moment while pieces are coming."""
 
         def is_coming() -> bool:
             live = self._live()
             return live is not None and live.draft.attempt == attempt_of(item) and item not in live
 
-        while is_coming() and (left_s := self._gained_at_s + FLOWING_S - now_s()) > 0:
-            await self._changes.until(lambda: not is_coming(), left_s)
+        await self._changes.until(lambda: not is_coming(), self._gained_at_s + FLOWING_S - now_s())
 
     def _live(self) -> Arrivals | None:
         live = self._arrivals and may_commit(self._arrivals.draft.attempt, self._witness.seen)

@@ -42,8 +42,9 @@ _LOOK_AGAIN_S = 5.0
 _NEWS_HOLD_S = 20.0
 # The trainer may fill only this share of the disk limit. The rest is for the fold that frees it.
 _TRAINER_SHARE = 0.7
-# The trainer gives up on a store that lags. Its pieces must then go, and not queue for the disk.
+# A piece is read only once there is room, however many ranks send and however slow the disk.
 _WRITING_BYTES = 96 << 20
+_STALLED_S = 2.0  # A frozen trainer must not keep that room from the next one.
 
 
 async def run_store(cluster: Cluster, name: str) -> None:
@@ -154,9 +155,8 @@ class Store:
 
     async def _put_piece(self, request: web.Request) -> web.Response:
         name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
-        data = await read_body(request, MAX_PIECE_BYTES)
-        async with self._writing.claim(len(data)):
-            await self._keep_piece(name, data)
+        async with self._writing.claim(request.content_length or MAX_PIECE_BYTES):
+            await self._keep_piece(name, await read_body(request, MAX_PIECE_BYTES, _STALLED_S))
         return web.Response()
 
     async def _keep_piece(self, name: PieceName, data: bytes) -> None:
