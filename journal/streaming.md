@@ -23,7 +23,7 @@ late or not at all, and goes on forwarding.
 | Option | After the last piece is stored | Verdict |
 |---|---|---|
 | Ask for every piece at once, and let the store hold the request | half a round trip | A held request looks like a slow link or a withholding sibling, and both the window and the patience rest on telling those apart. |
-| **A store says which pieces it has, and the relay then asks** | 1.5 to 2.5 round trips | Chosen. The read of the head takes 1.5 anyway, so the loss is about 0.15 s at 150 ms. |
+| **A store says which pieces it has, and the relay then asks** | 1.5 to 2.5 round trips | Chosen at first, since the read of the head took 1.5 anyway. See "The last half second". |
 
 Inside a region requests *are* held, at the relay's door and down the rows, since 150 workers can't each
 be told of each piece. That is why a worker judges its feeder by its spares and not by a timeout.
@@ -70,6 +70,43 @@ With 6 s between versions and pins of up to 10 s, some worker's standby buffer w
 pinned when the draft came. That worker staged late or not at all, and `standin` took 4.4 to 5.6 s
 where it otherwise takes 3.5. With the defaults, pins end 30 s before the next version. A trainer that
 steps faster than `pin_limit_s` should lower it.
+
+## The last half second
+
+With everything streaming, `standin` still took 1.6 to 1.7 times its slowest stage. The times of the
+files showed where, behind the 150 ms link (one region, three workers, seed 3072092657): the last piece
+was stored at 2.61 s, reached the relays at 3.27, and was served at 3.34. Both the piece and the commit
+made the same three crossings: a hint out, a question back, and the answer out.
+
+| The commit | Verdict |
+|---|---|
+| A hint, then a read over the workers' nonces | As it was: 1.5 round trips. |
+| Hold the workers' read at the store until the commit | Half a round trip, but the read ages while it waits, and workers who ask meanwhile miss it. |
+| **The hint itself is signed, for no nonce** | Chosen. Half a round trip, and one request fewer. |
+
+I had taken it that a swap needs a fresh read. It needs only proof that the log named the version;
+freshness is a separate question, which the periodic reads go on answering. So *news* moves a worker's
+head and not its clock. A worker takes it only after a true read of its own, so that a restart can't be
+fed an old version, and only while that read is younger than a spacing, so that a relay can't keep it
+busy with news. Drafts reach workers the same way, and now cost the link no read either.
+
+| The pieces | Verdict |
+|---|---|
+| Ask early for the last few only | The whole stream runs two round trips late, and at a fifth of spare speed catching up takes 1.5 s. Not built. |
+| The store pushes | It would have to know each relay's share, window and siblings. Not built. |
+| **Ask for as many as the trainer's pace will bring in two round trips** | Chosen. The store holds such a request for 0.5 s at most, so it still can't be taken for a slow link. |
+
+My first version held a request for as long as any pieces kept coming. A store that had missed one piece
+of a keyframe would have stalled its connection until the end of the upload.
+
+| Same cores, minutes apart | From the return of `publish` to the last worker, s | Time-to-fleet, s |
+|---|---|---|
+| Before (fae7039), seven deltas | 0.40 to 0.68 | median 3.28 |
+| After (08a2257), six deltas | 0.13 to 0.29 | median 2.65 |
+
+What is left is in the trainer: its loop takes 0.3 s of its one core beside 2.0 s of coding. Encryption is
+a tenth of that, and the rest is Python and the kernel for 250 requests. Pieces that shrink towards the end
+would halve the requests, for perhaps 4%; I didn't build it.
 
 ## Where it stands
 

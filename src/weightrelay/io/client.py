@@ -43,7 +43,7 @@ _ERROR_OF = {status: error for error, status in STATUS_OF.items()}
 
 _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
-_LARGE_BODY_BYTES = 256 << 10
+_LARGE_BODY_BYTES = 1 << 20
 _QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
 _PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
 _PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.

@@ -23,6 +23,7 @@ _HOLD_S = 60.0
 _UNHEARD_OF_S = 1.0
 # Word of a piece is up to one and a half round trips old, and the request takes another half.
 _LEAD_ROUND_TRIPS = 2
+_FIRST_GUESS = 4  # pieces, before any has shown the trainer's pace
 
 
 class Drafts:
@@ -86,9 +87,10 @@ class Drafts:
         if self._arrivals is None or self._arrivals.draft.attempt != arrivals.draft.attempt:
             self._began_at_s, self._items, self._fetched = now_s(), arrivals.draft.items, set()
         self._arrivals, self._gained_at_s = arrivals, now_s()
-        lead_s = min(_LEAD_ROUND_TRIPS * self._heads.round_trip_s, FLOWING_S)
-        lead = math.ceil(arrivals.count * lead_s / max(now_s() - self._began_at_s, lead_s))
-        self._expected = set(islice((it for it in self._items if it not in arrivals), lead))
+        lead_s = min(_LEAD_ROUND_TRIPS * self._heads.round_trip_s + _MIN_GAP_S, FLOWING_S)
+        per_s = (arrivals.count + _FIRST_GUESS) / max(now_s() - self._began_at_s, lead_s)
+        coming = (item for item in self._items if item not in arrivals)
+        self._expected = set(islice(coming, round(per_s * lead_s)))
 
     async def _until(self, item: Item, is_due: Callable[[], bool]) -> None:
         attempt, heads = attempt_of(item), self._heads

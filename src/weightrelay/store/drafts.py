@@ -33,7 +33,7 @@ class Drafts:
     async def put(self, request: web.Request) -> web.Response:
         draft = messages.decode(await request.read(), Draft)
         if not (live := self._live()) or _seniority(draft.attempt) > _seniority(live.draft.attempt):
-            self._arrivals = Arrivals(draft)
+            self._arrivals, self._gained_at_s = Arrivals(draft), now_s()
             for item, size_bytes in self._early.items():
                 self._arrivals.add(item, size_bytes)
             self._changes.announce()
