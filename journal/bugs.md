@@ -208,4 +208,13 @@ Still open, all by reading:
   90 s. A round now keeps them, and takes at most three at once. Still so: a join that outlasts
   retention starts again from the keyframe.
 - **A question that failed just as it was given up logged a traceback** (the same run). Its error is
-  now always marked as seen.
+  now always marked as seen (`tests/io/test_client.py`).
+
+## By CI's campaign, and a test that failed now and then
+
+- **The last store would not sign after an election or a starved second** (seeds 24423 and 1,
+  `two_stores_down`). It now takes etcd's word where that is sound: see [last-store.md](last-store.md).
+- **`test_in_flight.py` failed 1 run in 23 at 200 Mbit/s.** Seen again in 1 of 14 on crowded cores, with `ss`
+  listing the connections: 7 where it allows 6. A slow first read of the head had been raced across all
+  three stores, which left two idle connections, and the lane had opened a second for its last 0.4 MB.
+  Both are meant. The 6 holds only on a link too slow to need a second, so the test stays at 50 Mbit/s.

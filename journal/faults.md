@@ -151,7 +151,7 @@ a scrub was due.
 | Cluster | Faults | Violations | Cause | State |
 |---|---|---|---|---|
 | 7 | One relay frozen, and bits flipped on a worker's wire | 6 refusals in 0.8 s | TLS broke the head read from the sound relay. `Sources.race` asks each node once, so the worker waited out the frozen one's timeout. That is 4 s, the whole cutoff here, and 7.5 s of 15 by default. | Fixed: a node that failed is asked again while others are awaited. |
-| 12 | Two stores frozen, and etcd's leader killed | 113 refusals in 3.2 s, by all four workers | The election took 1.75 s, which is over `cutoff_s / 3`. So the third store needed a second, and signed nothing until the others resumed. | **Open.** Guarantee 5 allows it, but `damage.py` doesn't know that. By default an election is shorter than `cutoff_s / 3`. |
+| 12 | Two stores frozen, and etcd's leader killed | 113 refusals in 3.2 s, by all four workers | The election took 1.75 s, which is over `cutoff_s / 3`. So the third store needed a second, and signed nothing until the others resumed. | Fixed later: see [last-store.md](last-store.md). |
 | 7 and 11 | A store's disk rotted while nothing could be published | 2, each of which ended its cluster's run | The scrub skipped the store's `seen` file. | Fixed: see [bugs.md](bugs.md). |
 
 After that fix and a change to the publisher's checksum, at 47e554c, `SEED=10770` with `--faults 288
@@ -269,4 +269,5 @@ At ff3f549, both at once on one machine, at a load of about 40:
 The 29 are refusals, for about 2 s, with two stores down. The third said "too few stores": it had
 missed the log for `cutoff / 3`, and so would not sign alone. etcd had held an election ten seconds
 before, though that this was the break is not shown. guarantees.md allows this and the campaign does
-not, as with seed 24423. It is not fixed. Seed 1 had passed at e2e2da3, with the same `src/`.
+not, as with seed 24423. Seed 1 had passed at e2e2da3, with the same `src/`. It has since been
+fixed, with a remainder: see [last-store.md](last-store.md).
