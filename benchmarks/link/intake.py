@@ -55,9 +55,10 @@ def _publish_small_pieces(rig: Rig, synth: Synth) -> weightrelay.Version:
 
 def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -> Figures:
     with rig.frozen():
-        wake_at = time.monotonic() + idle_s
+        called_at = time.monotonic()
         version = publish()
-        time.sleep(max(2.0, wake_at - time.monotonic()))
+        publish_s = time.monotonic() - called_at
+        time.sleep(max(2.0, idle_s - publish_s))
         cpu_s = {role: rig.cpu_s(role) for role in ("relay", "store")}
         resent, sent = rig.tcp_count("store", "RetransSegs"), rig.tcp_count("store", "OutSegs")
     woke_at = time.time()
@@ -67,6 +68,7 @@ def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -
     figures = {
         "pieces": len(times),
         "bytes": totals[-1],
+        "publish_s": publish_s,
         "first_piece_s": times[0] - woke_at,
         "last_piece_s": ended_at - woke_at,
         "gbit_per_s": 8e-9 * (totals[-1] - totals[0]) / (times[-1] - times[0]),
