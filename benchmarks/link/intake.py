@@ -58,7 +58,8 @@ def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -
         called_at = time.monotonic()
         version = publish()
         publish_s = time.monotonic() - called_at
-        time.sleep(max(2.0, idle_s - publish_s))
+        lacked = rig.await_stores(version.number)
+        time.sleep(max(2.0, called_at + idle_s - time.monotonic()))
         cpu_s = {role: rig.cpu_s(role) for role in ("relay", "store")}
         resent, sent = rig.tcp_count("store", "RetransSegs"), rig.tcp_count("store", "OutSegs")
     woke_at = time.time()
@@ -69,6 +70,7 @@ def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -
         "pieces": len(times),
         "bytes": totals[-1],
         "publish_s": publish_s,
+        "pieces_that_a_store_then_lacked": lacked,
         "first_piece_s": times[0] - woke_at,
         "last_piece_s": ended_at - woke_at,
         "gbit_per_s": 8e-9 * (totals[-1] - totals[0]) / (times[-1] - times[0]),

@@ -53,6 +53,19 @@ class Rig:
     def pieces(self, name: str, version: int, kind: str = "p") -> list[Path]:
         return list(self.local.data_dir(name).glob(f"attempts/{version}-*/{kind}[0-9]*"))
 
+    def await_stores(self, version: int) -> int:
+        """Until all hold it. Returns how many pieces the last of them had still to copy."""
+
+        def lacking() -> int:
+            counts = [len(self.pieces(store, version)) for store in self.names("store")]
+            return max(counts) - min(counts)
+
+        lacked, deadline = lacking(), time.monotonic() + PATIENCE_S
+        while lacking():
+            assert time.monotonic() < deadline, "a store is not catching up"
+            time.sleep(0.25)
+        return lacked
+
     def await_version(self, version: int, region: str = "us") -> float:
         """When the last of the region's relays had all of it on its disk, by the wall clock."""
         count = max(len(self.pieces(store, version)) for store in self.names("store"))
