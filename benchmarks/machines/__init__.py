@@ -6,6 +6,7 @@ Start the nodes of a cluster from `weightrelay init`, then:
     count   beside each store and relay
     watch   beside each worker
     train   on the trainer's machine
+    shard   in place of `train`, on each machine of a sharded trainer
 
 Each writes a record, and none speaks to another except to read the clock. Gather the records in one
 folder and `report`. To compare sizes of fleet, start or stop workers while the trainer goes on.

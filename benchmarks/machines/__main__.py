@@ -9,6 +9,7 @@ from typer import Argument, Option
 from benchmarks import machines
 from benchmarks.machines import trainer
 from benchmarks.machines.clock import tell_time
+from benchmarks.machines.ranks import Job, Machine, widened
 from benchmarks.machines.records import read_all
 from benchmarks.machines.report import Run
 from benchmarks.machines.watcher import Watcher, count_forever
@@ -58,27 +59,55 @@ def train(
 
 
 @app.command()
+def shard(
+    config: Config,
+    clock: Clock,
+    record: RecordPath,
+    host: Annotated[list[str], Option(help="Each of the trainer's machines, in order.")],
+    index: Annotated[int, Option(help="This machine's, from 0.")],
+    seed: Annotated[int, Option(min=0, help="The same on every machine.")],
+    plan: Annotated[
+        list[str], Argument(help="As 0-3x2:5, for machines 0 to 3, 2 ranks on each, and 5 steps.")
+    ],
+    size: str = "1.4GB",
+    changed: float = 0.03,
+    wide: Annotated[bool, Option(help="A few large tensors, in place of 723 small ones.")] = True,
+) -> None:
+    """Publishes as one machine of a sharded trainer. Kill any that the later jobs don't need."""
+    synth = Synth(parse_size(size), changed, seed)
+    layout = widened(synth.layout) if wide else synth.layout
+    Machine(config, host, index, clock, record).run(synth, layout, [Job.parse(j) for j in plan])
+
+
+@app.command()
 def report(
     config: Config,
     folder: Annotated[Path, Option(help="Holds every record, at any depth.")],
     phases: Annotated[
-        list[str],
+        list[str] | None,
         Argument(
             help="As 300:4-12, for the first 300 workers and those versions. One must follow."
         ),
-    ],
+    ] = None,
     round_trip_s: Annotated[float, Option(help="The link's, for the simulator's check.")] = 0.09,
     without: Annotated[list[str] | None, Option(help="A worker that was made to fail.")] = None,
+    joiners: Annotated[int, Option(help="How many of the last workers joined late.")] = 0,
 ) -> None:
-    """Prints each phase's figures as JSON, and fails if any answer or buffer was wrong."""
+    """Prints each phase's figures as JSON, and fails if any hash, answer or buffer was wrong."""
     cluster = load_cluster(config)
     run, figures = Run(cluster, read_all(folder)), []
-    for phase in phases:
+    for phase in phases or []:
         size, first, last = map(int, phase.replace(":", "-").split("-"))
         workers = [w.name for w in cluster.workers[:size] if w.name not in (without or [])]
         figures.append(run.phase(workers, range(first, last + 1)))
-    print(json.dumps({"round_trip_s": round_trip_s, "phases": figures}, indent=2))
-    if any(phase["wrong_answers"] or phase["wrong_buffers"] for phase in figures):
+    audit = run.audit()
+    whole = {"round_trip_s": round_trip_s, "audit": audit, "phases": figures}
+    if joiners:
+        whole["join_s"] = run.joins([worker.name for worker in cluster.workers[-joiners:]])
+    if steps := run.sharded_steps():
+        whole["sharded_steps"] = steps
+    print(json.dumps(whole, indent=2))
+    if audit["wrong_answers"] or audit["wrong_buffers"] or audit["wrong_calls"]:
         raise typer.Exit(1)
 
 

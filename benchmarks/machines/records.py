@@ -1,12 +1,15 @@
 """What each machine writes down. Every `at` is by that machine's own clock."""
 
 from collections.abc import Iterator
+from itertools import islice
 from pathlib import Path
 
 import msgspec
 from blake3 import blake3
 
+from weightrelay import Version
 from weightrelay.worker.attachment import Tensors
+from weightrelay.worker.engine import generate
 
 PROMPTS = [f"prompt {number}" for number in range(4)]
 TOKENS = 4
@@ -30,6 +33,27 @@ class Published(msgspec.Struct, frozen=True, tag=True):
     called_at: float
     returned_at: float
     offset: Offset
+
+
+class Called(msgspec.Struct, frozen=True, tag=True):
+    """One rank's `publish`, which gave a version or an error."""
+
+    step: int
+    rank: int
+    ranks: int
+    machines: int
+    version: Version | None
+    error: str | None
+    called_at: float
+    returned_at: float
+    offset: Offset
+
+
+class Started(msgspec.Struct, frozen=True, tag=True):
+    """A worker's watcher, which is started together with it."""
+
+    node: str
+    at: float
 
 
 class Answered(msgspec.Struct, frozen=True, tag=True):
@@ -60,7 +84,7 @@ class Counted(msgspec.Struct, frozen=True, tag=True):
     totals: dict[str, float]
 
 
-Record = Published | Answered | Checked | Counted
+Record = Published | Called | Started | Answered | Checked | Counted
 
 
 def append(path: Path, record: Record) -> None:
@@ -73,6 +97,10 @@ def read_all(folder: Path) -> Iterator[Record]:
     for path in sorted(folder.rglob("*.jsonl")):
         whole_lines, _, _ = path.read_bytes().rpartition(b"\n")
         yield from decoder.decode_lines(whole_lines)
+
+
+def tokens_of(data: memoryview) -> dict[str, list[int]]:
+    return {prompt: list(islice(generate(data, prompt), TOKENS)) for prompt in PROMPTS}
 
 
 def digest_of(tensors: Tensors) -> str:

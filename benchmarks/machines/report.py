@@ -4,9 +4,18 @@ import math
 import statistics
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Mapping
+from dataclasses import asdict
 from typing import Any
 
-from benchmarks.machines.records import Answered, Checked, Counted, Published, Record
+from benchmarks.machines.records import (
+    Answered,
+    Called,
+    Checked,
+    Counted,
+    Published,
+    Record,
+    Started,
+)
 from weightrelay.config import Cluster
 
 Figures = dict[str, Any]
@@ -21,10 +30,16 @@ class Run:
         self._answers: dict[str, list[Answered]] = defaultdict(list)
         self._checks: dict[str, dict[int, Checked]] = defaultdict(dict)
         self._counts: dict[str, list[Counted]] = defaultdict(list)
+        self._calls: dict[int, list[Called]] = defaultdict(list)  # by step
+        self._started_at: dict[str, float] = {}
         for record in records:
             match record:
                 case Published():
                     self._published[record.version] = record
+                case Called():
+                    self._calls[record.step].append(record)
+                case Started():
+                    self._started_at[record.node] = record.at
                 case Answered():
                     self._answers[record.node].append(record)
                 case Checked():
@@ -55,6 +70,46 @@ class Run:
             "clock_error_s": _spread(check.offset.error_s for check in checks),
             "versions": each,
         }
+
+    def audit(self) -> Figures:
+        """Of everything that was recorded, in a phase or not."""
+        checks = [check for by_version in self._checks.values() for check in by_version.values()]
+        digests = {version: published.digest for version, published in self._published.items()}
+        return {
+            "rollouts": sum((Counter(check.rollouts) for check in checks), Counter[str]()),
+            "buffers": len(checks),
+            "wrong_answers": sum(map(self._wrong_answers, list(self._answers))),
+            "wrong_buffers": sum(check.digest != digests.get(check.version) for check in checks),
+            "wrong_calls": sum(self._is_wrong(c) for calls in self._calls.values() for c in calls),
+        }
+
+    def joins(self, workers: list[str]) -> Figures:
+        """From each worker's start to its first answer."""
+        return _spread(
+            self._answers[w][0].at - self._started_at[w] if self._answers[w] else math.inf
+            for w in workers
+        )
+
+    def sharded_steps(self) -> list[Figures]:
+        """A publish lasts from the last rank's call to the last one's return."""
+        return [
+            {
+                "step": step,
+                "machines": calls[0].machines,
+                "ranks": calls[0].ranks,
+                "publish_s": max(call.returned_at + call.offset.seconds for call in calls)
+                - max(call.called_at + call.offset.seconds for call in calls),
+                "versions": [asdict(v) for v in {call.version for call in calls} if v],
+                "errors": {call.rank: call.error for call in calls if call.error},
+            }
+            for step, calls in sorted(self._calls.items())
+        ]
+
+    def _is_wrong(self, call: Called) -> bool:
+        if not call.version:
+            return False
+        truth = self._published.get(call.version.number)
+        return not truth or truth.hash != call.version.hash
 
     def _version(self, workers: list[str], version: int) -> Figures:
         published = self._published[version]

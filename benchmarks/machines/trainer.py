@@ -1,14 +1,13 @@
 """Publishes at a steady pace, and notes what each version should answer."""
 
 import time
-from itertools import count, islice
+from itertools import count
 from pathlib import Path
 
 import weightrelay
 from benchmarks.machines.clock import read_offset
-from benchmarks.machines.records import PROMPTS, TOKENS, Published, append, digest_of
+from benchmarks.machines.records import Published, append, digest_of, tokens_of
 from weightrelay.local.synth import Synth
-from weightrelay.worker.engine import generate
 
 
 def train(config: Path, synth: Synth, rest_s: float, clock: str, record: Path) -> None:
@@ -16,7 +15,7 @@ def train(config: Path, synth: Synth, rest_s: float, clock: str, record: Path) -
         for step in count():
             changed = synth.step() if step else None
             digest, offset = digest_of(synth.tensors), read_offset(clock)
-            tokens = {p: list(islice(generate(synth.data.data, p), TOKENS)) for p in PROMPTS}
+            tokens = tokens_of(synth.data.data)
             called_at = time.time()
             v = publisher.publish(synth.tensors, step=step)
             what = (v.number, v.hash, digest, tokens, v.raw_bytes, v.size_bytes, changed)

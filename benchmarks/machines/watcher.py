@@ -22,6 +22,7 @@ from benchmarks.machines.records import (
     Answered,
     Checked,
     Counted,
+    Started,
     append,
     digest_of,
 )
@@ -51,6 +52,7 @@ class Watcher:
         self._names = _names_by_address(cluster)
 
     def run(self) -> None:
+        append(self._record, Started(self._name, time.time()))
         keys = self._cluster.keys_dir
         assert keys is not None
         headers = {"Authorization": f"Bearer {(keys / 'client/api-key').read_text().strip()}"}
