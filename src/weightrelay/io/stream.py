@@ -11,7 +11,6 @@ import select
 import socket
 import ssl
 import struct
-import time
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -95,7 +94,7 @@ class Stream:
         read_bytes = 0
         while read_bytes < least_bytes:
             if read_bytes and least_bytes - read_bytes > _BULK_BYTES:
-                time.sleep(_GATHER_S)
+                select.select([], [], [], _GATHER_S)  # Under libfaketime, time.sleep fails.
             if not (size_bytes := self._when_ready(self._send_and_read, target[read_bytes:])):
                 raise ConnectionResetError("the connection was lost")
             read_bytes += size_bytes
