@@ -162,6 +162,24 @@ def test_one_worker_in_a_hurry_does_not_have_the_others_answered(launch: Launch)
     assert not asyncio.run(hurry_beside_one_who_waits())
 
 
+def test_workers_in_a_hurry_cannot_have_the_log_read_more_than_four_times_a_second(
+    launch: Launch,
+) -> None:
+    local, reads = launch(workers=0, settings=Settings(cutoff_s=3600)), 6
+
+    async def hurry() -> float:
+        async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
+            query, began_s = (
+                messages.encode(HeadQuery(bytes(NONCE_BYTES), 0, True)),
+                time.monotonic(),
+            )
+            for _ in range(reads):
+                await client.request(local.address(RELAYS[0]), "POST", "/head", query, timeout_s=60)
+            return time.monotonic() - began_s
+
+    assert asyncio.run(hurry()) > (reads - 1) / 4
+
+
 def test_a_commit_reaches_a_worker_without_waiting_for_a_read(launch: Launch, train: Train) -> None:
     local = launch(settings=Settings(cutoff_s=3600))  # The next read is five minutes away.
     wait_until(lambda: all(local.status(w.name)["head"] == 0 for w in local.cluster.workers))

@@ -26,7 +26,9 @@ from weightrelay.protocol.heads import (
 )
 from weightrelay.protocol.log import LogState, check_follows
 
-_MIN_GAP_S = 0.02  # Bounds the requests over the link, however many workers are in a hurry.
+_MIN_GAP_S = 0.02
+# Bounds the requests over the link, however many workers are in a hurry.
+_HURRIED_GAP_S = 0.3
 _NEWS_TIMEOUT_S = 25.0
 
 
@@ -40,7 +42,7 @@ class Heads:
         self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
         self._hurried = False
         self._all_due_at_s = now_s() + self._period_s
-        self._read_at_s = -math.inf
+        self._read_at_s = self._may_hurry_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         self._news: HeadAnswer | None = None  # that shows `state`
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
@@ -73,11 +75,15 @@ class Heads:
             raise Unavailable(f"cut off from the stores: {self._trouble}")
 
     async def read_once(self) -> None:
-        await asyncio.sleep(_MIN_GAP_S)
+        await asyncio.sleep(
+            max(_MIN_GAP_S, min(self._may_hurry_at_s, self._all_due_at_s) - now_s())
+        )
         await self.changes.until(lambda: self._hurried, self._all_due_at_s - now_s())
         for_all = not self._hurried or now_s() >= self._all_due_at_s
         if for_all:
             self._all_due_at_s = math.inf
+        else:
+            self._may_hurry_at_s = now_s() + min(_HURRIED_GAP_S, self._period_s / 4)
         waiting, self._hurried = dict(self._waiting), False
         own = secrets.token_bytes(NONCE_BYTES)
         batch = Batch([PUBLIC_NONCE, own, *(query.nonce for query in waiting.values())])

@@ -18,6 +18,7 @@ from weightrelay.protocol.heads import NONCE_BYTES, PUBLIC_NONCE, HeadAnswer, He
 from weightrelay.protocol.log import LogState
 
 _SEED_TIMEOUT_S = 1.0
+_FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 
 
 class Heads:
@@ -64,11 +65,14 @@ class Heads:
         return self._draft if live else None
 
     async def read_in_turn(self) -> None:
-        """The relay answers with its next read, or sooner with news."""
-        await self._read(urgent=self.read is None)
+        """The relay answers with its next read, or sooner with news. Even a worker that has just
+        started waits its turn, or the link's requests would grow with the fleet's churn."""
+        await self._read(urgent=False)
 
     async def read_when_wanted(self) -> None:
-        await self.changes.until(lambda: self._wanted)
+        await self.changes.until(lambda: self._wanted, None if self.read else _FIRST_READ_S)
+        if self.read and not self._wanted:
+            return
         self._wanted = False
         try:
             await self._read(urgent=True)
