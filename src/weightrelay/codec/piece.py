@@ -26,7 +26,7 @@ MAX_PIECE_BYTES = MAX_PIECE_SPANS * MAX_SPAN_BYTES + CHUNK_BYTES
 # Each hop stores a whole piece before it forwards it, so even a small model needs many. But a
 # delta's piece must stay large beside the request that fetches it.
 _LEAST_SPANS, _LEAST_SPAN_BYTES = 128, CHUNK_BYTES // 2
-_LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES = 64, 2 * CHUNK_BYTES
+_LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES = 64, 4 * CHUNK_BYTES
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
