@@ -205,8 +205,7 @@ Still open, all by reading:
   to twice by the other relay moves there.
 - **One failed gift threw away the others in flight** (`make faults`, seed 38663, `donor_lost`). They
   arrived, were dropped, and were asked for again at the next head, so a join on a slow NIC took over
-  90 s. A round now keeps them, and takes at most three at once. Still so: a join that outlasts
-  retention starts again from the keyframe.
+  90 s. A round now keeps them, and takes at most three at once.
 - **A question that failed just as it was given up logged a traceback** (the same run). Its error is
   now always marked as seen (`tests/io/test_client.py`).
 
@@ -218,3 +217,15 @@ Still open, all by reading:
   listing the connections: 7 where it allows 6. A slow first read of the head had been raced across all
   three stores, which left two idle connections, and the lane had opened a second for its last 0.4 MB.
   Both are meant. The 6 holds only on a link too slow to need a second, so the test stays at 50 Mbit/s.
+
+## By cutting the relays' copies
+
+- **One refusal sent a joiner to the relays' keyframe** (`fleet900`, 1 x 300, seed 1611660947: 24 copies
+  in a version). Its donor had not built the head within 10 s. A keyframe weighs 56 deltas there, so this
+  was the largest cause of excess copies, and not the loans. A joiner now keeps trying until it has gained
+  nothing for 25 s. `tests/worker/test_joiner.py` holds this, the next entry, and the failed gift above.
+- **A join that outlasted retention started again from the keyframe.** The oldest version that it had
+  gathered never advanced. What it has is now brought level whenever a newer keyframe appears.
+- **Most workers' spares changed whenever a row came or went**, as they were counted round the last level.
+- **After the commit only two pieces of a small delta were fetched at once**, since the build went by
+  spans, four to a piece. One delta is now taken piece by piece, as a draft is.

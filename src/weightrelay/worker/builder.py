@@ -13,7 +13,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from weightrelay.codec.chunk import Decoding
-from weightrelay.codec.piece import Attempt, Item, PieceName, plan_spans
+from weightrelay.codec.piece import Attempt, Item, Piece, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, Corrupt, NoSpace, WeightRelayError, WrongBase
 from weightrelay.io.rebuild import Rebuilder, Slot, find_route, make_chunks, named_manifest
@@ -34,6 +34,8 @@ _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by th
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _VERSIONS_KEPT = 8  # while they fit, for joiners to come level without troubling a relay
 _STAGE_AGAIN_S = 0.25
+_STAGE_ON_S = 4.0  # at most, since a false draft may name pieces that will never come
+_ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
 # Each piece comes from another peer at full speed. Many at once overflow this NIC, and what is sent
 # again fills the peers' NICs, which other workers need for deltas.
 _GATHER_WIDTH = min(_THREADS + 1, 3)
@@ -51,7 +53,7 @@ class Builder:
         self._buffers = buffers
         self._pool = ThreadPoolExecutor(_THREADS)
         self._rebuilder = Rebuilder(swarm, self._pool)
-        self._joiner = Joiner(swarm, heads, buffers, self._build)
+        self._joiner = Joiner(swarm, heads, buffers, self._build, _WIDTH)
         self._draft: Draft | None = None
         self._unstaged: dict[int, None] = {}  # its pieces, in order
         self.scrubber = Scrubber(buffers, settings.scrub_pause_s, heads.changes.announce)
@@ -59,11 +61,9 @@ class Builder:
         self.swap_pause_s = 0.0
 
     async def work_once(self) -> None:
-        changes = self._heads.changes
-        await changes.until(lambda: self._is_needed() or self._draft_to_stage())
+        await self._heads.changes.until(lambda: self._is_needed() or self._draft_to_stage())
         if not self._is_needed() and (draft := self._draft_to_stage()):
-            ended = changes.until(lambda: self._is_needed() or self._heads.draft != draft)
-            await first_of(self._stage(draft), ended)
+            await first_of(self._stage(draft), self._until_over(draft))
             return
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
         try:
@@ -87,6 +87,18 @@ class Builder:
         fits = draft and active and draft.base == active.attempt
         return draft if fits and (draft != self._draft or self._unstaged) else None
 
+    async def _until_over(self, draft: Draft) -> None:
+        """Staging goes on for a while after the commit, since the manifest comes last."""
+        heads, buffers = self._heads, self._buffers
+
+        def may_go_on() -> bool:
+            head = heads.state.head if heads.state else None
+            is_idle = buffers.readable() == [buffers.active] and not buffers.damaged
+            return is_idle and head is not None and head.attempt == draft.attempt
+
+        await heads.changes.until(lambda: self._is_needed() or heads.draft != draft)
+        await heads.changes.until(lambda: not may_go_on(), _STAGE_ON_S)
+
     async def _stage(self, draft: Draft) -> None:
         """A draft may come to nothing, so it revokes no pin, and its failure is no trouble."""
         if draft != self._draft:
@@ -95,21 +107,21 @@ class Builder:
         if active is None or standby is None:
             self._unstaged.clear()
             return
-        stage = partial(self._stage_piece, draft.attempt, active, standby)
 
         async def take(item: Item) -> None:
-            await (stage(item.index) if isinstance(item, PieceName) else self._swarm.manifest(item))
+            if isinstance(item, Attempt):
+                await self._swarm.manifest(item)
+            else:
+                await self._stage_piece(await self._swarm.signed_piece(item), active, standby)
+                self._unstaged.pop(item.index, None)
 
         try:
             await each(replace(draft, order=list(self._unstaged)).items, take, width=_WIDTH)
         except WeightRelayError:
             await asyncio.sleep(_STAGE_AGAIN_S)
 
-    async def _stage_piece(
-        self, attempt: Attempt, active: Buffer, standby: Buffer, index: int
-    ) -> None:
-        piece = await self._swarm.signed_piece(PieceName(attempt, index))
-        if piece.span.stop > standby.layout.chunk_count:
+    async def _stage_piece(self, piece: Piece, active: Buffer, standby: Buffer) -> None:
+        if not piece.span or piece.span.stop > standby.layout.chunk_count:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
 
         def apply(span: range) -> None:
@@ -128,9 +140,10 @@ class Builder:
             )
             standby.close(span, list(make_chunks(chains)), began_s)
 
-        spans = plan_spans(standby.layout, slice(piece.span.start, piece.span.stop))
+        is_small = standby.layout.span_bytes(piece.span) <= _ONE_THREAD_BYTES
+        within = slice(piece.span.start, piece.span.stop)
+        spans = [piece.span] if is_small else plan_spans(standby.layout, within)
         await together(*(in_thread(self._pool, apply, span) for span in spans))
-        self._unstaged.pop(index, None)
 
     # After it.
 
@@ -146,18 +159,19 @@ class Builder:
             held = gathered
         route = await self._choose_route(state, held, target)
         standby = await self._buffers.claim_standby(target.layout)
+        ahead = sum(standby.has(target, span) for span in target.spans)
+        await self._stage_the_rest(route, standby)
 
-        async def build_all_but_fresh() -> int:
+        async def build_all_but_fresh() -> None:
             # Nothing scrubs the standby buffer, so what was made long ago is hashed again.
             due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
             spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
             build = partial(self._build, standby, route, target)
             await each(spans, build, width=min(len(spans), _WIDTH))
-            return len(spans)
 
         # Every chunk is hashed where it will be served, changed or not. The version's hash is
         # that of these hashes, and `named_manifest` has matched it with the log's.
-        built = await build_all_but_fresh()
+        await build_all_but_fresh()
         await self._witness.save()
         await build_all_but_fresh()
         swapped_s = now_s()
@@ -171,8 +185,24 @@ class Builder:
         logger.info(
             "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
             *(target.version, way, len(route.steps), now_s() - began_s),
-            *(len(target.spans) - built, len(target.spans)),
+            *(ahead, len(target.spans)),
         )
+
+    async def _stage_the_rest(self, route: Route, standby: Buffer) -> None:
+        """One delta is taken piece by piece, as its draft was. By spans, few pieces would be on
+        their way at once, and so few stripes."""
+        active, base = self._buffers.active, self._buffers.manifest
+        if not (active and base and route.origin is base and len(route.steps) == 1):
+            return
+        [step] = route.steps
+        if step.manifest.layout != base.layout:
+            return
+
+        async def take(index: int) -> None:
+            if not any(b.has(step.manifest, step.piece_chunks[index]) for b in (standby, active)):
+                await self._stage_piece(await self._swarm.piece(step, index), active, standby)
+
+        await each(range(len(step.piece_chunks)), take, width=_WIDTH)
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]

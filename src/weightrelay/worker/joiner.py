@@ -2,14 +2,17 @@
 
 Each span is taken at the head of its moment, so nothing comes twice, however many steps the whole
 takes. Deltas then bring it all level, as they would for any worker that is a few versions behind.
+What has been gathered is also brought level whenever the deltas after it may soon be deleted.
 """
 
 import asyncio
+import contextlib
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.rebuild import Supply, named_manifest
-from weightrelay.io.tasks import each, first_of, logger, now_s
+from weightrelay.io.rebuild import Supply, find_route, named_manifest
+from weightrelay.io.tasks import each, first_of, logger, now_s, together
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffer, Buffers
@@ -18,14 +21,19 @@ from weightrelay.worker.heads import Heads
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
 _FRUITLESS_S = 58.0  # just short of the time that one gift is given
+_REFUSED_S = 25.0  # with nothing gained. A donor that is late may take 10 s to refuse.
+_AGAIN_S = 0.5
 
 
 class Joiner:
-    def __init__(self, supply: Supply, heads: Heads, buffers: Buffers, build: Build) -> None:
+    def __init__(
+        self, supply: Supply, heads: Heads, buffers: Buffers, build: Build, build_width: int
+    ) -> None:
         self._supply = supply
         self._heads = heads
         self._buffers = buffers
         self._build = build
+        self._build_width = build_width
         self._standby: Buffer | None = None
         self._oldest: Manifest | None = None
         self._gathered: set[int] = set()  # chunks
@@ -43,26 +51,32 @@ class Joiner:
             claimed_at_s = now_s()
             standby = await self._buffers.claim_standby(target.layout)
             self._gained_at_s += now_s() - claimed_at_s  # Large buffers take long to allocate.
-            if standby is not self._standby:
+            is_expired = self._oldest and self._oldest.version < self._heads.state.floor
+            if standby is not self._standby or is_expired:
                 self._standby, self._oldest, self._gathered = standby, target, set()
             if not (spans := [span for span in target.spans if self._lacks(standby, span)]):
                 return self._oldest
             try:
-                await first_of(
-                    self._round(standby, target, spans, width), self._fail_if_fruitless()
-                )
+                work = self._level(standby, target), self._round(standby, target, spans, width)
+                await first_of(together(*work), self._fail_if_fruitless())
             except WeightRelayError as error:
-                # A head that has moved may be the reason, but it can't be the excuse for ever.
-                is_fruitless = self._patience_left_s() <= 0
-                if is_fruitless:
-                    await self._heads.change_relay()  # The peers may be its inventions.
-                if self._heads.version == target.version or is_fruitless:
+                if await self._gives_up(target):
                     logger.warning("joining from a keyframe, as peers didn't deliver: %s", error)
                     break
         return None
 
     def forget(self) -> None:
         self._standby, self._oldest, self._gathered = None, None, set()
+
+    async def _gives_up(self, target: Manifest) -> bool:
+        """Not at the first refusal: a keyframe costs the relay as much as fifty deltas."""
+        if self._patience_left_s() <= 0:
+            await self._heads.change_relay()  # The peers may be its inventions.
+            return True
+        if self._heads.version != target.version:  # That may be the reason.
+            return False
+        await asyncio.sleep(_AGAIN_S)
+        return now_s() - self._gained_at_s > _REFUSED_S
 
     def _patience_left_s(self) -> float:
         return self._gained_at_s + _FRUITLESS_S - now_s()
@@ -74,6 +88,19 @@ class Joiner:
 
     def _lacks(self, standby: Buffer, span: range) -> bool:
         return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))
+
+    async def _level(self, standby: Buffer, target: Manifest) -> None:
+        """The next keyframe will release the deltas before the newest. If this fails, the next
+        round tries again."""
+        assert self._heads.state and self._oldest
+        if self._oldest.version >= min(self._heads.state.keyframes[-1].version, target.version):
+            return
+        spans = [span for span in target.spans if not self._lacks(standby, span)]
+        with contextlib.suppress(WeightRelayError):
+            route = await find_route(self._supply, self._oldest, target)
+            level = partial(self._build, standby, route, target)
+            await each(spans, level, width=self._build_width)
+            self._oldest = target
 
     async def _round(
         self, standby: Buffer, target: Manifest, spans: list[range], width: int
