@@ -51,7 +51,7 @@ class Liar(Swarm):
 
 
 async def _trickle(request: web.Request, data: bytearray) -> web.StreamResponse:
-    response = web.StreamResponse()
+    response = web.StreamResponse(headers={"Content-Length": str(len(data))})
     await response.prepare(request)
     with contextlib.suppress(ConnectionError):
         for byte in data:

@@ -94,3 +94,8 @@ def test_joiners_draw_evenly_on_current_workers_while_there_are_enough(
     guides = seated(current, data.draw(st.integers(1, current - current % STRIPES)))
     donors = copies_sent({name: guide for name, guide in guides.items() if name.startswith("j")})
     assert all(name.startswith("c") and copies == 1 for name, copies in donors.items())
+
+
+def test_a_new_row_changes_the_spares_of_only_the_rows_beside_it() -> None:
+    before, after = seated(30 * STRIPES, 0), seated(31 * STRIPES, 0)
+    assert sum(after[worker] != guide for worker, guide in before.items()) <= 2 * STRIPES

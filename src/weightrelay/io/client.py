@@ -44,6 +44,7 @@ _ERROR_OF = {status: error for error, status in STATUS_OF.items()}
 _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
 _LARGE_BODY_BYTES = 1 << 20
+_LEAST_WINDOW_BYTES = 1 << 20
 _QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
 _PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
 _PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.
@@ -228,14 +229,37 @@ class Client:
         self, pipeline: Pipeline, path: str, limit_bytes: int, pace: Pace
     ) -> bytearray:
         """A `transfer` that shares its connection with those before and after it."""
+        async with self._watched(pipeline.address):
+            return await self._get_piped(pipeline, path, limit_bytes, None, pace)
+
+    async def get_in_line(
+        self, pipeline: Pipeline, path: str, limit_bytes: int, timeout_s: float
+    ) -> bytearray:
+        """Likewise a `request`, read as fast as it comes."""
+        if not pipeline.opened_at_s:
+            pipeline.set_window(_LEAST_WINDOW_BYTES, binding=False)
+        body = await self._get_piped(pipeline, path, limit_bytes, timeout_s, None)
+        # The next is read in about four steps, each of which shows that the node isn't quiet.
+        pipeline.set_window(max(_LEAST_WINDOW_BYTES, 4 * len(body)), binding=False)
+        return body
+
+    async def _get_piped(
+        self,
+        pipeline: Pipeline,
+        path: str,
+        limit_bytes: int,
+        timeout_s: float | None,
+        pace: Pace | None,
+    ) -> bytearray:
         address = pipeline.address
 
-        def hear_and_pace(size_bytes: int) -> Awaitable[None]:
+        async def hear_and_pace(size_bytes: int) -> None:
             self._hear(address)
-            return pace(size_bytes)
+            if pace:
+                await pace(size_bytes)
 
-        async with self._watched(address):
-            with self._blaming(address):
+        with self._blaming(address):
+            async with asyncio.timeout(timeout_s):
                 status, body = await pipeline.get(path, limit_bytes, hear_and_pace)
         if status != 200:
             raise _refusal(address, status, bytes(body[:2048]))

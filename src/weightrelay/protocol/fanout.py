@@ -15,8 +15,9 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.log import LogState
 
 STRIPES = 4
 TOP_ROWS = 2
@@ -25,6 +26,18 @@ SPARES = 2
 MAX_SEATS = 20_000
 # A node offers only what it has had for this long: a near thing is no reason to change feeders.
 RESTED_S = 0.5
+# When a worker leaves a feeder. `worker/stripe.py` has the rule.
+TICK_S = 0.25
+PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
+PATIENCE_S = 1.0  # between two questions to the spares
+ALL_LATE_WEIGHT = 0.15  # of the time for which several of its feeders are late at once
+OFFER_TIMEOUT_S = 1.0
+CHOSEN_S = 20.0  # for which it stays with a spare that has won
+STALLED_S = 6.0  # with nothing coming, before it asks a relay although its spares are waiting too
+INSIST_S = 5.0  # and after that, before it takes what the relay has declined to lend
+# The copies of a version that a relay gives its workers, loans included. Its sibling gets half of
+# one, and the other half is for top seats that change hands.
+RELAY_COPIES = 3
 
 _HOST = r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?|\[[0-9A-Fa-f:.]+\]"
 Address = Annotated[str, msgspec.Meta(max_length=260, pattern=rf"^({_HOST}):[0-9]{{1,5}}\Z")]
@@ -50,6 +63,14 @@ def is_current(active_version: int, head_version: int) -> bool:
 
 def stripe_of(item: Item) -> int:
     return (item.version if isinstance(item, Attempt) else item.index) % STRIPES
+
+
+def is_bulk(item: Item, state: LogState | None) -> bool:
+    """Whether it is part of a keyframe."""
+    keyframes = state.keyframes if state else ()
+    return isinstance(item, PieceName) and (
+        item.folded or any(k.entry.attempt == item.attempt and not k.folded for k in keyframes)
+    )
 
 
 class _Bench:
@@ -153,10 +174,12 @@ class Seating:
         return None
 
     def _beside(self, row: _Row, turn: int) -> list[_Row]:
-        """Other rows at the same depth. Each `turn` gets different ones, to spread the load."""
+        """Near rows at the same depth, so that they stay the same as rows come and go at the end.
+        Each `turn` gets different ones, to spread the load."""
         first, count = 0, self._top_rows(row.bench)
         while row.number >= first + count:
             first, count = first + count, count * ROWS_BELOW
-        others = min(count, row.bench.row_count - first) - 1
-        steps = (1 + (turn + spare) % others for spare in range(min(SPARES, others)))
-        return [_Row(row.bench, first + (row.number - first + s) % (others + 1)) for s in steps]
+        level = range(first, min(first + count, row.bench.row_count))
+        near = [row.number + step for step in (-1, 2, -2, 1) if row.number + step in level]
+        turns = range(turn, turn + min(SPARES, len(near)))
+        return [_Row(row.bench, near[each % len(near)]) for each in turns]

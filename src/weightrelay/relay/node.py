@@ -6,7 +6,6 @@ Everything on its disk can be fetched again, so nothing is fsynced.
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import attempt_of
 from weightrelay.config import Cluster, RegionNode, find_node
 from weightrelay.errors import Declined, Missing
 from weightrelay.io.archive import Archive
@@ -90,7 +89,7 @@ class Relay:
         item = item_of(request)
         if not (self._drafts.is_due(item) and self._depot.has_rested(item)):
             raise Missing(f"{item} is not held")
-        if not self._usher.lend(attempt_of(item)):
+        if not self._usher.lend(item, self._heads.state):
             raise Declined(f"{item} is held, but too many are being helped")
         return web.Response()
 

@@ -1,18 +1,15 @@
 """Seats the workers that ask this relay for the head, and rations the relay's own help."""
 
 import math
+from collections import Counter
 
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.config import Settings
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol.fanout import STRIPES, Guide, Seating, is_current
+from weightrelay.protocol.fanout import RELAY_COPIES, STRIPES, Guide, Seating, is_bulk, is_current
 from weightrelay.protocol.heads import HeadQuery
+from weightrelay.protocol.log import LogState
 
-# A worker whose feeders have failed may take a stripe from the relay. If a whole slow fleet did,
-# the relay would be swamped. So it lends stripes until it is sending this many copies of a version,
-# which leaves room for its sibling's, and after that only when it has been idle.
-_COPIES = 3
-_ATTEMPTS_REMEMBERED = 16
 _IDLE_S = 1.0
 
 
@@ -21,7 +18,7 @@ class Usher:
         self._seating = Seating()
         # Long, since each change of seats costs a dozen handshakes. Spares cover the meantime.
         self._absent_s = max(2.0, 2 * settings.spacing_s)
-        self._loans: dict[Attempt, int] = {}
+        self._loans = Counter[int]()  # by version
         self._busy_at_s = -math.inf
 
     def seat(self, query: HeadQuery, head_version: int) -> Guide:
@@ -35,12 +32,14 @@ class Usher:
     def note_sending(self) -> None:
         self._busy_at_s = now_s()
 
-    def lend(self, attempt: Attempt) -> bool:
-        loans = self._loans.get(attempt, 0)
-        has_room = self._seating.rows_fed + (loans + 1) / STRIPES <= _COPIES
-        if not has_room and now_s() - self._busy_at_s < _IDLE_S:
+    def lend(self, item: Item, state: LogState) -> bool:
+        """A worker whose feeders have failed may take a stripe from the relay. A slow fleet looks
+        the same, and leaves the relay idle, so only a keyframe is lent beyond the ration."""
+        version = max(attempt_of(item).version, state.version)  # Old ones share the head's ration.
+        has_room = self._seating.rows_fed + (self._loans[version] + 1) / STRIPES <= RELAY_COPIES
+        if not (has_room or (is_bulk(item, state) and now_s() - self._busy_at_s >= _IDLE_S)):
             return False
-        self._loans[attempt], self._busy_at_s = loans + 1, now_s()
-        if len(self._loans) > _ATTEMPTS_REMEMBERED:
-            del self._loans[next(iter(self._loans))]
+        self._loans = Counter({v: n for v, n in self._loans.items() if v >= state.version})
+        self._loans[version] += 1
+        self._busy_at_s = now_s()
         return True

@@ -1,254 +1,241 @@
 """One stripe's feeders, and when to leave one for another.
 
 Silence proves nothing: the piece may not have been coded yet, or be on the link. So after each
-second spent waiting, on one piece or on many, the spares are asked whether they have had the piece
-for a while. If one has, the feeder is behind it, whether dead, frozen, slow or lying.
+second spent waiting, the spares are asked whether they have had the piece for a while. One that
+has is asked for it *as well*, and the stripe stays with whoever delivers. A false offer therefore
+costs nothing, and a dead, frozen, slow or lying feeder loses in the same way.
+
+A relay is the last spare, and has little help to give (`relay/usher.py`).
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Container, Sequence
-from dataclasses import dataclass
-from itertools import filterfalse
-from typing import TypeVar
+import math
+from collections.abc import Callable, Container, Coroutine, Iterable, Sequence
+from dataclasses import dataclass, field
+from functools import partial
+from typing import Any, Generic, TypeVar
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Declined, Missing, WeightRelayError
-from weightrelay.io.client import Client, Sources, summarize
+from weightrelay.io.client import Sources, summarize
 from weightrelay.io.remote import offer_path
-from weightrelay.io.tasks import Changes, cancel, now_s
+from weightrelay.io.tasks import Changes, cancel, mark_seen, now_s
+from weightrelay.protocol import fanout
 
 T = TypeVar("T")
 
-_TICK_S = 0.25
-_PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
-_ALL_LATE_WEIGHT = 0.15
-_PATIENCE_S = 1.0
-_BULK_PATIENCE_S = 20.0  # while bytes are flowing: leaving would waste those of a large piece
-_PASSED_OVER_S = 20.0
-_OFFER_TIMEOUT_S = 1.0
-_INSIST_S = 5.0
-_ROUNDS_IF_EXPIRED = 3
-_LURES = 3
+_BULK_PATIENCE_S = 20.0  # while bytes are flowing: a second copy of a large piece is dear
+_GIFT_PATIENCE_S = 4.0  # A donor lets deltas go first.
+_LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
 
 
-@dataclass(slots=True)
-class Want:
+@dataclass(eq=False)
+class Want(Generic[T]):
     item: Item
+    ask: Callable[[str], Coroutine[Any, Any, T]]
     bulk: bool  # part of a keyframe
     peers_only: bool
-    is_newest: bool
     is_expired: Callable[[], bool]  # whether stores and relays may have deleted it
-    feeder: str = ""
-    asked_at_s: float = 0.0
-    request: asyncio.Future[object] | None = None
-    home: str = ""  # the relay that this worker had when it made the request
-    moves: int = 0
-    left: str = ""  # the feeder before the last move
-    rounds: int = 0  # of asking the spares
-    spares_lack_it: bool = False  # One said so in this round. Silence says nothing.
+    home: str = ""  # the relay that this worker had when it last looked
+    since_s: float = field(default_factory=now_s)
+    hopeful_at_s: float = field(default_factory=now_s)  # when somebody last might have sent it
+    asks: dict[str, asyncio.Task[T]] = field(default_factory=dict)  # by feeder; they race
+    offers: set[str] = field(default_factory=set)  # the spares that were asked on their word
+    errors: dict[str, WeightRelayError] = field(default_factory=dict)
+    outcome: asyncio.Future[T] = field(default_factory=asyncio.Future)
 
-    @property
-    def is_hopeless(self) -> bool:
-        return self.rounds > _ROUNDS_IF_EXPIRED and self.is_expired()
+    def drop(self, feeders: Iterable[str]) -> None:
+        for feeder in self.asks.keys() & feeders:
+            self.asks.pop(feeder).cancel()
 
 
-class Stripe:
+class Stripe(Generic[T]):
     def __init__(
         self,
         relays: Sources,
-        peers: Callable[[Want], list[str]],
+        peers: Callable[[Want[T]], list[str]],
         own: Container[Item],
-        stripes: Sequence["Stripe"],
+        stripes: Sequence["Stripe[T]"],
     ) -> None:
         """`own` is what this worker is waiting for itself. The rest, only peers have asked for."""
-        self._client: Client = relays.client
+        self._client = relays.client
         self._relays = relays
         self._peers = peers
         self._own = own
         self._stripes = stripes
-        self._wants: dict[Item, Want] = {}  # oldest first
-        self._passed_over_until_s: dict[str, float] = {}
-        self._chosen = ""  # the spare that it moved to, which comes first whatever the relay says
+        self._wants: list[Want[T]] = []  # oldest first
+        self._chosen = ""  # the spare that last won, which comes first whatever the relay says
+        self._chosen_for = Attempt(0, 0, 0)
         self._chosen_until_s = 0.0
-        self._lent_for = Attempt(0, 0, 0)
-        self._waited_s = 0.0
-        self._held_by: dict[str, float] = {}  # since when each relay has had what didn't come
-        self._was_refused = False  # A refusal ends a want before its rounds can reach a relay.
+        self._waited_s = 0.0  # since the spares were last asked
+        self._stalled_s = 0.0  # since the last delivery
+        self._declined_at_s = math.inf  # when a relay first had what hasn't come, and kept it
         self._changes = Changes()
 
-    async def fetch(self, want: Want, ask: Callable[[str], Awaitable[T]]) -> T:
-        errors: dict[str, WeightRelayError] = {}
-        self._wants[want.item] = want
+    async def fetch(self, want: Want[T]) -> T:
+        self._wants.append(want)
         self._changes.announce()
         try:
-            while untried := [f for f in self._feeders(want) if f not in errors]:
-                want.feeder, want.asked_at_s = untried[0], now_s()
-                want.home = self._relays.addresses[0]
-                request = asyncio.ensure_future(self._ask(want.feeder, ask))
-                want.request = request  # type: ignore[assignment]
-                try:
-                    await asyncio.wait([request])
-                finally:
-                    await cancel([request])
-                if request.cancelled():
-                    if want.is_hopeless:
-                        raise Missing(f"{want.item} is no longer kept")
-                    continue
-                try:
-                    return request.result()
-                except WeightRelayError as error:
-                    if self._is_from_upstream(want.feeder, error):
-                        raise
-                    errors[want.feeder] = error
-                    if not isinstance(error, Missing):
-                        self._pass_over(want.feeder)
+            self._steer(want)
+            return await want.outcome
         finally:
-            del self._wants[want.item]
-        raise summarize(list(errors.values()))
+            self._wants.remove(want)
+            await cancel(want.asks.values())
 
     async def watch(self) -> None:
         """Counts ticks and not the clock, so that a pause of this worker is nobody's fault."""
         await self._changes.until(lambda: self._wants)
-        await asyncio.sleep(_TICK_S)
-        if all(now_s() - want.asked_at_s < _PROMPT_S for want in self._wants.values()):
+        await asyncio.sleep(fanout.TICK_S)
+        for want in self._wants:
+            self._steer(want)
+        if not (late := self._late(fanout.PROMPT_S)):
             return
-        self._waited_s += _TICK_S * (_ALL_LATE_WEIGHT if self._are_others_late_too() else 1)
-        for want in filterfalse(self._is_arriving, self._wants.values()):
-            has_left = want.feeder == want.home != self._relays.addresses[0]
-            if want.request and (has_left or want.feeder not in self._feeders(want)):
-                want.request.cancel()  # It has been seated elsewhere.
-        # What will never come, be it a stalled draft's or a peer's invention, mustn't hide a delay.
-        wants = [w for w in self._wants.values() if w.item in self._own] or [*self._wants.values()]
-        oldest, newest = wants[0], max(wants, key=lambda want: attempt_of(want.item))
-        if self._waited_s >= min(map(self._patience_s, (oldest, newest))):
+        self._stalled_s += fanout.TICK_S
+        self._waited_s += fanout.TICK_S * (fanout.ALL_LATE_WEIGHT if self._are_all_late() else 1)
+        if self._waited_s >= fanout.PATIENCE_S:
             self._waited_s = 0.0
-            for want in (oldest,) if newest is oldest else (oldest, newest):
-                if not self._is_arriving(want):
-                    await self._look_elsewhere(want)
+            # A stalled draft's piece will never come, and mustn't hide a delay.
+            for want in dict.fromkeys([late[0], max(late, key=lambda w: attempt_of(w.item))]):
+                await self._look_elsewhere(want)
 
     @property
     def late_peers(self) -> set[str]:
-        """Not counting what only others asked for, which may be an invention."""
-        own = (want for want in self._wants.values() if want.item in self._own)
-        late = (want for want in own if now_s() - want.asked_at_s > _TICK_S)
-        return {want.feeder for want in late}.difference(self._relays.addresses)
+        late = self._late(fanout.TICK_S)
+        return {feeder for want in late for feeder in want.asks} - {*self._relays.addresses}
 
-    def _are_others_late_too(self) -> bool:
+    def _late(self, after_s: float) -> list[Want[T]]:
+        """Not what only peers asked for. It may be an invention, and they have their own spares."""
+        return [w for w in self._wants if w.item in self._own and now_s() - w.since_s > after_s]
+
+    def _are_all_late(self) -> bool:
         """One bad peer holds up only its own stripes. When several are late the cause is shared,
-        and if it is a shortage of cores, then asking round and changing feeders would add to it."""
+        and if it is a shortage of cores, then asking round would add to it."""
         own = self.late_peers
         others = set().union(*(stripe.late_peers for stripe in self._stripes)) - own
-        return bool(own) and len(others) > 1 and not self._was_refused
+        return len(own) == 1 and len(others) > 1
 
-    def _is_arriving(self, want: Want) -> bool:
-        """A large piece that is on its way in good time. Leaving would waste its bytes."""
-        in_time = now_s() - want.asked_at_s < _BULK_PATIENCE_S
-        return want.bulk and in_time and not self._client.is_quiet(want.feeder)
+    # Whom to ask.
 
-    async def _ask(self, feeder: str, ask: Callable[[str], Awaitable[T]]) -> T:
-        try:
-            answer = await ask(feeder)
-        except WeightRelayError as error:
-            if self._is_from_upstream(feeder, error):  # It may be a lie, which `watch` can show.
-                await asyncio.sleep(_PATIENCE_S + 2 * _TICK_S)
-                self._was_refused = True
-            raise
-        self._held_by, self._was_refused = {}, False
-        return answer
-
-    def _is_from_upstream(self, feeder: str, error: WeightRelayError) -> bool:
-        """A peer that answers has tried its own feeders. Trying ours too would multiply that."""
-        return feeder not in self._relays.addresses and isinstance(error, Missing | Declined)
-
-    def _feeders(self, want: Want) -> list[str]:
-        feeders = [*self._peers(want), *([] if want.peers_only else self._relays.addresses)]
-        relays, chosen = self._relays.addresses, self._chosen
+    def _feeders(self, want: Want[T]) -> list[str]:
+        """Those that may be asked without an offer. A worker that has spares spares the relays."""
+        peers, relays = self._peers(want), [] if want.peers_only else self._relays.addresses
         # A relay lends its help for one version. Otherwise a few slow moments would add up.
-        is_spent = chosen in relays and want.is_newest and attempt_of(want.item) > self._lent_for
-        holds = not (is_spent or self._passed_over_s(chosen))
-        chosen = chosen if holds and now_s() < self._chosen_until_s else ""
-        return sorted(feeders, key=lambda f: (f != chosen, f in relays, self._passed_over_s(f)))
+        is_lent = self._chosen in relays and attempt_of(want.item) <= self._chosen_for
+        holds = (is_lent or self._chosen in peers) and now_s() < self._chosen_until_s
+        return [*([self._chosen] if holds else []), *peers, *(relays if len(peers) < 2 else [])]
 
-    def _patience_s(self, want: Want) -> float:
-        """It grows with each move, so that some transfer ends. False offers mustn't add to it."""
-        if self._client.is_quiet(want.feeder):
-            return _PATIENCE_S * (1 << min(want.moves, 2 if want.bulk else 0))
-        return (_BULK_PATIENCE_S if want.bulk else _PATIENCE_S) * (1 << want.moves)
+    def _spares(self, want: Want[T]) -> list[str]:
+        everyone = [*self._peers(want), *([] if want.peers_only else self._relays.addresses)]
+        return [spare for spare in everyone if spare not in want.asks and spare not in want.errors]
 
-    async def _look_elsewhere(self, want: Want) -> None:
-        feeder, want.rounds = want.feeder, want.rounds + 1
-        feeders = self._feeders(want)
-        spares = [f for f in feeders if f != feeder and not self._passed_over_s(f)]
-        if want.moves == 1 and want.left in feeders:
-            spares.append(want.left)  # The offer was a lure, and the first may have caught up.
-        if not spares:  # All have let it down before, and still one may do better than this one.
-            spares = [f for f in feeders if f != feeder and want.rounds > 2]
-        peers = [spare for spare in spares if spare not in self._relays.addresses]
-        want.spares_lack_it = False
-        # After a few offers that came to nothing, peers are asked only in every third round.
-        is_wary = want.moves >= _LURES and peers != spares and want.rounds % 3
-        spare = await self._first_to_offer([] if is_wary else peers, want)
-        are_silent = len(peers) > 1 and not (spare or is_wary or want.spares_lack_it)
-        # A relay's help is rationed. It has the newest long before the lowest rows rightly do.
-        is_early = want.spares_lack_it and want.rounds <= (3 if want.is_newest else 1)
-        if self._was_refused or not is_early:
-            for relay in (spare for spare in spares if spare not in peers):
-                spare = spare or await self._first_to_offer([relay], want)
-        if spare:
-            want.moves, want.left = want.moves + 1, feeder
-            self._lent_for = attempt_of(want.item)
-            is_second_loan = self._chosen == spare and now_s() < self._chosen_until_s
-            self._move(feeder, spare)
-            if are_silent and self._client.is_quiet(feeder):
-                self._relays.prefer(spare)  # Nobody that its own relay named has answered.
-            elif is_second_loan and spare in self._relays.addresses[1:]:
-                self._relays.prefer(spare)  # Its own has let it down twice running.
-        elif want.request and want.is_hopeless:
-            want.request.cancel()  # No spare will ever show that the feeder is withholding it.
+    def _steer(self, want: Want[T]) -> None:
+        """Sees that somebody is being asked, or gives the want up."""
+        if want.outcome.done():
+            return
+        if not self._is_arriving(want):  # The worker may have been seated elsewhere.
+            home, want.home = want.home, self._relays.addresses[0]
+            named = {*self._peers(want), *self._relays.addresses} - ({home} - {want.home})
+            want.drop(want.asks.keys() - named)
+        untried = [feeder for feeder in self._feeders(want) if feeder not in want.errors]
+        if untried and not want.asks and not self._was_refused(want):
+            self._ask(want, untried[0])
+        may_be_offered = want.item in self._own and self._spares(want)
+        if self._is_arriving(want) or (want.asks and not want.is_expired()):
+            want.hopeful_at_s = now_s()
+        elif now_s() - want.hopeful_at_s > _LAST_CHANCE_S or not (want.asks or may_be_offered):
+            gone = Missing(f"{want.item} is no longer kept")
+            want.outcome.set_exception(gone if want.asks else summarize([*want.errors.values()]))
 
-    def _move(self, feeder: str, spare: str) -> None:
-        if spare not in self._relays.addresses:
-            self._pass_over(feeder)
-        self._passed_over_until_s.pop(spare, None)
-        self._chosen, self._chosen_until_s = spare, now_s() + _PASSED_OVER_S
-        for want in self._wants.values():
-            if want.request and want.feeder == feeder:
-                want.request.cancel()
+    def _was_refused(self, want: Want[T]) -> bool:
+        """A peer that answers has tried its own feeders. Trying ours too would multiply that."""
+        peers = want.errors.keys() - self._relays.addresses
+        return any(isinstance(want.errors[peer], Missing | Declined) for peer in peers)
 
-    async def _first_to_offer(self, spares: list[str], want: Want) -> str | None:
+    def _is_arriving(self, want: Want[T]) -> bool:
+        """A large piece that is on its way in good time."""
+        in_time = want.bulk and now_s() - want.since_s < _BULK_PATIENCE_S
+        return in_time and not all(map(self._client.is_quiet, want.asks))
+
+    # The race.
+
+    def _ask(self, want: Want[T], feeder: str) -> None:
+        want.asks[feeder] = asyncio.create_task(want.ask(feeder))
+        want.asks[feeder].add_done_callback(partial(self._on_answer, want, feeder))
+
+    def _on_answer(self, want: Want[T], feeder: str, ask: asyncio.Task[T]) -> None:
+        mark_seen(ask)
+        if want.outcome.done() or want.asks.get(feeder) is not ask or ask.cancelled():
+            return
+        del want.asks[feeder]
+        if isinstance(error := ask.exception(), WeightRelayError):
+            want.errors[feeder], want.hopeful_at_s = error, now_s()
+            self._steer(want)
+        elif error:
+            want.outcome.set_exception(error)
+        else:
+            want.outcome.set_result(ask.result())
+            self._stalled_s, self._declined_at_s = 0.0, math.inf
+            if want.errors or feeder in want.offers:
+                self._move(want, feeder)
+
+    def _move(self, won: Want[T], winner: str) -> None:
+        self._chosen, self._chosen_for = winner, attempt_of(won.item)
+        self._chosen_until_s = now_s() + fanout.CHOSEN_S
+        if winner in won.offers and winner in self._relays.addresses:
+            self._relays.prefer(winner)  # If that is another, its own relay has let it down.
+        losers = {*won.asks, *won.errors}
+        for want in self._wants:
+            if not want.outcome.done() and not self._is_arriving(want):
+                want.drop(losers)
+                if not want.asks and winner in self._feeders(want) and winner not in want.errors:
+                    self._ask(want, winner)
+
+    # Offers.
+
+    async def _look_elsewhere(self, want: Want[T]) -> None:
+        is_yielding = want.peers_only and want.asks and now_s() - want.since_s < _GIFT_PATIENCE_S
+        if is_yielding or self._is_arriving(want):
+            return
+        spares, errors = self._spares(want), list[WeightRelayError]()
+        relays = [spare for spare in spares if spare in self._relays.addresses]
+        spare = await self._first_to_offer(want, [s for s in spares if s not in relays], errors)
+        # A spare that lacks it too shows that the trouble, if any, is for those above to mend.
+        is_early = not want.bulk and self._stalled_s < fanout.STALLED_S
+        if not (is_early and any(isinstance(error, Missing) for error in errors)):
+            for relay in relays:
+                spare = spare or await self._borrow(want, relay)
+        if spare and not want.outcome.done() and spare not in want.asks:
+            want.offers.add(spare)
+            self._ask(want, spare)
+
+    async def _borrow(self, want: Want[T], relay: str) -> str | None:
+        """A relay may have the piece and no help to spare. But a worker to which nothing comes
+        for long after that has no honest feeder, and the 30 s matter more than the ration."""
+        errors: list[WeightRelayError] = []
+        if want.outcome.done() or await self._first_to_offer(want, [relay], errors):
+            return relay
+        if not isinstance(errors[0], Declined) or want.bulk:
+            return None
+        self._declined_at_s = min(self._declined_at_s, now_s())
+        return relay if now_s() - self._declined_at_s > fanout.INSIST_S else None
+
+    async def _first_to_offer(
+        self, want: Want[T], spares: list[str], errors: list[WeightRelayError]
+    ) -> str | None:
         """All are asked at once, since any of them may be silent."""
-        asked = [asyncio.ensure_future(self._offer(spare, want)) for spare in spares]
+
+        async def offer(spare: str) -> str:
+            path = offer_path(want.item)
+            await self._client.ask(spare, "GET", path, timeout_s=fanout.OFFER_TIMEOUT_S)
+            return spare
+
+        asked = [asyncio.create_task(offer(spare)) for spare in spares]
         try:
             for answer in asyncio.as_completed(asked):
-                if spare := await answer:
-                    return spare
+                try:
+                    return await answer
+                except WeightRelayError as error:
+                    errors.append(error)
         finally:
             await cancel(asked)
         return None
-
-    async def _offer(self, spare: str, want: Want) -> str | None:
-        path = offer_path(want.item)
-        try:
-            await self._client.ask(spare, "GET", path, timeout_s=_OFFER_TIMEOUT_S)
-        except WeightRelayError as error:
-            want.spares_lack_it |= isinstance(error, Missing)
-            is_held = isinstance(error, Declined) and spare in self._relays.addresses
-            return spare if is_held and self._must_insist(spare, want) else None
-        return spare
-
-    def _must_insist(self, relay: str, want: Want) -> bool:
-        """It has the piece, and no help to spare. But a worker to which nothing has come for this
-        long has no honest feeder, and the 30 s matter more than the relay's ration."""
-        held_at_s = self._held_by.setdefault(relay, now_s())
-        silent = want.feeder in self._relays.addresses or self._client.is_quiet(want.feeder)
-        return silent and not want.bulk and now_s() - held_at_s > _INSIST_S
-
-    def _pass_over(self, feeder: str) -> None:
-        ends_s = self._passed_over_until_s
-        self._passed_over_until_s = {f: ends_s[f] for f in ends_s if self._passed_over_s(f)}
-        self._passed_over_until_s[feeder] = now_s() + _PASSED_OVER_S
-
-    def _passed_over_s(self, feeder: str) -> float:
-        """When it will be trusted again, or 0 if it is now."""
-        until_s = self._passed_over_until_s.get(feeder, 0.0)
-        return until_s if until_s > now_s() else 0.0

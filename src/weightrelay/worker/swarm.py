@@ -21,27 +21,26 @@ from weightrelay.io.remote import (
     Remote,
     check_piece,
     item_of,
-    limit_of,
     open_manifest,
     open_signed_piece,
-    path_of,
     prove_piece,
     send_bytes,
 )
 from weightrelay.io.tasks import SingleFlight, forever, in_thread, now_s, together
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.fanout import RESTED_S, STRIPES, stripe_of
+from weightrelay.protocol.fanout import RESTED_S, STRIPES, is_bulk, stripe_of
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.donor import Donor
 from weightrelay.worker.heads import Heads
+from weightrelay.worker.lines import Lines
 from weightrelay.worker.stripe import Stripe, Want
 
 # Room for two or three usual deltas. Peers ask within moments, and what is gone is fetched again.
 _CACHE_BYTES, _CACHE_SHARE = 48 << 20, 0.025
 _BULK_KEPT_S = 5.0  # after the swap, for peers that are a little behind or have been let down
 _MOST_FLIGHTS = 256
-_TIMEOUT_S, _GIFT_TIMEOUT_S = 300.0, 60.0
+_GIFT_TIMEOUT_S = 60.0
 _INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
 
 
@@ -58,10 +57,11 @@ class Swarm:
         self._buffers = buffers
         self._donor = Donor(buffers, lambda: self._delta_at_s)
         self._own = Counter[Item]()  # what the worker's builds are waiting for
-        self._stripes: list[Stripe] = []
+        self._stripes: list[Stripe[_Held]] = []
         self._stripes += [
             Stripe(relays, self._peers, self._own, self._stripes) for _ in range(STRIPES)
         ]
+        self._lines = Lines(relays.client)
         self._flights = SingleFlight[Item, _Held]()
         self._cache: dict[Item, _Held] = {}  # oldest first
         self._cache_bytes = 0
@@ -69,7 +69,16 @@ class Swarm:
         self._remote = Remote(relays)
 
     async def run(self) -> None:
-        await together(*(forever("watch feeders", stripe.watch) for stripe in self._stripes))
+        await together(
+            forever("greet feeders", self._greet_feeders),
+            *(forever("watch feeders", stripe.watch) for stripe in self._stripes),
+        )
+
+    async def _greet_feeders(self) -> None:
+        """Between versions, so that none waits for a handshake."""
+        await self._heads.changes.next()
+        if (active := self._buffers.manifest) and not self._flights and not self._heads.draft:
+            await self._lines.greet(self._heads.guide, active.attempt)
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -144,39 +153,25 @@ class Swarm:
                 return _Held(data, await in_thread(None, decode_piece, data), now_s())  # not kept
             if patient:
                 raise Missing(f"{item} can't be made from this worker's buffers")
-        is_newest = attempt_of(item).version >= self._heads.version
-        want = Want(
-            item,
-            self._is_bulk(item),
-            self._is_gift(item),
-            is_newest,
-            partial(self._is_expired, item),
-        )
+        ask, is_expired = partial(self._ask, item, step), partial(self._is_expired, item)
+        want = Want(item, ask, self._is_bulk(item), self._is_gift(item), is_expired)
         try:  # A gift has no relay to fall back on, however often its feeders are changed.
             async with asyncio.timeout(_GIFT_TIMEOUT_S if want.peers_only else None):
-                stripe = self._stripes[stripe_of(item)]
-                return await stripe.fetch(want, partial(self._ask, want, step))
+                return await self._stripes[stripe_of(item)].fetch(want)
         except TimeoutError:
             raise Unavailable(f"no peer gave {item} in time") from None
 
-    def _peers(self, want: Want) -> list[str]:
+    def _peers(self, want: Want[_Held]) -> list[str]:
         """Anyone can give any gift, so for those the other stripes' feeders are spares too."""
         guide = self._heads.guide
         others = [feeders[0] for feeders in guide.feeders if feeders and want.peers_only]
         return list(dict.fromkeys([*guide.feeders_of(stripe_of(want.item)), *others]))
 
-    async def _ask(self, want: Want, step: Step | None, feeder: str) -> _Held:
-        item = want.item
-        data = await self._client.request(
-            feeder,
-            "GET",
-            path_of(item) + "?wait",
-            timeout_s=_TIMEOUT_S,
-            limit_bytes=limit_of(item),
-        )
+    async def _ask(self, item: Item, step: Step | None, feeder: str) -> _Held:
+        data = await self._lines.get(feeder, item)
         check = partial(self._open, item, step, data)
         opened = await in_thread(None, check) if step or len(data) > _INLINE_BYTES else check()
-        if want.is_newest and not want.bulk:
+        if attempt_of(item).version >= self._heads.version and not self._is_bulk(item):
             self._delta_at_s = now_s()
         return self._keep(item, data, opened)
 
@@ -188,18 +183,16 @@ class Swarm:
         return open_signed_piece(self._client.keys, item, data)
 
     def _is_bulk(self, item: Item) -> bool:
-        return isinstance(item, PieceName) and (item.folded or self._is_keyframe(item, False))
+        return is_bulk(item, self._heads.state)
 
     def _is_gift(self, item: Item) -> bool:
         """A keyframe's piece that no relay has, but that peers can make from their buffers."""
-        return isinstance(item, PieceName) and item.folded and not self._is_keyframe(item, True)
+        keyframes = self._heads.state.keyframes if self._heads.state else ()
+        folded = [keyframe.entry.attempt for keyframe in keyframes if keyframe.folded]
+        return isinstance(item, PieceName) and item.folded and item.attempt not in folded
 
     def _is_expired(self, item: Item) -> bool:
         return self._heads.state is not None and attempt_of(item).version < self._heads.state.floor
-
-    def _is_keyframe(self, name: PieceName, folded: bool) -> bool:
-        keyframes = self._heads.state.keyframes if self._heads.state else ()
-        return any((k.entry.attempt, k.folded) == (name.attempt, folded) for k in keyframes)
 
     def _keep(self, item: Item, data: bytes | bytearray, opened: Piece | Manifest) -> _Held:
         self._drop(item)

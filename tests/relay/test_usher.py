@@ -1,0 +1,27 @@
+import itertools
+
+import pytest
+
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.config import Settings
+from weightrelay.protocol.fanout import RELAY_COPIES, STRIPES, TOP_ROWS
+from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Entry
+from weightrelay.relay.usher import Usher
+
+
+def test_a_relay_lends_no_more_than_its_ration_however_long_it_has_been_idle(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    head, usher = Entry(Attempt(9, 1, 1), "", b"", 0), Usher(Settings())
+    state = LogState("test", head=head, keyframes=(Keyframe(head, 1, folded=True),))
+    for number in range(40):
+        usher.seat(HeadQuery(bytes(NONCE_BYTES), 9, False, f"w{number}:1", 9), 9)
+    monkeypatch.setattr("weightrelay.relay.usher.now_s", itertools.count(1e9, 60).__next__)
+
+    def loans(*versions: int) -> int:
+        return sum(usher.lend(PieceName(Attempt(v, 1, 1), 0), state) for v in versions * 20)
+
+    assert loans(7, 8, 9) == loans(10) == (RELAY_COPIES - TOP_ROWS) * STRIPES
+    assert usher.lend(PieceName(head.attempt, 0, folded=True), state)
