@@ -1,18 +1,16 @@
 """The ways to spread a version through a region."""
 
+import math
 from collections import Counter, defaultdict, deque
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 
 from benchmarks.alternatives.shapes import Shape, seating_shaped
 from benchmarks.fanout.events import Queue
 from benchmarks.fanout.hosts import Fetch, Host, Piece
-from weightrelay.protocol.fanout import RESTED_S
+from weightrelay.protocol import fanout
 
-# As in worker/stripe.py and relay/usher.py.
-TICK_S, PROMPT_S, PATIENCE_S, QUIET_S, PASSED_OVER_S = 0.25, 0.1, 1.0, 1.0, 20.0
-ROUNDS_OF_PEERS, LURES, OFFER_TIMEOUT_S = 3, 3, 1.0
-ABSENT_S, RELAY_OFFERS, OFFERS_REGAINED_S, IDLE_S = 3.125, 6, 30.0, 1.0
+ABSENT_S = 10.0  # as in relay/usher.py
 
 
 class RelaysOnly:
@@ -37,19 +35,16 @@ class RelaysOnly:
 @dataclass
 class _Stripe:
     peers: list[Host] = field(default_factory=list)
-    passed_over_until_s: dict[Host, float] = field(default_factory=dict)
-    chosen: Host | None = None
+    dead: set[Host] = field(default_factory=set)
+    chosen: Host | None = None  # One version is over before a choice lapses.
     waited_s: float = 0.0
-    heard_at_s: float = 0.0
-    # Of the oldest piece that is wanted.
-    oldest: Piece | None = None
-    moves: int = 0
-    rounds: int = 0
-    left: Host | None = None
+    stalled_s: float = 0.0
+    declined_at_s: float = math.inf
 
 
 class Rows(RelaysOnly):
-    """Ours. The seating is the real one, and the rule for leaving a feeder is a copy."""
+    """Ours. The seating and the times are the real ones, and the rule for leaving a feeder is a
+    copy of worker/stripe.py's."""
 
     def __init__(self, shape: Shape, relays: Sequence[Host], workers: Sequence[Host]) -> None:
         super().__init__(relays, workers)
@@ -57,20 +52,32 @@ class Rows(RelaysOnly):
         self._stripes = {worker: [_Stripe() for _ in range(shape.width)] for worker in workers}
         self._names = {worker: str(number) for number, worker in enumerate(workers)}
         self._workers = workers
-        self._offers = dict.fromkeys(relays, (float(RELAY_OFFERS), 0.0))  # and as of when
+        self._width = shape.width
+        self._loans = Counter[Host]()
         for worker in (*workers, *workers):  # The first time, the rows are still filling.
             self.on_poll(worker)
 
     def choose_source(self, worker: Host, piece: Piece) -> None:
-        worker.ask(self._feeders(worker, self._stripe(worker, piece))[0], piece)
+        stripe = self._stripe(worker, piece)
+        feeders = [stripe.chosen, *stripe.peers, *self._relays_of(worker)[: len(stripe.peers) < 2]]
+        # If all are dead it waits for a loan. The first stands in for that, and never answers.
+        living = (feeder for feeder in feeders if feeder and feeder not in stripe.dead)
+        worker.ask(next(living, None) or stripe.peers[0], piece)
 
     def on_arrival(self, fetch: Fetch) -> None:
-        self._stripe(fetch.asker, fetch.piece).heard_at_s = self.clock.now_s
+        worker, stripe = fetch.asker, self._stripe(fetch.asker, fetch.piece)
+        stripe.stalled_s, stripe.declined_at_s = 0.0, math.inf
+        if fetch.beside:
+            stripe.chosen = fetch.source
+            for other in self._wants(worker, stripe):
+                if other.source is fetch.beside.source:
+                    self.choose_source(worker, other.piece)
 
     def on_refusal(self, fetch: Fetch) -> None:
         stripe = self._stripe(fetch.asker, fetch.piece)
-        stripe.passed_over_until_s[fetch.source] = self.clock.now_s + PASSED_OVER_S
-        self.choose_source(fetch.asker, fetch.piece)
+        stripe.dead.add(fetch.source)
+        if not (len(stripe.peers) > 1 and stripe.dead >= {*stripe.peers}):
+            self.choose_source(fetch.asker, fetch.piece)
 
     def on_poll(self, worker: Host) -> None:
         seating, name = self._seatings[self.relay_of[worker]], self._names[worker]
@@ -82,59 +89,47 @@ class Rows(RelaysOnly):
     def on_tick(self, worker: Host) -> None:
         for stripe in self._stripes[worker]:
             wants = self._wants(worker, stripe)
-            if all(self.clock.now_s - fetch.asked_at_s < PROMPT_S for fetch in wants):
+            if all(self.clock.now_s - fetch.asked_at_s < fanout.PROMPT_S for fetch in wants):
                 continue
             for fetch in wants:
                 if fetch.source.role == "worker" and fetch.source not in stripe.peers:
                     self.choose_source(worker, fetch.piece)  # It has been seated elsewhere.
-            if wants[0].piece is not stripe.oldest:
-                stripe.oldest, stripe.moves, stripe.rounds = wants[0].piece, 0, 0
-            stripe.waited_s += TICK_S
-            moves = 0 if self._is_quiet(stripe, wants) else stripe.moves
-            if stripe.waited_s >= PATIENCE_S * 2**moves:
+            own = self._late_peers(wants)
+            others = self._late_peers(filter(None, worker.fetching.values())) - own
+            are_all_late = len(own) == 1 and len(others) > 1
+            stripe.stalled_s += fanout.TICK_S
+            stripe.waited_s += fanout.TICK_S * (fanout.ALL_LATE_WEIGHT if are_all_late else 1)
+            if stripe.waited_s >= fanout.PATIENCE_S:
                 stripe.waited_s = 0.0
-                self._look_elsewhere(worker, stripe, self._wants(worker, stripe))
+                self._look_elsewhere(worker, stripe, self._wants(worker, stripe)[0])
 
-    def _look_elsewhere(self, worker: Host, stripe: _Stripe, wants: list[Fetch]) -> None:
-        feeder, feeders = wants[0].source, self._feeders(worker, stripe)
-        stripe.rounds += 1
-        others = [other for other in feeders if other is not feeder]
-        spares = [other for other in others if not self._passed_over_s(stripe, other)]
-        if stripe.moves == 1 and stripe.left in others:
-            spares.append(stripe.left)
-        spares = spares or (others if stripe.rounds > 2 else [])
-        peers = [spare for spare in spares if spare.role == "worker"]
-        is_wary = stripe.moves >= LURES and peers != spares and stripe.rounds % 3
-        asked = [] if is_wary else peers
-        is_early = stripe.rounds <= ROUNDS_OF_PEERS and any(peer.is_running for peer in asked)
-        relays = [] if is_early else [spare for spare in spares if spare not in peers]
-        for spare in (*asked, *relays):
+    def _late_peers(self, wants: Iterable[Fetch]) -> set[Host]:
+        late = (want for want in wants if self.clock.now_s - want.asked_at_s > fanout.TICK_S)
+        return {host for want in late for host in want.racing if host.role == "worker"}
+
+    def _look_elsewhere(self, worker: Host, stripe: _Stripe, want: Fetch) -> None:
+        peers = [peer for peer in stripe.peers if peer not in want.racing]
+        is_early = stripe.stalled_s < fanout.STALLED_S and any(peer.is_running for peer in peers)
+        relays = [] if is_early else [r for r in self._relays_of(worker) if r not in want.racing]
+        for spare in (*peers, *relays):
             spare.requests += 1
-            if self._is_offered(spare, wants[0].piece):
-                stripe.moves, stripe.left, stripe.chosen = stripe.moves + 1, feeder, spare
-                stripe.passed_over_until_s[feeder] = self.clock.now_s + PASSED_OVER_S
-                stripe.passed_over_until_s.pop(spare, None)
-                for fetch in wants:
-                    if fetch.source is feeder:
-                        self.choose_source(worker, fetch.piece)
-                return
-        stripe.waited_s -= OFFER_TIMEOUT_S * any(peer.state == "frozen" for peer in asked)
+            if self._is_offered(spare, stripe, want.piece):
+                return worker.ask(spare, want.piece, beside=want)
+        stripe.waited_s -= fanout.OFFER_TIMEOUT_S * any(peer.state == "frozen" for peer in peers)
+        return None
 
-    def _is_quiet(self, stripe: _Stripe, wants: list[Fetch]) -> bool:
-        is_flowing = any(fetch.is_flowing and fetch.source.is_running for fetch in wants)
-        return not is_flowing and self.clock.now_s - stripe.heard_at_s > QUIET_S
-
-    def _is_offered(self, spare: Host, piece: Piece) -> bool:
+    def _is_offered(self, spare: Host, stripe: _Stripe, piece: Piece) -> bool:
         now_s = self.clock.now_s
-        has_rested = spare.is_running and now_s - spare.held_since_s.get(piece, now_s) >= RESTED_S
+        held_s = now_s - spare.held_since_s.get(piece, now_s)
+        has_rested = spare.is_running and held_s >= fanout.RESTED_S
         if spare.role == "worker" or not has_rested:
             return has_rested
-        offers, counted_at_s = self._offers[spare]
-        offers += (now_s - counted_at_s) * RELAY_OFFERS / OFFERS_REGAINED_S
-        if offers < 1 and now_s - spare.sent_at_s < IDLE_S:
-            return False
-        self._offers[spare], spare.sent_at_s = (max(min(offers, RELAY_OFFERS) - 1, 0), now_s), now_s
-        return True
+        copies = self._seatings[spare].rows_fed + (self._loans[spare] + 1) / self._width
+        if copies <= fanout.RELAY_COPIES:
+            self._loans[spare] += 1
+            return True
+        stripe.declined_at_s = min(stripe.declined_at_s, now_s)
+        return now_s - stripe.declined_at_s > fanout.INSIST_S
 
     def _stripe(self, worker: Host, piece: Piece) -> _Stripe:
         stripes = self._stripes[worker]
@@ -144,16 +139,9 @@ class Rows(RelaysOnly):
         fetches = filter(None, worker.fetching.values())
         return [fetch for fetch in fetches if self._stripe(worker, fetch.piece) is stripe]
 
-    def _feeders(self, worker: Host, stripe: _Stripe) -> list[Host]:
+    def _relays_of(self, worker: Host) -> list[Host]:
         own = self.relay_of[worker]
-        feeders = [*stripe.peers, own, *(relay for relay in self.relays if relay is not own)]
-        if stripe.passed_over_until_s:
-            feeders.sort(key=lambda it: (self._passed_over_s(stripe, it), it is not stripe.chosen))
-        return feeders
-
-    def _passed_over_s(self, stripe: _Stripe, feeder: Host) -> float:
-        until_s = stripe.passed_over_until_s.get(feeder, 0.0)
-        return until_s if until_s > self.clock.now_s else 0.0
+        return [own, *(relay for relay in self.relays if relay is not own)]
 
 
 class Tracker(RelaysOnly):
@@ -190,7 +178,7 @@ class Tracker(RelaysOnly):
 
     def on_tick(self, worker: Host) -> None:
         for fetch in list(worker.fetching.values()):
-            is_late = fetch and self.clock.now_s - fetch.asked_at_s > PATIENCE_S
+            is_late = fetch and self.clock.now_s - fetch.asked_at_s > fanout.PATIENCE_S
             if fetch and is_late and fetch.source.role == "worker":
                 self.on_refusal(fetch)
 

@@ -25,11 +25,18 @@ class Fetch:
     source: "Host"
     piece: Piece
     asked_at_s: float
-    is_flowing: bool = False
+    beside: "Fetch | None" = None  # an earlier request for the same piece, which it races
+
+    @property
+    def racing(self) -> list["Host"]:
+        return [self.source, *(self.beside.racing if self.beside else ())]
 
     @property
     def is_wanted(self) -> bool:
-        return self.asker.fetching.get(self.piece) is self
+        latest = self.asker.fetching.get(self.piece)
+        while latest and latest is not self:
+            latest = latest.beside
+        return latest is self
 
 
 class Host:
@@ -46,7 +53,7 @@ class Host:
         self.choose_source: Callable[[Host, Piece], None] = lambda *_: None
         self.on_arrival: Callable[[Fetch], None] = lambda _: None
         self.on_refusal: Callable[[Fetch], None] = lambda _: None
-        self.sent_bytes = self.sent_at_s = 0.0
+        self.sent_bytes = 0.0
         self.requests = 0
         # What lies between it and the stores, if it is a relay.
         self.link: Pipe | None = None
@@ -67,9 +74,10 @@ class Host:
             self.fetching[piece] = None
             self.choose_source(self, piece)
 
-    def ask(self, source: "Host", piece: Piece) -> None:
-        """Gives up any earlier request for the same piece."""
-        fetch = self.fetching[piece] = Fetch(self, source, piece, self.clock.now_s)
+    def ask(self, source: "Host", piece: Piece, beside: Fetch | None = None) -> None:
+        """Gives up any earlier request for the same piece, unless it is made `beside` that."""
+        since_s = beside.asked_at_s if beside else self.clock.now_s
+        fetch = self.fetching[piece] = Fetch(self, source, piece, since_s, beside)
         # The whole round trip is spent here, which saves an event on the way back.
         round_trip_s = self._lan_round_trip_s + 2 * self.link_delay_s * (source.role == "store")
         self.clock.after(round_trip_s, source._hear, fetch)
@@ -115,8 +123,8 @@ class Host:
 
     def _transmit(self, fetch: Fetch) -> None:
         if self.is_running:
-            piece, fetch.is_flowing = fetch.piece, True
-            self.sent_bytes, self.sent_at_s = self.sent_bytes + piece.size_bytes, self.clock.now_s
+            piece = fetch.piece
+            self.sent_bytes += piece.size_bytes
             # Requests go the other way, but nearly every host both asks and answers.
             size_bytes = piece.size_bytes * WIRE_BYTES_PER_BYTE + REQUEST_BYTES + REPLY_BYTES
             self.send(fetch.asker, size_bytes, partial(fetch.asker.take, fetch))

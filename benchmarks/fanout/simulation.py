@@ -6,12 +6,13 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
 
-from benchmarks.fanout.designs import TICK_S, RelaysOnly
+from benchmarks.fanout.designs import RelaysOnly
 from benchmarks.fanout.events import Clock, Pipe, Queue
 from benchmarks.fanout.hosts import Fetch, Host, Piece
 from benchmarks.fanout.jobs import Job
 from weightrelay.config import Settings
 from weightrelay.local.topology import STORES
+from weightrelay.protocol.fanout import TICK_S
 from weightrelay.protocol.freshness import read_period_s
 
 READ_PERIOD_S = read_period_s(Settings().cutoff_s)
