@@ -229,3 +229,9 @@ Still open, all by reading:
 - **Most workers' spares changed whenever a row came or went**, as they were counted round the last level.
 - **After the commit only two pieces of a small delta were fetched at once**, since the build went by
   spans, four to a piece. One delta is now taken piece by piece, as a draft is.
+- **A feeder that had failed once was never asked again for that piece** (`crowd` seed 102, on the new rule
+  for racing), so a request that the other relay never answered held a worker for 100 s. Failures now lapse.
+- **A gift of an old version was awaited for 60 s from liars** (`hostile` seed 103, likewise). Honest donors
+  no longer had it to offer. It is given up once the head is two ahead, and each attempt gets its turn.
+- **A connection's thread failed under a faked clock** (`make faults`, seed 1): libfaketime makes
+  `time.sleep` raise EINVAL, so no piece over 128 kB could be read. It pauses with `select`.

@@ -35,10 +35,11 @@ class Want(Generic[T]):
     ask: Callable[[str], Coroutine[Any, Any, T]]
     bulk: bool  # part of a keyframe
     peers_only: bool
-    is_expired: Callable[[], bool]  # whether stores and relays may have deleted it
+    is_expired: Callable[[], bool]  # whether those who had it may have let it go
     home: str = ""  # the relay that this worker had when it last looked
     since_s: float = field(default_factory=now_s)
     hopeful_at_s: float = field(default_factory=now_s)  # when somebody last might have sent it
+    looked_at_s: float = field(default_factory=now_s)
     asks: dict[str, asyncio.Task[T]] = field(default_factory=dict)  # by feeder; they race
     offers: set[str] = field(default_factory=set)  # the spares that were asked on their word
     errors: dict[str, WeightRelayError] = field(default_factory=dict)
@@ -94,8 +95,12 @@ class Stripe(Generic[T]):
         self._waited_s += fanout.TICK_S * (fanout.ALL_LATE_WEIGHT if self._are_all_late() else 1)
         if self._waited_s >= fanout.PATIENCE_S:
             self._waited_s = 0.0
-            # A stalled draft's piece will never come, and mustn't hide a delay.
-            for want in dict.fromkeys([late[0], max(late, key=lambda w: attempt_of(w.item))]):
+            # The first of the newest attempt, and of each other in turn: a stalled draft's piece
+            # will never come, and mustn't hide a delay.
+            firsts = {attempt_of(want.item): want for want in reversed(late)}
+            in_turn = min(firsts.values(), key=lambda want: want.looked_at_s)
+            for want in dict.fromkeys([firsts[max(firsts)], in_turn]):
+                want.looked_at_s = now_s()
                 await self._look_elsewhere(want)
 
     @property
@@ -207,6 +212,8 @@ class Stripe(Generic[T]):
         if spare and not want.outcome.done() and spare not in want.asks:
             want.offers.add(spare)
             self._ask(want, spare)
+        elif want.asks and self._stalled_s > fanout.STALLED_S:
+            want.errors.clear()  # Those that failed may have recovered.
 
     async def _borrow(self, want: Want[T], relay: str) -> str | None:
         """A relay may have the piece and no help to spare. But a worker to which nothing comes

@@ -192,7 +192,10 @@ class Swarm:
         return isinstance(item, PieceName) and item.folded and item.attempt not in folded
 
     def _is_expired(self, item: Item) -> bool:
-        return self._heads.state is not None and attempt_of(item).version < self._heads.state.floor
+        """A gift is made from a buffer, and a worker has only two."""
+        state = self._heads.state
+        floor = 0 if state is None else state.version - 1 if self._is_gift(item) else state.floor
+        return attempt_of(item).version < floor
 
     def _keep(self, item: Item, data: bytes | bytearray, opened: Piece | Manifest) -> _Held:
         self._drop(item)
