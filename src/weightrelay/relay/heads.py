@@ -130,7 +130,12 @@ class Heads:
         reply = asyncio.ensure_future(
             self._client.request(store, "GET", path, timeout_s=_NEWS_TIMEOUT_S)
         )
-        await first_of(reply, self.changes.until(lambda: self._stores.addresses[0] != store))
+        try:
+            await first_of(reply, self.changes.until(lambda: self._stores.addresses[0] != store))
+        except Unavailable:  # Only a read finds another store, and the next may be a second away.
+            self._hurried = True
+            self.changes.announce()
+            raise
         return None if reply.cancelled() else reply.result()
 
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
