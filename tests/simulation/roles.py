@@ -115,7 +115,7 @@ class RealFleet(Fleet):
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
                 self._wire, self, connector
             ),
-            f"{aiohttp.__name__}.TCPConnector": lambda socket_factory, **_: socket_factory,
+            "weightrelay.io.client._Connector": lambda socket_factory, **_: socket_factory,
             f"{web.__name__}.StreamResponse": Reply,
             "weightrelay.io.client.Pipeline": lambda *args: Pipeline(self._wire, *args),
             "os.fsync": self._disks.fsync,

@@ -5,7 +5,7 @@ import contextlib
 import math
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
-from typing import Self, TypeVar
+from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -465,9 +465,21 @@ class Sources:
             self._paces.end(address, now_s() - began_s + penalty_s, now_s())
 
 
+class _Connector(aiohttp.TCPConnector):
+    """Reuses the connection that was last in use, so that those which a burst opened can expire.
+
+    aiohttp takes them in turn, and so would keep as many as were ever needed at once.
+    """
+
+    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        super()._release(key, protocol, should_close=should_close)
+        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
+            idle.rotate()
+
+
 def _new_session(sockets: aiohttp.SocketFactoryType) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=sockets),
+        connector=_Connector(limit=0, keepalive_timeout=300, socket_factory=sockets),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
         auto_decompress=False,
