@@ -1,0 +1,32 @@
+# Does anything grow over 500 versions?
+
+`make bench-fleet ARGS="--scenario soak --compare none"`, seed 360654983, with the package as at fae7039:
+501 versions of 50 MB to 24 workers in 3 regions, in 39 minutes. It ran once, on 4 cores of a shared
+32-core Xeon Sapphire Rapids VM, with tests on the same cores, so its times say nothing. Every version
+was exact. Of 597,860 rollouts none was wrong, and 0.86% were refused, under a cutoff of 2 s.
+
+The most that any process of a role held, in each quarter of the run:
+
+| | Memory, MB | Disk, MB | Descriptors | Threads |
+|---|---|---|---|---|
+| trainer | 134, 135, 136, 137 | | 45, 51, 51, 61 | 11 throughout |
+| etcd | 37, 40, 41, 41 | 128.2, 128.3, 128.5, 128.7 | 39, 51, 41, 51 | 8 throughout |
+| store | 67, 81, 81, 87 | 93.1, 93.2, 93.2, 93.3 | 69, 93, 79, 101 | 15, 16, 16, 20 |
+| relay | 68, 78, 78, 78 | 93.1, 93.2, 93.2, 93.2 | 135, 168, 184, 185 | 21 throughout |
+| worker | 183 throughout | | **116, 107, 129, 127** | 6 throughout |
+
+The last quarter may exceed the second by a tenth and a little. Only the workers' descriptors went over:
+127 against 125.7.
+
+- **Descriptors crept up in every role.** aiohttp reuses idle connections in turn, so none was ever idle
+  long enough to expire, and each pool kept the most that it had ever needed at once. The last to be
+  used now comes first. A test shows that, but **the soak has not been run again**, so it is not shown
+  that this was the whole cause.
+- **etcd's disk gains 1.3 KB a version.** It keeps an entry for each of the last 10,000 versions and
+  1,000 revisions, and 500 versions reach neither bound.
+- The run also missed limits that aren't about growth: link bytes (1.24, with deltas of 0.6 MB), relay
+  copies (4.08) and the proof that the sent keyframes crossed (the links carried 0.98 of their size, after
+  idle traffic is taken off). Starved cores are the likely reason, which was not looked into.
+
+**A first try was given up.** With more workers in a region than cores, the harness set a quarter of the
+cores apart for everything else, which here put all the servers on one. It now does so only for a crowd.
