@@ -235,3 +235,5 @@ Still open, all by reading:
   no longer had it to offer. It is given up once the head is two ahead, and each attempt gets its turn.
 - **A connection's thread failed under a faked clock** (`make faults`, seed 1): libfaketime makes
   `time.sleep` raise EINVAL, so no piece over 128 kB could be read. It pauses with `select`.
+- **A new worker missed news until the relay's next read** (`test_a_commit_reaches_a_worker_without_waiting_for_a_read`).
+  Its first question takes none, and went on waiting after a hurried read had overtaken it. It is now asked anew.

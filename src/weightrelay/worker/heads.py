@@ -8,7 +8,7 @@ from collections.abc import Callable
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.client import Sources
-from weightrelay.io.tasks import Changes, now_s
+from weightrelay.io.tasks import Changes, first_of, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft, may_commit
@@ -67,7 +67,10 @@ class Heads:
     async def read_in_turn(self) -> None:
         """The relay answers with its next read, or sooner with news. Even a worker that has just
         started waits its turn, or the link's requests would grow with the fleet's churn."""
-        await self._read(urgent=False)
+        if self.read:
+            await self._read(urgent=False)
+        else:  # This question takes no news, so it is asked anew if a hurried read overtakes it.
+            await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
 
     async def read_when_wanted(self) -> None:
         await self.changes.until(lambda: self._wanted, None if self.read else _FIRST_READ_S)
