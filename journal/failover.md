@@ -45,6 +45,29 @@ was refused, failed or wrong, leaving out those that a worker could not answer w
   more on waking, which fits its finishing the requests that it had begun.
 - A killed worker starts from the keyframe. That is within a joiner's 90 s.
 
+## With streaming
+
+The harness used to watch one store that it had named beforehand, and gave up if no relay happened to
+draw on that one. It now watches every store, or both relays, and strikes the first to have moved enough.
+
+`make bench-fleet ARGS="--scenario faults --size 560MB --changed 0.12 --link-mbit 200 --regions 1 --workers 2
+--rest 3"` at 17ba061, seed 4024408098, once, on 4 cores: deltas of 21 MB, at a round trip of 150 ms. All ten
+strikes came in mid-transfer, and no rollout was refused. Time-to-fleet with no fault was 2.7, 3.9 and 4.8 s.
+
+| Victim | Frozen, s | Killed, s |
+|---|---|---|
+| store, receiving | 4.4 | 4.7 |
+| store, feeding relays | 5.7 | 4.1 |
+| relay | 6.6 | 4.0 |
+| etcd's leader | 4.6 | 4.4 |
+| worker | 5.8 | 4.7 |
+
+- A relay whose store died used to leave its questions about the draft with that store until its next read
+  of the head, up to 1.25 s later. It now reads at once. What that gains was not timed alone.
+- **A freeze still costs up to 2.6 s more than a kill**, which is the 2.5 s for which a silent node is given
+  the benefit of the doubt. That was left alone: starved relays already pass for frozen at 2.5 s, and each
+  such mistake sends pieces over the link twice ([faults.md](faults.md#guarantee-7)).
+
 ## TLS, rule 7 and memory
 
 | `make bench-fleet PROFILE=standin` | Link bytes | Time-to-fleet, s | Publisher's extra | Load |

@@ -29,6 +29,11 @@ survives, or the record is put back. `test_scenarios.py` wakes a fenced publishe
 `tests/cluster/test_last_store.py` rolls back real members beside a frozen one. They fail if one
 member is made enough, if the writes are not counted, or if the connections are not used.
 
+`python -m tests.faults --seed 3 --kinds two_stores_down kill_etcd freeze_etcd --faults 36 --jobs 3 --size 10MB`,
+on 4 cores of a shared 32-core Xeon Sapphire Rapids VM, gave 36 faults, 8,285 rollouts and no violation. Of seeds
+1 to 7, that one pairs `two_stores_down` with another fault most often: 8 times. It was not run without the fix.
+`make simulate ARGS="roles:250 service:20"` gave no violation either.
+
 ## What is left
 
 The last store still waits for a second:
