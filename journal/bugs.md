@@ -237,3 +237,5 @@ Still open, all by reading:
   `time.sleep` raise EINVAL, so no piece over 128 kB could be read. It pauses with `select`.
 - **A new worker missed news until the relay's next read** (`test_a_commit_reaches_a_worker_without_waiting_for_a_read`).
   Its first question takes none, and went on waiting after a hurried read had overtaken it. It is now asked anew.
+- **Black holes cost 46 s when a keyframe was due** (`hostile` seed 264, likewise). Their victims queued for the
+  other relay's idle moments. One whose spares are all silent now insists on a keyframe's piece too.

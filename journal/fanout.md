@@ -17,6 +17,25 @@ Wrong at first: any worker that had waited could turn to a relay and stay for 20
 wait that long, so a relay sent 5.7 copies under churn. Its help is now rationed, asked for last, and
 good for one version.
 
+## Racing, and a ration that holds
+
+The first rule *moved* a stripe on a spare's offer, and so needed ways to undo a false one: passing over,
+going back, growing wary, doubling its patience. Now the spare is asked **as well**, for that one piece,
+and the stripe stays with whoever delivers. All four went.
+
+| Question | Chosen | Turned down |
+|---|---|---|
+| When does a relay lend? | Two stripes of a version, old versions included. | Also whenever it is idle: a slow fleet leaves it idle. Four stripes: 4.13 copies in one version of seven, as stripes are uneven. |
+| Who asks it? | One with no spare that says "not yet". If one does, the trouble is above, and is mended there. | Anyone after three rounds, which low rows rightly wait. |
+| And beyond the ration? | A worker to which nothing has come for 11 s, or 6 s if its spares are silent too. | Never: no relay can tell a slow fleet from a worker among liars, and the 30 s comes first. |
+| Who watches a piece that only a peer asked for? | That peer. | Its feeder too, which made more offers to no purpose. |
+
+So the 4 copies hold by construction unless a worker is starved for that long. [fleet900.md](fleet900.md)
+has the real runs. The simulator has the new rule and reads its times from `protocol/fanout.py`, but
+**the tables below are from the old one**, and from deltas of 17 pieces. With 7 pieces and four loans,
+ten seeds of fleet900's 300 workers took 6.3 s at the median, no fault added more than 0.7 s to that, and
+no relay passed 3.91 copies. That is a second slower than before, probably for the larger pieces.
+
 ## The comparison
 
 Striped trees beat one tree when a peer fails or the region is large. They are not the quickest: an

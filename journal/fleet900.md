@@ -102,6 +102,37 @@ time, and much of this measures the machine: 300 on their own machines take 3.4 
 - The extra requests are probably reads of the head, which each late or starting worker can hurry.
 - A relay that has been idle for a second lends beyond its ration, and a slow fleet leaves it idle a lot.
 
+## Mending those, on one region
+
+`--profile fleet900 --regions 1 --workers 300` on 12 cores, of which the workers have 9: nearly the share
+that 900 have. One run each, of 6 or 7 deltas, while the other cores were busy. All were exact.
+
+| | First delta, s | The rest, s | Relay's copies, worst | Link: first; rest | Requests | Joins, worst, s |
+|---|---|---|---|---|---|---|
+| Before (fae7039) | 18.7 | 7.7 to 11.2 | 24.6 | 1.163; 1.096 to 1.124 | 23 to 58 | 63 |
+| Racing, lines, steady spares, 7 pieces, a commit as news | 11.6 | 6.4 to 8.6 | 4.56 | 1.132; 1.080 to 1.097 | 9 to 20 | 55 |
+| Spares greeted too; a thread for each line | 8.6 | 7.0 to 9.3 | 24.3 | 1.129; 1.087 to 1.120 | 9 to 18 | 53 |
+| Staging goes on past the commit; joiners try again (dc5ab1e) | 8.1 | 6.5 to 7.6 | 4.13 | 1.116; 1.094 to 1.120 | 17 to 19 | 49 |
+
+The ration was halved after the last of these. The benchmark's idle rate came out as 1.8 requests a second
+in the first three runs and 1.4 in the last, which alone is 7 requests and about 0.008 of the ratio.
+
+- **Handshakes.** By `perf`, OpenSSL had 17 to 45% of the cores during the first delta and 11 to 32% during
+  later ones. Five workers had each opened 47 to 131 connections by version 5: one for each piece on its
+  way, one for each spare, and a new one after each request given up. A stripe is now pipelined on one
+  connection (`worker/lines.py`), opened between versions, and OpenSSL has 2 to 10%. Resuming sessions stays
+  off, for the reason in `io/keyring.py`. One multiplexed connection for each pair was not tried.
+- **Offers** were next: about 4,500 a version. At the commit a worker dropped its pieces and waited for the
+  manifest, which comes last, so one stripe seemed late alone. Now there are 1,400, and about 65 races.
+- **A wrong guess:** that loans made the worst copies. A joiner that fell back on the keyframe did ([bugs.md](bugs.md)).
+- **Reads of the head** can be hurried only every 0.3 s, and a worker that starts waits its turn.
+- **Still missed: the link's ratio in the first one or two deltas.** The excess is in what the region sends
+  (0.06 against 0.036), just after the link is slowed tenfold, so it is probably acknowledgements of losses.
+  No capture was taken.
+- **The cores are still full** for most of a delta. The worst worker's CPU fell only from 0.60 to 0.55 s a
+  version, rest included, and with no churn from 0.41 to 0.30 s. A thread for each line is dear on a slow
+  NIC, where it wakes for every packet: version 1 took 46 s without, 55 to 67 s with, and 83 s before.
+
 ## Scenarios
 
 | `--scenario` | Fleet | Result |

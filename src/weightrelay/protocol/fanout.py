@@ -36,8 +36,8 @@ CHOSEN_S = 20.0  # for which it stays with a spare that has won
 STALLED_S = 6.0  # with nothing coming, before it asks a relay although its spares are waiting too
 INSIST_S = 5.0  # and after that, before it takes what the relay has declined to lend
 # The copies of a version that a relay gives its workers, loans included. Its sibling gets half of
-# one, and the other half is for top seats that change hands.
-RELAY_COPIES = 3
+# one. The rest of the four is for uneven stripes, and for top seats that change hands.
+RELAY_COPIES = 2.5
 
 _HOST = r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?|\[[0-9A-Fa-f:.]+\]"
 Address = Annotated[str, msgspec.Meta(max_length=260, pattern=rf"^({_HOST}):[0-9]{{1,5}}\Z")]

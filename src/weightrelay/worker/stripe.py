@@ -205,23 +205,25 @@ class Stripe(Generic[T]):
         relays = [spare for spare in spares if spare in self._relays.addresses]
         spare = await self._first_to_offer(want, [s for s in spares if s not in relays], errors)
         # A spare that lacks it too shows that the trouble, if any, is for those above to mend.
-        is_early = not want.bulk and self._stalled_s < fanout.STALLED_S
-        if not (is_early and any(isinstance(error, Missing) for error in errors)):
+        is_above = any(isinstance(error, Missing) for error in errors)
+        if want.bulk or not is_above or self._stalled_s >= fanout.STALLED_S:
+            # A keyframe rightly takes long to get down the rows, so silent spares must show it.
+            may_insist = not want.bulk or (len(errors) > 1 and not is_above)
             for relay in relays:
-                spare = spare or await self._borrow(want, relay)
+                spare = spare or await self._borrow(want, relay, may_insist)
         if spare and not want.outcome.done() and spare not in want.asks:
             want.offers.add(spare)
             self._ask(want, spare)
         elif want.asks and self._stalled_s > fanout.STALLED_S:
             want.errors.clear()  # Those that failed may have recovered.
 
-    async def _borrow(self, want: Want[T], relay: str) -> str | None:
+    async def _borrow(self, want: Want[T], relay: str, may_insist: bool) -> str | None:
         """A relay may have the piece and no help to spare. But a worker to which nothing comes
         for long after that has no honest feeder, and the 30 s matter more than the ration."""
         errors: list[WeightRelayError] = []
         if want.outcome.done() or await self._first_to_offer(want, [relay], errors):
             return relay
-        if not isinstance(errors[0], Declined) or want.bulk:
+        if not (may_insist and isinstance(errors[0], Declined)):
             return None
         self._declined_at_s = min(self._declined_at_s, now_s())
         return relay if now_s() - self._declined_at_s > fanout.INSIST_S else None
