@@ -78,9 +78,9 @@ class Host:
         """Gives up any earlier request for the same piece, unless it is made `beside` that."""
         since_s = beside.asked_at_s if beside else self.clock.now_s
         fetch = self.fetching[piece] = Fetch(self, source, piece, since_s, beside)
-        # The whole round trip is spent here, which saves an event on the way back.
-        round_trip_s = self._lan_round_trip_s + 2 * self.link_delay_s * (source.role == "store")
-        self.clock.after(round_trip_s, source._hear, fetch)
+        # A LAN's whole round trip is spent here, which saves an event on the way back.
+        delay_s = self.link_delay_s if source.role == "store" else self._lan_round_trip_s
+        self.clock.after(delay_s, source._hear, fetch)
 
     def take(self, fetch: Fetch) -> None:
         """The last byte is in. The loop reads one piece at a time, between its other work."""
@@ -94,6 +94,7 @@ class Host:
         pipes = [self.up, to.down]
         if to.link and self.role == "store":
             pipes.append(to.link)
+            then = partial(self.clock.after, to.link_delay_s, then)
         left = len(pipes)
 
         def carried() -> None:

@@ -27,11 +27,11 @@ class Cost(NamedTuple):
 class Costs(NamedTuple):
     """`calibrate` measures them. A store is taken to cost what a relay does."""
 
-    worker_fetch: Cost = Cost(1.51e-3, 2.66e-9)  # with handing it to the threads that apply it
-    worker_serve: Cost = Cost(0.145e-3, 1.21e-9)
-    relay_fetch: Cost = Cost(2.18e-3, 2.19e-9)
-    relay_serve: Cost = Cost(0.559e-3, 1.11e-9)
-    poll: Cost = Cost(0.241e-3, 1.21e-9)  # a relay's, with the bytes of any draft in its answer
+    worker_fetch: Cost = Cost(1.66e-3, 2.11e-9)  # with handing it to the threads that apply it
+    worker_serve: Cost = Cost(0.113e-3, 1.12e-9)
+    relay_fetch: Cost = Cost(2.70e-3, 3.47e-9)
+    relay_serve: Cost = Cost(0.456e-3, 1.34e-9)
+    poll: Cost = Cost(0.260e-3, 1.12e-9)  # a relay's, with the bytes of any draft in its answer
 
 
 MEASURED = Costs()

@@ -12,11 +12,12 @@ from benchmarks.fanout.hosts import Fetch, Host, Piece
 from benchmarks.fanout.jobs import Job
 from weightrelay.config import Settings
 from weightrelay.local.topology import STORES
+from weightrelay.protocol.drafts import FLOWING_S
 from weightrelay.protocol.fanout import TICK_S
 from weightrelay.protocol.freshness import read_period_s
 
 READ_PERIOD_S = read_period_s(Settings().cutoff_s)
-READ_GAP_S, NOTICE_GAP_S = 0.02, 0.01
+NOTICE_GAP_S, LEAD_ROUND_TRIPS, FIRST_GUESS = 0.01, 2, 4  # as in relay/drafts.py
 INDEX_BYTES = 3  # of each piece, in a draft
 SLOW_TIMES = 10  # A slow worker's NIC sends at a tenth of its rate.
 CHURN_SHARE = 0.05
@@ -162,7 +163,7 @@ class Region:
 
 
 class Relay:
-    """Answers all the polls that are waiting with one read over the link."""
+    """Passes on news at once, and now and then answers the waiting polls with one read."""
 
     store: Host
 
@@ -170,29 +171,45 @@ class Relay:
         self.host = host = world.new_host("relay")
         host.link, host.link_delay_s = region.link, round_trip_s / 2
         host.choose_source = self._choose_source
-        self._due: set[Piece] = set()
-        self._poll_bytes = world.job.poll_bytes
-        self._draft_bytes = INDEX_BYTES * world.job.pieces
         self.polls: list[Builder] = []
-        self._region, self._clock, self._costs = region, world.clock, world.job.costs
+        self._being_read: list[Builder] = []
+        self._world, self._region, self._clock = world, region, world.clock
         self._news = NOTHING
-        self._is_reading = False
-        self._next_read_s = world.random.uniform(0, READ_PERIOD_S)
-        self._clock.at(self._next_read_s, self._read_if_due)
+        self._coming = [*world.pieces, world.manifest]
+        self._stored = self._expected = 0  # how many of those
+        self._due: set[Piece] = set()
+        self._clock.at(world.random.uniform(0, READ_PERIOD_S), self._read)
 
     def learn(self, news: int) -> None:
         self._news = news
-        self._read_if_due()
+        waiting, self._being_read, self.polls = [*self._being_read, *self.polls], [], []
+        self._answer(waiting)
+        self._expect()
 
     def announce(self, piece: Piece) -> None:
         """A store says what it holds once in each round trip."""
         now_s, delay_s = self._clock.now_s, self.host.link_delay_s
-        self._clock.after(-now_s % (2 * delay_s + NOTICE_GAP_S) + delay_s, self._on_due, piece)
+        self._clock.after(-now_s % (2 * delay_s + NOTICE_GAP_S) + delay_s, self._on_stored, piece)
 
-    def _on_due(self, piece: Piece) -> None:
-        self._due.add(piece)
-        self.host.fetching.pop(piece, None)
-        self.host.obtain(piece)
+    def _on_stored(self, piece: Piece) -> None:
+        self._stored += 1
+        self._fetch(piece)
+        self._expect()
+
+    def _expect(self) -> None:
+        """Asks for what the trainer's pace will have stored by then, as relay/drafts.py does."""
+        delay_s = self.host.link_delay_s
+        lead_s = min(LEAD_ROUND_TRIPS * 2 * delay_s + NOTICE_GAP_S, FLOWING_S)
+        per_s = (self._stored + FIRST_GUESS) / max(self._clock.now_s - delay_s, lead_s)
+        for piece in self._coming[self._expected : self._stored + round(per_s * lead_s)]:
+            self._expected += 1
+            self._fetch(piece)
+
+    def _fetch(self, piece: Piece) -> None:
+        if piece not in self._due:
+            self._due.add(piece)
+            self.host.fetching.pop(piece, None)
+            self.host.obtain(piece)
 
     def _choose_source(self, _: Host, piece: Piece) -> None:
         if piece not in self._due:
@@ -201,32 +218,30 @@ class Relay:
         crosser = relays[piece.number % len(relays)]
         self.host.ask(self.store if crosser is self else crosser.host, piece)
 
-    def _read_if_due(self) -> None:
-        is_due = self._clock.now_s >= self._next_read_s
-        if not self._is_reading and (is_due or any(b.news < self._news for b in self.polls)):
-            self._is_reading, polls, self.polls = True, self.polls, []
-            self._clock.after(2 * self.host.link_delay_s, self._answer, polls, self._news)
+    def _read(self) -> None:
+        self._being_read, self.polls = self.polls, []
+        self._clock.after(2 * self.host.link_delay_s, self._on_read)
 
-    def _answer(self, polls: list["Builder"], news: int) -> None:
-        draft_bytes = self._draft_bytes * (news == DRAFT)
+    def _on_read(self) -> None:
+        waiting, self._being_read = self._being_read, []
+        self._answer(waiting)
+        self._clock.after(READ_PERIOD_S, self._read)
+
+    def _answer(self, polls: list["Builder"]) -> None:
+        job = self._world.job
+        draft_bytes = INDEX_BYTES * job.pieces * (self._news == DRAFT)
         for builder in polls:
-            send = partial(self.host.send, builder.host, self._poll_bytes + draft_bytes)
-            done_s = self.host.loop.book(self._costs.poll.of(draft_bytes))
-            self._clock.at(done_s, send, partial(self._answered, builder, news))
-        self._next_read_s = self._clock.now_s + READ_GAP_S + READ_PERIOD_S
-        self._clock.at(self._next_read_s, self._read_if_due)
-        self._clock.after(READ_GAP_S, self._rest_over)
-
-    def _rest_over(self) -> None:
-        self._is_reading = False
-        self._read_if_due()
+            send = partial(self.host.send, builder.host, job.poll_bytes + draft_bytes)
+            done_s = self.host.loop.book(job.costs.poll.of(draft_bytes))
+            self._clock.at(done_s, send, partial(self._answered, builder, self._news))
 
     def _answered(self, builder: "Builder", news: int) -> None:
         if builder.host.is_running:
             builder.learn(news)
-            self.polls.append(builder)
             if news < self._news:
-                self._read_if_due()
+                self._answer([builder])
+            else:
+                self.polls.append(builder)
 
 
 class Builder:

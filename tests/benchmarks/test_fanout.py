@@ -56,3 +56,12 @@ def test_forwarding_beats_relays_alone_whatever_a_peer_does(design: str, fault: 
     job = replace(small_job(100), fault=fault)
     alone, forwarded = (simulate(job, DESIGNS[name]) for name in ("relays only", design))
     assert forwarded.time_to_fleet_s < alone.time_to_fleet_s / 2
+
+
+def test_a_long_link_costs_one_way_for_the_pieces_and_the_commit() -> None:
+    job = replace(small_job(10), encode_s=20.0, pieces=400, costs=FREE, manifest_bytes=1)
+    near, far = (
+        simulate(replace(job, round_trips_s=(trip_s,)), DESIGNS["striped trees"]).time_to_fleet_s
+        for trip_s in (0.002, 0.2)
+    )
+    assert far - near < 0.2
