@@ -80,3 +80,38 @@ another, a moment ahead, got a future.
 A publish took 3.1 s against the codec's 0.9 s, the busiest rank took twice the memory of
 the idlest, and on average each held 250 MB besides its base. Giving an edge chunk to the less busy rank,
 rather than the one with most of it, would even that out for more traffic: not tried.
+
+## On separate machines
+
+`python -m benchmarks.machines shard`, at ed9587d, on ten virtual machines (AMD EPYC), with TLS: four
+of 2 cores for the trainer, three that each ran a store and an etcd member, a relay and two workers.
+1.4 GB, 3% changed, so deltas of 15.8 MB. Nothing was shaped, but traffic went through tunnels that use
+the machines' own cores, and such machines can differ in speed by a factor of two. Each trainer machine
+made the whole model, gave its two ranks only their rows, and hashed the whole by itself. A publish runs
+from the last rank's call to the last one's return.
+
+| Machines x ranks | 1 x 2 | 2 x 2 | 4 x 2 |
+|---|---|---|---|
+| Five large matrices (seed 2580314132): median of 5; worst | 0.64; 0.76 s | 0.46; 0.50 s | **0.32**; 0.33 s |
+| 723 small tensors (`--no-wide`, seed 918273311): median of 4; worst | 1.2; 1.3 s | 2.1; 2.3 s | **1.8**; 2.0 s |
+| The first publish after a restart, which fetches the base: large; small | | 4.9; 8.5 s | 3.5; 7.3 s |
+
+Four machines are twice as quick as one, not four times. We didn't break the 0.32 s down; a line through
+the ends leaves 0.2 s that doesn't shrink. **With shards smaller than a chunk, more machines are slower
+than one**, as their edges now cross a network.
+
+Then two machines were lost. Each had its NIC cut to 1 Mbit/s, so that a publish would last, and some
+6 s into one it was cut off and lost power.
+
+| Lost | The other ranks | Of that attempt | Restarted as |
+|---|---|---|---|
+| ranks 6 and 7 of 8 | all raised `Unavailable`, after 31 to 32 s | the relay had 10.8 MB, and nothing was served | 3 x 2: the next number, a delta, in 4.5 s |
+| ranks 0 and 1 of 6 | two `Unavailable`, and two that had finished their part `Uncertain`, after 30 s | 9.9 MB, likewise | 2 x 1: the same, in 6.2 s |
+
+Workers answered from the old version meanwhile. Over all runs, each of the 52 versions had the hash of
+the whole model on every rank, and only first versions were keyframes. None of 15,874 answers was wrong,
+none was refused once a worker had begun, and 93 whole buffers matched the trainer's.
+
+The system needed no fix. The first run (seed 771203945) ended early by the driver's fault: machines
+that were waiting for a later job knocked at an earlier one's port, and were rightly refused. Until then,
+one process took 0.56 and 0.66 s, 1 x 2 took 0.64 s, and 2 x 2 took 0.48 s.

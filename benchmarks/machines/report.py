@@ -29,6 +29,7 @@ class Run:
         self._published: dict[int, Published] = {}
         self._answers: dict[str, list[Answered]] = defaultdict(list)
         self._checks: dict[str, dict[int, Checked]] = defaultdict(dict)
+        self._every_check: list[Checked] = []  # A version may be checked twice.
         self._counts: dict[str, list[Counted]] = defaultdict(list)
         self._calls: dict[int, list[Called]] = defaultdict(list)  # by step
         self._started_at: dict[str, float] = {}
@@ -44,6 +45,7 @@ class Run:
                     self._answers[record.node].append(record)
                 case Checked():
                     self._checks[record.node][record.version] = record
+                    self._every_check.append(record)
                 case Counted():
                     self._counts[record.node].append(record)
 
@@ -73,7 +75,7 @@ class Run:
 
     def audit(self) -> Figures:
         """Of everything that was recorded, in a phase or not."""
-        checks = [check for by_version in self._checks.values() for check in by_version.values()]
+        checks = self._every_check
         digests = {version: published.digest for version, published in self._published.items()}
         return {
             "rollouts": sum((Counter(check.rollouts) for check in checks), Counter[str]()),

@@ -3,8 +3,18 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.machines.records import Answered, Checked, Counted, Offset, Published, Record
+from benchmarks.machines.records import (
+    Answered,
+    Called,
+    Checked,
+    Counted,
+    Offset,
+    Published,
+    Record,
+    Started,
+)
 from benchmarks.machines.report import Figures, Run
+from weightrelay import Version
 from weightrelay.config import Cluster, RegionNode
 
 RELAY = RegionNode(name="relay", address="relay:1", region="eu")
@@ -45,3 +55,19 @@ def test_an_answer_that_the_trainer_would_not_give_is_wrong(lie: dict[str, objec
 
 def test_a_buffer_with_other_bytes_is_wrong() -> None:
     assert phase(["top"], ANSWER, replace(CHECK, digest="other"))["wrong_buffers"] == 1
+
+
+def test_a_wrong_buffer_is_not_hidden_by_a_later_check_of_the_same_version() -> None:
+    run = Run(CLUSTER, [PUBLISHED, replace(CHECK, digest="other"), CHECK])
+    assert run.audit()["wrong_buffers"] == 1
+
+
+@pytest.mark.parametrize(("told", "wrong"), [("hash", 0), ("other", 1)])
+def test_a_rank_must_be_told_the_hash_of_the_whole_model(told: str, wrong: int) -> None:
+    call = Called(0, 1, 2, 2, Version(2, told, 100, 10_000, False), None, 10.0, 10.5, TRUE_CLOCK)
+    assert Run(CLUSTER, [PUBLISHED, call]).audit()["wrong_calls"] == wrong
+
+
+def test_a_joiner_that_never_answered_took_for_ever() -> None:
+    run = Run(CLUSTER, [Started("top", 2.0), ANSWER, Started("stuck", 2.0)])
+    assert (run.joins(["top"])["worst"], run.joins(["top", "stuck"])["worst"]) == (10.0, math.inf)
