@@ -133,6 +133,11 @@ in the first three runs and 1.4 in the last, which alone is 7 requests and about
   version, rest included, and with no churn from 0.41 to 0.30 s. A thread for each line is dear on a slow
   NIC, where it wakes for every packet: version 1 took 46 s without, 55 to 67 s with, and 83 s before.
 
+- **300 at once into an empty region miss the 90 s**: 71 s for the first, 117 s at the median and 139 s for
+  the last, by their logs (`--scenario join`, seed 3210551240, its last case alone and stopped once all served;
+  with one region the benchmark had to be patched to publish to nobody). Cores are one limit, as version 1
+  takes them 60 s on NICs ten times faster. NICs are another: a seat sends 1.5 keyframes, which is 46 s.
+
 ## Scenarios
 
 | `--scenario` | Fleet | Result |
@@ -149,4 +154,4 @@ in the first three runs and 1.4 in the last, which alone is 7 requests and about
   rest goes.
 - **24 new workers in an empty region** had not served after 115 s. Each hop stored a piece of 1.1 MB
   before it forwarded it, and the relay fed two rows. With pieces a quarter the size and one row, 40 took
-  84 s to about 100 s, with deltas arriving all the while. The limit is 90. 300 have not been tried.
+  84 s to about 100 s, with deltas arriving all the while. The limit is 90.
