@@ -93,6 +93,8 @@ So no disk is timed here. Only the runs marked * also compared the relay's files
 - Not built: decrypting outside the GIL, with libcurl or a process for each connection. Nothing smaller
   looks able to close the gap. Publishing those 4 GB took about 25 s too, and was not profiled.
 
+[intake.md](intake.md) carries on from here, with a thread for each connection.
+
 ## The window
 
 Two relays, 200 Mbit/s, 150 ms, whole deltas of about 31,000 packets. The link needs 1.9 s for one,
