@@ -53,6 +53,10 @@ encrypts 512 KiB at a time, with a trip to a thread for each, and encrypts on it
 - **A bug:** the thread paused with `time.sleep`, which fails under the faults' faked clock
   ([bugs.md](bugs.md)). A campaign of 21 link, relay and store faults (seed 5117) passed all the same.
   With a model of 200 MB (seed 7731), two links carried up to 1.19 times their first versions.
+  With the fix, that campaign has no violation.
+- Slow links are no worse (`ARGS="standin fleet900"`, three cores of the Xeon, one run each). The last piece
+  came after 2.3 to 2.8 s and 1.7 to 1.9 s at 1ebfa27, and 2.4 to 7.8 s and 1.8 to 3.1 s at 64be8cb. At 446b842,
+  on seven cores, it was 2.4 to 2.9 s and 1.8 to 3.8 s. A limit of 80 Mbit/s held, and a keyframe gave way.
 
 ## The keyframe
 
@@ -61,8 +65,9 @@ encrypts 512 KiB at a time, with a trip to a thread for each, and encrypts on it
   connection is reset, `read_body` lets go of what it has, and a store has a budget. The old code reached
   659 MB with one core for each store, where the new one took 305, and 5.7 to 6.8 s for 1.5 GB against 9.0 to 11.1.
 - What is left is a store's one core: about 3.5 s of CPU for a GB on the Xeon, two fifths of it in the
-  kernel and a sixth in copies, with no peak to cut (`perf`). Memory that the VM has never touched adds half or more.
+  kernel and a sixth in copies, with no peak to cut (`perf`). A run's first publishes cost half as much
+  again, probably for memory that the VM had never touched.
 - **The third store can now fall behind.** On crowded cores it lacked 126 and 152 of 243 pieces when
-  `publish` returned; on the quiet machine, at most 6 of 424. While it copied them from its peers, a
+  `publish` returned; on the quiet machine, at most 6 of 424. In a run that didn't wait for the repair, a
   relay took in only 2.7 Gbit/s. `intake` waits for all three, and reports how many were lacking.
 - The publisher's peak grew by about 35 MB (1.75 GB, seven threads: 393 to 429 MB beside its copy).
