@@ -10,7 +10,7 @@ import pytest
 from hypothesis import HealthCheck
 from hypothesis import settings as hypothesis_settings
 
-from weightrelay.config import Settings
+from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Network
 
@@ -34,6 +34,7 @@ class Launch(Protocol):
         workers: int = 1,
         settings: Settings | None = None,
         network: Network | None = None,
+        engine: EngineSettings | None = None,
     ) -> LocalCluster: ...
 
 
@@ -47,9 +48,12 @@ def launch(tmp_path: Path) -> Iterator[Launch]:
             workers: int = 1,
             settings: Settings | None = None,
             network: Network | None = None,
+            engine: EngineSettings | None = None,
         ) -> LocalCluster:
             settings = settings or Settings(cutoff_s=3.0)
-            local = LocalCluster(tmp_path / "cluster", regions, workers, settings, network)
+            local = LocalCluster(
+                tmp_path / "cluster", regions, workers, settings, network, engine=engine
+            )
             return stack.enter_context(local)
 
         yield start

@@ -20,7 +20,7 @@ from benchmarks.fleet.trainer import REPOSITORY
 from benchmarks.fleet.weights import SharedWeights
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.worker.engine import generate
+from weightrelay.worker.standin import generate
 
 PROMPTS = 32
 # A long rollout's length, in pin limits. The longest outlive their pins, as real stragglers do.

@@ -9,7 +9,7 @@ from blake3 import blake3
 
 from weightrelay import Version
 from weightrelay.worker.attachment import Tensors
-from weightrelay.worker.engine import generate
+from weightrelay.worker.standin import generate
 
 PROMPTS = [f"prompt {number}" for number in range(4)]
 TOKENS = 4

@@ -3,7 +3,7 @@
 import tomllib
 from collections import Counter
 from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 import tomli_w
@@ -55,6 +55,23 @@ class Security(_Section, frozen=True):
     allow_plaintext: bool = False
 
 
+class EngineSettings(_Section, frozen=True):
+    # vllm, sglang, transformers, standin, or `module:function` for an engine of your own.
+    kind: str
+    # What clients call the model.
+    model: str = "policy"
+    # A load that takes longer has failed. The first may have to start a server.
+    load_timeout_s: Seconds = 600.0
+    # How long a new request waits for a swap, or for its minimum version, before it is refused.
+    wait_s: Seconds = 30.0
+    # The most requests that run or wait at once.
+    max_requests: Count = 4096
+    # The kind's own settings,
+    options: dict[str, Any] = {}
+    # and those that differ for one worker, by its name.
+    worker_options: dict[Name, dict[str, Any]] = {}
+
+
 class Node(_Section, frozen=True, kw_only=True):
     name: Name
     address: Address  # where others reach it
@@ -80,6 +97,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     etcd: list[Address]
     settings: Settings = Settings()
     security: Security = Security()
+    engine: EngineSettings | None = None  # With one, each worker runs a gateway in front of it.
     stores: list[StoreNode]
     relays: list[RegionNode] = []
     workers: list[RegionNode] = []
@@ -156,6 +174,9 @@ def _check(cluster: Cluster) -> None:
     for region in cluster.settings.link_limit_mbit_per_s:
         if not cluster.relays_of(region):
             raise BadConfig(f"link_limit_mbit_per_s names {region!r}, but no relay is there")
+    for name in cluster.engine.worker_options if cluster.engine else ():
+        if all(worker.name != name for worker in cluster.workers):
+            raise BadConfig(f"engine.worker_options names {name!r}, which is no worker")
     for region in {worker.region for worker in cluster.workers}:
         if not cluster.relays_of(region):
             raise BadConfig(f"add a relay to region {region!r}, which has workers")

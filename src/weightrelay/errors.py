@@ -57,5 +57,9 @@ class Stale(WeightRelayError):
     """The worker refuses new rollouts. The message gives the reason."""
 
 
+class Rejected(WeightRelayError):
+    """The request is the client's fault, and no worker would answer it as it is."""
+
+
 class PinRevoked(WeightRelayError):
     """The pinned weights may have changed while they were read. Discard what was made from them."""

@@ -18,7 +18,7 @@ from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
-from weightrelay.worker.engine import generate
+from weightrelay.worker.standin import generate
 
 # Versions a third of a second apart, for tests that need many and don't mind being refused.
 QUICK = Settings(cutoff_s=1.0)

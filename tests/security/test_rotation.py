@@ -26,7 +26,7 @@ from weightrelay.errors import Corrupt
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
-from weightrelay.worker.engine import generate
+from weightrelay.worker.standin import generate
 
 
 class Traffic:

@@ -1,9 +1,36 @@
+import importlib
+from typing import TYPE_CHECKING
+
 from weightrelay.cli.options import Config, Name
 from weightrelay.config import load_cluster
+from weightrelay.errors import BadConfig
 from weightrelay.io.server import run_node
 from weightrelay.worker.node import run_worker
+
+if TYPE_CHECKING:
+    from weightrelay.worker.engine import MakeEngine
+
+_KINDS = {
+    "sglang": "weightrelay.integrations.sglang:make_engine",
+    "standin": "weightrelay.worker.standin_engine:StandinEngine",
+    "transformers": "weightrelay.integrations.transformers:make_engine",
+    "vllm": "weightrelay.integrations.vllm:make_engine",
+}
 
 
 def run(config: Config, name: Name) -> None:
     """Run a worker, which serves the newest version to rollouts on this host."""
-    run_node(name, run_worker(load_cluster(config), name))
+    cluster = load_cluster(config)
+    make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
+    run_node(name, run_worker(cluster, name, make_engine))
+
+
+def find_engine(kind: str) -> "MakeEngine":
+    module, _, name = _KINDS.get(kind, kind).partition(":")
+    if not (module and name):
+        raise BadConfig(f"set the engine's kind to {', '.join(_KINDS)} or your own module:function")
+    try:
+        make_engine: MakeEngine = getattr(importlib.import_module(module), name)
+    except (ImportError, AttributeError) as error:
+        raise BadConfig(f"the engine {kind!r} can't be imported: install it ({error})") from None
+    return make_engine

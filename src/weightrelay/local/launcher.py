@@ -15,7 +15,7 @@ from typing import Any, Self
 
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, Node, Settings, load_cluster
+from weightrelay.config import Cluster, EngineSettings, Node, Settings, load_cluster
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.io.authority import Authority
 from weightrelay.io.keyring import Keyring, Role
@@ -51,6 +51,7 @@ class LocalCluster:
         cpus: Mapping[str, Collection[int]] | None = None,
         relays: int = RELAYS_PER_REGION,
         tls: bool = True,
+        engine: EngineSettings | None = None,
     ) -> None:
         self.dir = Path(dir).absolute()
         self.config_path = self.dir / "cluster.toml"
@@ -61,6 +62,7 @@ class LocalCluster:
         self.paused: set[str] = set()
         self._settings = settings or Settings()
         self._tls = tls
+        self._engine = engine
         self._cpus = cpus or {}
         # Members of a new log that have yet to start. Any other with no data has lost its disk.
         self._founders: set[str] = set()
@@ -196,6 +198,7 @@ class LocalCluster:
         cluster, members = plan_cluster(
             name, hosts, self.placements, self._settings, self.dir, self._tls
         )
+        cluster = replace(cluster, engine=self._engine)
         _write(self.config_path, cluster)
         self.cluster = load_cluster(self.config_path)
         self._make_keys()

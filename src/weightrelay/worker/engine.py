@@ -1,36 +1,99 @@
-"""The built-in engine. It stands in for a model, so that any client can audit a worker.
+"""What a worker asks of an inference engine. tests/engines/contract.py holds each one to it.
 
-Each token depends on the prompt, the tokens before it, and bytes from all over the weights. A
-client that has a version's bits can recompute an answer, and so catch a wrong tag or a mixture.
-docs/rollouts.md specifies it.
+An engine has room for one version. The worker decides when that changes, and does the draining,
+tagging and refusing. An engine only has to keep one rule: **a chunk that it yields was made
+entirely by the load whose token the request names.** It must check that with the request itself,
+since a server can restart between any two calls.
+
+The worker calls from its event loop, which nothing here may block.
 """
 
-import struct
-from collections.abc import Iterator
+from collections.abc import AsyncGenerator, Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Literal, Protocol, TypeVar
 
-from blake3 import blake3
+import msgspec
 
-_WINDOWS = 128
-_WINDOW_BYTES = 128
-_DRAWS = struct.Struct(f"<{_WINDOWS}Q")
+from weightrelay.errors import BadConfig
+from weightrelay.weights.layout import Layout
 
+T = TypeVar("T")
 
-def generate(data: memoryview, prompt: str) -> Iterator[int]:
-    """Endless. `data` is every tensor, end to end, in the layout's order."""
-    size = len(data)
-    stride = max(1, -(-size // _WINDOWS))
-    last_start = size - _WINDOW_BYTES
-    state = blake3(prompt.encode()).digest()
-    while True:
-        draws = _DRAWS.unpack(blake3(state).digest(_DRAWS.size)) if size else ()
-        starts = [stripe * stride + draw % stride for stripe, draw in enumerate(draws)]
-        windows = [
-            data[at : at + _WINDOW_BYTES] if at <= last_start else _wrapped(data, at)
-            for at in starts
-        ]
-        state = blake3(b"".join([state, *windows])).digest()
-        yield int.from_bytes(state[:4], "little")
+Json = dict[str, Any]
+Route = Literal["completions", "chat/completions"]  # under /v1/
 
 
-def _wrapped(data: memoryview, start: int) -> bytes:
-    return bytes(data[at % len(data)] for at in range(start, start + _WINDOW_BYTES))
+@dataclass(frozen=True, slots=True)
+class Load:
+    """One version, verified, in shared memory."""
+
+    token: str  # Random hex. No other load has it, not even one of the same version.
+    version: int
+    hash: str
+    path: Path  # a safetensors file
+    layout: Layout
+    data: memoryview  # that file after its header. Never write to it.
+
+
+@dataclass(frozen=True, slots=True)
+class Request:
+    token: str  # of the load that must answer it
+    route: Route
+    body: Json  # The client's, with `model` set to the configured name. Options pass through.
+
+
+class Engine(Protocol):
+    @property
+    def maps_buffer(self) -> bool:
+        """If it generates from the buffer itself, which then stays pinned until the next load has
+        returned. Otherwise it takes a copy, and may not read the buffer after `load`."""
+
+    async def load(self, load: Load) -> None:
+        """Returns only when the engine holds every tensor and has dropped its caches. Starts or
+        restarts whatever it needs, and waits for closed requests to be really gone.
+
+        No `generate` is open meanwhile. If it raises, or is cancelled at `load_timeout_s`, the
+        engine is taken to hold nothing, and it is called again: that call must then repair
+        anything, and outlast what is left of the last. The error's text is shown to operators.
+        """
+
+    def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        """Yields OpenAI's streamed chunks as tokens are made, whatever the body's `stream` says, so
+        that the worker always has the tokens so far. It joins them for a client that doesn't
+        stream. An option that can't be streamed may be answered by one whole reply instead.
+
+        Each choice ends with a `finish_reason`. A last chunk has `usage`. Choices have `token_ids`,
+        and the first chunk `prompt_token_ids`, if the body says `return_token_ids`, as in vLLM.
+
+        To stop it, the worker cancels and closes the generator, which must free the engine, and
+        promptly. Raises Rejected for a request that is the client's fault, and Unavailable for
+        anything else, a token that it doesn't hold included.
+        """
+
+    async def holds(self, token: str) -> bool:
+        """Whether it is alive and still has that load. Asked every second, and after a failure.
+        It only makes the worker load again: no tag depends on it."""
+
+    async def close(self) -> None:
+        """The worker is stopping. Ends any process that the engine started."""
+
+
+@dataclass(frozen=True, slots=True)
+class Setup:
+    """What an engine is made from: `[engine]` in cluster.toml, for one worker."""
+
+    worker_name: str
+    model: str
+    options: Mapping[str, Any]
+    data_dir: Path  # the worker's, for logs and the like
+
+    def options_as(self, kind: type[T]) -> T:
+        try:
+            return msgspec.convert(self.options, kind)
+        except msgspec.ValidationError as error:
+            raise BadConfig(f"fix [engine.options]: {error}") from None
+
+
+# Called on the worker's event loop. Leave anything slow to the first load.
+MakeEngine = Callable[[Setup], Engine]

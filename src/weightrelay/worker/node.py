@@ -6,6 +6,7 @@ import shutil
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 from aiohttp import web
 from prometheus_client import Gauge
@@ -25,10 +26,13 @@ from weightrelay.worker.readers import serving_readers
 from weightrelay.worker.rollouts import Rollouts
 from weightrelay.worker.swarm import Swarm
 
+if TYPE_CHECKING:
+    from weightrelay.worker.engine import MakeEngine
+
 ACTIVE_VERSION = Gauge("weightrelay_active_version", "The version in the active buffer.")
 
 
-async def run_worker(cluster: Cluster, name: str) -> None:
+async def run_worker(cluster: Cluster, name: str, make_engine: "MakeEngine | None" = None) -> None:
     node, shm_dir = find_node(cluster.workers, name), cluster.shm_dir(name)
     with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir):
         async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:

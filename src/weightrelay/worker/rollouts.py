@@ -10,7 +10,7 @@ from aiohttp import web
 from weightrelay.errors import Corrupt, Stale, Unavailable
 from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Pin
-from weightrelay.worker.engine import generate
+from weightrelay.worker.standin import generate
 
 _MAX_RUNNING = 4096
 
