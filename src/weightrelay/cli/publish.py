@@ -6,6 +6,7 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
+from weightrelay.publisher.files import read_files
 
 
 def run(
@@ -13,11 +14,15 @@ def run(
     config: Config,
     step: Annotated[int | None, typer.Option(help="The trainer's step, as a label.")] = None,
     keyframe: Annotated[bool, typer.Option("--keyframe", help="Send all the weights.")] = False,
+    files: Annotated[
+        bool, typer.Option(help="Take along a folder's configuration and tokenizer.")
+    ] = True,
 ) -> None:
     """Publish weights as the next version. This fences off any other publisher."""
-    # The file is opened first, so that a bad one fences nobody.
+    # Files are opened first, so that a bad one fences nobody.
+    small_files = read_files(path) if files and path.is_dir() else None
     with TensorFiles(path) as weights, Publisher(config) as publisher:
-        version = publisher.publish(weights, step=step, keyframe=keyframe)
+        version = publisher.publish(weights, step=step, files=small_files, keyframe=keyframe)
     kind = "keyframe" if version.keyframe else "delta"
     print(
         f"published version {version.number} {version.hash}:"

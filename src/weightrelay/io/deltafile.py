@@ -140,6 +140,8 @@ class DeltaFile:
         manifest = Manifest(read(start, manifest_bytes))
         if len(MAGIC) + manifest.size_bytes != start:
             raise Corrupt("its pieces do not add up to its size")
+        if manifest.layout.files:
+            raise Corrupt("it carries more than weights")
         return manifest, _unpack_header(read(start + manifest_bytes, header_bytes), manifest.layout)
 
     @contextmanager

@@ -16,11 +16,12 @@ from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.tasks import cancel, core_count, logger
 from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.publisher.files import SmallFiles, WithFiles
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.group import ALONE, LEADER, Group, Ranks
 from weightrelay.publisher.letters import Version
 from weightrelay.publisher.session import Session
-from weightrelay.publisher.tensors import Arrays, Files
+from weightrelay.publisher.tensors import Arrays, Files, Tensors
 
 T = TypeVar("T")
 
@@ -54,6 +55,7 @@ class Publisher:
         weights: StateDict,
         *,
         step: int | None = None,
+        files: SmallFiles | None = None,
         labels: Mapping[str, str] | None = None,
         keyframe: bool = False,
     ) -> Version:
@@ -61,15 +63,18 @@ class Publisher:
 
         If it raises, nothing was published, unless the error is Uncertain. Either way the next call
         carries on, except after Fenced. `step` and `labels` are only recorded: the log numbers
-        the versions. Ranks must agree on `step`, and rank 0's `labels` and `keyframe` count.
+        the versions. `files` are the model's configuration, tokenizer and so on, as bytes by name
+        or as a Hugging Face folder; give them every time, since unchanged ones cost nothing.
+        Ranks must agree on `step`, and rank 0's `files`, `labels` and `keyframe` count.
         """
-        return _wait_for(self._submit(weights, step, labels, keyframe))
+        return _wait_for(self._submit(weights, step, files, labels, keyframe))
 
     def submit(
         self,
         weights: StateDict,
         *,
         step: int | None = None,
+        files: SmallFiles | None = None,
         labels: Mapping[str, str] | None = None,
         keyframe: bool = False,
     ) -> Future[Version]:
@@ -78,7 +83,7 @@ class Publisher:
         The future has the version, or whatever `publish` would have raised, which is logged too.
         Versions are published in order: the next call, and `close`, wait for this one to finish.
         """
-        future = self._submit(weights, step, labels, keyframe)
+        future = self._submit(weights, step, files, labels, keyframe)
         future.add_done_callback(_log_failure)
         return future
 
@@ -96,7 +101,12 @@ class Publisher:
         self.close()
 
     def _submit(
-        self, weights: StateDict, step: int | None, labels: Mapping[str, str] | None, keyframe: bool
+        self,
+        weights: StateDict,
+        step: int | None,
+        files: SmallFiles | None,
+        labels: Mapping[str, str] | None,
+        keyframe: bool,
     ) -> Future[Version]:
         if self._loop.is_closed():
             raise BadConfig("this publisher is closed: open another")
@@ -105,7 +115,11 @@ class Publisher:
         if step is not None:
             recorded["step"] = str(step)
         try:
-            tensors = Files(weights) if isinstance(weights, TensorFiles) else Arrays(weights)
+            tensors: Tensors = (
+                Files(weights) if isinstance(weights, TensorFiles) else Arrays(weights)
+            )
+            if files is not None and self._group.rank == LEADER:
+                tensors = WithFiles(tensors, files)
         except BadWeights as error:  # The other ranks are to hear of it too.
             return self._start(partial(call, partial(_fail, error)))
         future = self._start(

@@ -12,9 +12,10 @@ def hash_chunk(data: bytes | memoryview) -> bytes:
 
 
 def hash_weights(layout: Layout, chunk_hashes: bytes) -> str:
-    """`chunk_hashes` holds every chunk's hash, end to end, in order."""
+    """`chunk_hashes` holds every chunk's hash, end to end, in order. Files don't count."""
+    weights = layout.weights
     hasher = blake3(derive_key_context="weightrelay 2027-01-04 weights")
-    hasher.update(len(layout.encoded).to_bytes(8, "little"))
-    hasher.update(layout.encoded)
-    hasher.update(chunk_hashes)
+    hasher.update(len(weights.encoded).to_bytes(8, "little"))
+    hasher.update(weights.encoded)
+    hasher.update(chunk_hashes[: weights.chunk_count * HASH_BYTES])
     return hasher.hexdigest()

@@ -7,7 +7,7 @@ import msgspec
 
 from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.weights.layout import FILE_PREFIX, Layout, Tensor
 
 LENGTH_BYTES = 8
 MAX_HEADER_BYTES = LENGTH_BYTES + 100_000_000  # the reference implementation's limit
@@ -32,10 +32,10 @@ class _Row(msgspec.Struct):
 
 
 def encode_header(layout: Layout) -> bytes:
-    """A whole number of pages. Followed by the layout's data, it makes a safetensors file."""
+    """A whole number of pages. Followed by the weights' data, it makes a safetensors file."""
     # transformers refuses a file that doesn't name its framework.
     rows: dict[str, object] = {"__metadata__": {"format": "pt"}}
-    for tensor in layout.tensors:
+    for tensor in layout.weights.tensors:
         start = layout.starts_bytes[tensor.name]
         offsets = (start, start + tensor.size_bytes)
         rows[tensor.name] = _Row(tensor.dtype.name, tensor.shape, offsets)
@@ -58,6 +58,8 @@ def decode_header(encoded: bytes) -> Header:
         raise Corrupt("its header is cut short")
     rows = _parse_rows(encoded[LENGTH_BYTES:])
     layout = Layout(_tensor(name, row) for name, row in rows.items())
+    if layout.files:
+        raise Corrupt(f"it has tensors under {FILE_PREFIX}, which is reserved")
     edge = 0
     for tensor in sorted(layout.tensors, key=lambda tensor: rows[tensor.name].data_offsets):
         start, end = rows[tensor.name].data_offsets

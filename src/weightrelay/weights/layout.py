@@ -2,9 +2,13 @@
 
 Tensors have one order whatever order they came in: widest dtype first, then by name. Laid end to
 end in that order they form the *data*, in which every tensor is aligned to its elements.
+
+The model's small *files* come last, as byte tensors under a reserved prefix. So they are coded,
+signed, folded and mended as the weights are. The hash and the safetensors header leave them out.
 """
 
 import math
+import re
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -19,6 +23,11 @@ from weightrelay.weights.dtypes import DTYPES, DType
 CHUNK_BYTES = 1 << 20
 MAX_RANK = 32
 
+FILE_PREFIX = "__file__/"
+MAX_FILES = 64
+MAX_FILES_BYTES = 128 << 20  # together
+WEIGHTS_FILE = "model.safetensors"  # beside them, in a Hugging Face folder
+
 
 @dataclass(frozen=True, slots=True)
 class Tensor:
@@ -29,6 +38,10 @@ class Tensor:
     @property
     def size_bytes(self) -> int:
         return math.prod(self.shape) * self.dtype.bits // 8
+
+    @property
+    def is_file(self) -> bool:
+        return self.name.startswith(FILE_PREFIX)
 
 
 class ChunkKey(NamedTuple):
@@ -65,11 +78,13 @@ class Chunk:
 class Layout:
     def __init__(self, tensors: Iterable[Tensor]) -> None:
         """Raises Corrupt if no safetensors file could hold these tensors."""
-        self.tensors = tuple(sorted(tensors, key=lambda tensor: (-tensor.dtype.bits, tensor.name)))
+        self.tensors = tuple(sorted(tensors, key=lambda t: (t.is_file, -t.dtype.bits, t.name)))
         for tensor in self.tensors:
             _check(tensor)
         if len({tensor.name for tensor in self.tensors}) != len(self.tensors):
             raise Corrupt("two tensors have the same name")
+        self.files = {t.name.removeprefix(FILE_PREFIX): t for t in self.tensors if t.is_file}
+        _check_files(self.files)
         self.size_bytes = sum(tensor.size_bytes for tensor in self.tensors)
         # Known without making the chunks, so that a forged layout is refused before it costs.
         self.chunk_count = sum(-(-tensor.size_bytes // CHUNK_BYTES) for tensor in self.tensors)
@@ -79,6 +94,15 @@ class Layout:
 
     def __hash__(self) -> int:
         return hash(self.encoded)
+
+    @property
+    def weights(self) -> "Layout":
+        """Without the files. Its tensors and chunks have the same numbers and places as here."""
+        return self._without_files if self.files else self
+
+    @cached_property
+    def _without_files(self) -> "Layout":
+        return Layout(tensor for tensor in self.tensors if not tensor.is_file)
 
     @cached_property
     def starts_bytes(self) -> dict[str, int]:
@@ -140,3 +164,20 @@ def _check(tensor: Tensor) -> None:
         raise Corrupt(f"tensor {tensor.name!r} has an impossible shape")
     if math.prod(tensor.shape) * tensor.dtype.bits % 8:
         raise Corrupt(f"tensor {tensor.name!r} does not end on a whole byte")
+
+
+def _check_files(files: dict[str, Tensor]) -> None:
+    """Workers make these files, so a name may neither leave its folder nor pass for the weights."""
+    for name, file in files.items():
+        if not re.fullmatch(r"\w[\w.-]{0,127}", name, re.ASCII) or ".safetensors" in name:
+            raise Corrupt(
+                f"a version can't carry a file named {name[:200]!r}: use up to 128 letters, digits"
+                " and '_.-', with no folder and no '.safetensors'"
+            )
+        if file.dtype.name != "U8" or len(file.shape) != 1:
+            raise Corrupt(f"{FILE_PREFIX} is reserved for files: rename tensor {file.name!r}")
+    if len(files) > MAX_FILES or sum(file.size_bytes for file in files.values()) > MAX_FILES_BYTES:
+        raise Corrupt(
+            f"a version carries at most {MAX_FILES} files, of {MAX_FILES_BYTES >> 20} MiB together:"
+            " leave some out"
+        )

@@ -6,6 +6,7 @@ import select
 import socket
 import threading
 from collections.abc import Iterator, Mapping
+from functools import cached_property
 from pathlib import Path
 from types import MappingProxyType
 from typing import Any
@@ -17,6 +18,7 @@ from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
 from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.weights.arrays import as_array
+from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
 
 Tensors = Mapping[str, npt.NDArray[Any]]
@@ -30,7 +32,14 @@ class Weights:
         self.hash = grant.hash
         self.path = path  # a safetensors file that any engine can map
         self.tensors = tensors  # read-only views of that file
+        self.folder = path.with_suffix("")  # it again, with the small files, as Hugging Face has it
         self._link = link
+
+    @cached_property
+    def files(self) -> dict[str, bytes]:
+        """The small files that were published with it. Ask while it is pinned."""
+        paths = sorted(self.folder.glob("*"))
+        return {path.name: path.read_bytes() for path in paths if path.name != WEIGHTS_FILE}
 
     @property
     def revoked(self) -> bool:

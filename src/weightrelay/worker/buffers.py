@@ -10,6 +10,7 @@ import math
 import mmap
 import os
 import secrets
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 
@@ -18,24 +19,54 @@ from weightrelay.errors import NoSpace
 from weightrelay.io.tasks import Changes, in_thread, now_s
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.header import encode_header
-from weightrelay.weights.layout import Chunk, ChunkKey, Layout
+from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
 
 
 class Buffer:
-    """A valid safetensors file. A name is never reused, so a reader's old mapping stays sound."""
+    """A valid safetensors file, and a Hugging Face folder of it and the version's small files.
+
+    A name is never reused, so a reader's old mapping stays sound.
+    """
 
     def __init__(self, folder: Path, layout: Layout) -> None:
         self.layout = layout
-        self.path = folder / f"{secrets.token_hex(8)}.safetensors"
+        self.folder = folder / secrets.token_hex(8)
+        self.path = self.folder.with_suffix(".safetensors")
         self.header = encode_header(layout)
-        self._file = memoryview(_allocate(self.path, len(self.header) + layout.size_bytes))
-        self.data = self._file[len(self.header) :]
+        try:
+            self._allocate()
+        except OSError as error:
+            self.remove()
+            if error.errno not in (errno.ENOSPC, errno.ENOMEM):
+                raise
+            raise NoSpace(
+                f"too little shared memory: give {folder.parent} room for two buffers of"
+                f" {(len(self.header) + layout.size_bytes) / 1e6:,.0f} MB, or set shm_dir"
+            ) from None
+        self.data = self._file[len(self.header) :]  # the weights, without the files
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
         self.hashed_at_s = [-math.inf] * layout.chunk_count  # if since it was last active
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # or hashed by its activation, which is as good
         self.pins: set[Pin] = set()
         self.write_header()
+
+    def _allocate(self) -> None:
+        self._file = _map_new_file(self.path, len(self.header) + self.layout.weights.size_bytes)
+        self.folder.mkdir(0o750)
+        (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
+        self._small_files = {
+            file.name: _map_new_file(self.folder / name, file.size_bytes)
+            for name, file in self.layout.files.items()
+        }
+
+    def remove(self) -> None:
+        self.path.unlink(missing_ok=True)
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def view(self, chunk: Chunk) -> memoryview:
+        file = self._small_files.get(chunk.tensor.name)
+        return self.data[chunk.in_data] if file is None else file[chunk.in_tensor]
 
     def write_header(self) -> None:
         self._file[: len(self.header)] = self.header
@@ -66,7 +97,7 @@ class Buffer:
         chunk = self.layout.find(key)
         if chunk is None or (chunk_hash := self.holds[chunk.index]) is None:
             return {}
-        return {chunk_hash: self.data[chunk.in_data]}
+        return {chunk_hash: self.view(chunk)}
 
 
 class Pin:
@@ -141,7 +172,7 @@ class Buffers:
             if self._standby.layout == layout:
                 self._standby.write_header()
                 return self._standby
-            self._standby.path.unlink(missing_ok=True)
+            self._standby.remove()
             self._standby = None  # Its memory is freed before more is taken.
         if self.active is None:  # Both at once, to learn now if they don't fit.
             self.active = await in_thread(None, Buffer, self._folder, layout)
@@ -180,20 +211,14 @@ class Buffers:
         self._changes.announce()
 
 
-def _allocate(path: Path, size_bytes: int) -> mmap.mmap:
+def _map_new_file(path: Path, size_bytes: int) -> memoryview:
     """Takes and maps every page now. One that can't be had later kills the process, and no version
     should pay for the faults."""
     fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o640)
     try:
+        if not size_bytes:
+            return memoryview(b"")
         os.posix_fallocate(fd, 0, size_bytes)
-        return mmap.mmap(fd, size_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE)
-    except OSError as error:
-        path.unlink()
-        if error.errno not in (errno.ENOSPC, errno.ENOMEM):
-            raise
-        raise NoSpace(
-            f"too little shared memory: give {path.parent.parent} room for two buffers of"
-            f" {size_bytes / 1e6:,.0f} MB, or set shm_dir"
-        ) from None
+        return memoryview(mmap.mmap(fd, size_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE))
     finally:
         os.close(fd)

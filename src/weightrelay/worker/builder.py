@@ -128,14 +128,7 @@ class Builder:
             began_s = now_s()
             standby.open(span)
             chains: Iterator[list[Decoding]] = (
-                [
-                    (
-                        piece.chunk(c.index),
-                        active.data[c.in_data],
-                        standby.data[c.in_data],
-                        c.tensor.dtype,
-                    )
-                ]
+                [(piece.chunk(c.index), active.view(c), standby.view(c), c.tensor.dtype)]
                 for c in standby.chunks(span)
             )
             standby.close(span, list(make_chunks(chains)), began_s)
@@ -169,8 +162,8 @@ class Builder:
             build = partial(self._build, standby, route, target)
             await each(spans, build, width=min(len(spans), _WIDTH))
 
-        # Every chunk is hashed where it will be served, changed or not. The version's hash is
-        # that of these hashes, and `named_manifest` has matched it with the log's.
+        # Every chunk is hashed where it will be served, changed or not. These hashes are the
+        # manifest's, and `named_manifest` has matched that with the log's.
         await build_all_but_fresh()
         await self._witness.save()
         await build_all_but_fresh()
@@ -226,7 +219,7 @@ class Builder:
             return await find_route(self._swarm, newest_keyframe(state, target.version), target)
 
     def _slot(self, standby: Buffer, chunk: Chunk) -> Slot:
-        slot = Slot(chunk, standby.data[chunk.in_data])
+        slot = Slot(chunk, standby.view(chunk))
         if self._buffers.active:
             slot.held |= self._buffers.active.held(chunk.key)
         if (chunk_hash := standby.holds[chunk.index]) is not None:

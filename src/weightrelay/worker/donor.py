@@ -43,7 +43,7 @@ class Donor:
 
         def encode() -> bytes:
             chunks = manifest.layout.chunks[span.start : span.stop]
-            coded = [encode_chunk(buffer.data[c.in_data], None, c.tensor.dtype) for c in chunks]
+            coded = [encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in chunks]
             return encode_piece(PieceName(manifest.attempt, index, folded=True), span.start, coded)
 
         data = await in_thread(self._pool, encode)

@@ -52,7 +52,10 @@ def _own_shared_memory(folder: Path) -> Iterator[None]:
             raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
         folder.chmod(0o750)
         for leftover in folder.iterdir():
-            leftover.unlink()
+            if leftover.is_dir() and not leftover.is_symlink():
+                shutil.rmtree(leftover)
+            else:
+                leftover.unlink()
         try:
             yield
         finally:

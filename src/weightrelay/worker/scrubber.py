@@ -38,7 +38,7 @@ class Scrubber:
                 chunk.index
                 for chunk in filter(None, map(buffer.layout.find, keys))
                 if buffer.holds[chunk.index] is not None
-                and hash_chunk(buffer.data[chunk.in_data]) != buffer.holds[chunk.index]
+                and hash_chunk(buffer.view(chunk)) != buffer.holds[chunk.index]
             ]
 
         indexes = await in_thread(None, rotten)

@@ -1,0 +1,71 @@
+"""The model's small files, which travel with a version as byte tensors. See `weights.layout`."""
+
+import os
+from collections.abc import Mapping
+from pathlib import Path
+
+from weightrelay.errors import BadWeights, Corrupt
+from weightrelay.publisher.ownership import Holding
+from weightrelay.publisher.tensors import Tensors
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import FILE_PREFIX, Chunk, Layout, Tensor
+
+SmallFiles = Mapping[str, bytes] | str | os.PathLike[str]
+
+# What an engine needs. A checkpoint also holds the optimizer and the trainer's state, which are
+# large or change every step, and perhaps Python code, which nobody should ship unawares.
+_MODEL_FILES = (
+    "added_tokens.json",
+    "chat_template.*",
+    "config.json",
+    "generation_config.json",
+    "merges.txt",
+    "special_tokens_map.json",
+    "tekken.json",
+    "tokenizer*.json",
+    "vocab.*",
+    "*processor_config.json",
+    "*.model",
+    "*.tiktoken",
+)
+
+
+def read_files(folder: str | os.PathLike[str]) -> dict[str, bytes]:
+    """The configuration, tokenizer and chat template of a Hugging Face folder."""
+    try:
+        paths = [p for p in Path(folder).iterdir() if any(map(p.match, _MODEL_FILES))]
+        _check({path.name: path.stat().st_size for path in paths if path.is_file()})
+        return {path.name: path.read_bytes() for path in paths if path.is_file()}
+    except OSError as error:
+        raise BadWeights(f"can't read {error.filename}: {error.strerror}; check it") from None
+
+
+class WithFiles(Tensors):
+    def __init__(self, weights: Tensors, files: SmallFiles) -> None:
+        contents = files if isinstance(files, Mapping) else read_files(files)
+        for name, data in contents.items():
+            if not (isinstance(name, str) and isinstance(data, bytes)):
+                raise BadWeights(f"give each file as bytes under a string, unlike {name!r}")
+        _check({name: len(data) for name, data in contents.items()})
+        self._weights = weights
+        self._files = {FILE_PREFIX + name: memoryview(data) for name, data in contents.items()}
+        held = [Holding(name, "U8", (len(data),)) for name, data in self._files.items()]
+        super().__init__([*weights.holdings, *held])
+
+    def view(self, chunk: Chunk) -> memoryview | None:
+        file = self._files.get(chunk.tensor.name)
+        return self._weights.view(chunk) if file is None else file[chunk.in_tensor]
+
+    def read(self, chunk: Chunk, out: memoryview) -> None:
+        self._weights.read(chunk, out)  # A file always has a view.
+
+    def release(self) -> None:
+        self._weights.release()
+        super().release()
+
+
+def _check(sizes_bytes: dict[str, int]) -> None:
+    try:
+        Layout(Tensor(FILE_PREFIX + name, DTYPES["U8"], (n,)) for name, n in sizes_bytes.items())
+    except Corrupt as error:
+        raise BadWeights(str(error)) from None
