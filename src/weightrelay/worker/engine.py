@@ -32,8 +32,9 @@ class Load:
     version: int
     hash: str
     path: Path  # a safetensors file
-    layout: Layout
+    layout: Layout  # of that file: the weights alone
     data: memoryview  # that file after its header. Never write to it.
+    folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
 
 
 @dataclass(frozen=True, slots=True)
