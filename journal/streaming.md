@@ -135,3 +135,38 @@ median and the worst of five deltas:
 
 The 6.55 s was a run's first delta, and is over 1.5 times the median. It is not explained. It costs
 memory, too: 150 MB more for a worker, and 220 MB for the publisher.
+
+## The curve, a pause, and faults
+
+2.8 GB at 6c5de3e, in one region of three workers behind the 150 ms link, on nine cores of the Xeon while
+the other 23 were full. One run each, all exact, with no rollout refused.
+
+`--scenario curve`, two versions at each point:
+
+| Changed | 0.5% | 1% | 3% | 10% | 20% | 35% | 50% | 80% |
+|---|---|---|---|---|---|---|---|---|
+| Delta, MB | 7.4 | 13 | 31 | 87 | 159 | 267 | 381 | 694 |
+| The worse time-to-fleet, s | 3.5 | 3.9 | 3.6 | 5.4 | 9.2 | 13.3 | 21.6 | 34.4 |
+
+From 10% on the link is the limit, and the 30 s hold up to about 70%.
+
+`--scenario paused`: a worker that slept through 15 versions served again after 16.8 s.
+
+`--scenario faults`, each struck in mid-transfer, where no fault takes 3.1 to 4.2 s:
+
+| Time-to-fleet, s | Frozen | Killed |
+|---|---|---|
+| A store that is receiving | 6.3 | 3.7 |
+| A store that is serving | 6.0 | 5.1 |
+| A relay | 7.8 | 8.2 |
+| A member of etcd | 5.1 | 4.1 |
+| A worker (the others' time) | 3.5 | 3.3 |
+
+## A run that I gave up
+
+One run of `standin` took 5 to 10 s for its first deltas and then 15 to 26 s, in one region only. Other
+work was on those nodes' cores. I guessed that a late reader narrows its window, which makes its reads
+smaller and later still, and had it read more at a time. That changed nothing beside a busy loop, with or
+without a keyframe, and I took it out. The likely cause is the kernel's `sched_autogroup`: it shares a core
+between login sessions, and a whole cluster is one, so a relay got about a tenth of its core. With the busy
+loop in a login session of its own, version 1 had not arrived after 95 s, where it had taken 14.
