@@ -72,6 +72,10 @@ def answer(data: Bytes, prompt: str, count: int) -> list[int]:
     return tokens
 
 
+def text_of(ids: Iterable[int]) -> str:
+    return b"".join(bytes([i]) if i < 256 else f" {i:08x}".encode() for i in ids).decode()
+
+
 def _in_order(tensors: Iterable[Tensor]) -> list[Tensor]:
     return sorted(tensors, key=lambda tensor: (-_bits(tensor.dtype), tensor.name.encode()))
 

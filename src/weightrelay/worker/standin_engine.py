@@ -1,0 +1,106 @@
+"""The stand-in as an engine, so that a gateway can be tried, tested and audited without a model."""
+
+import asyncio
+import secrets
+import time
+from collections.abc import AsyncGenerator
+from typing import Annotated
+
+import msgspec
+
+from weightrelay.errors import Rejected, Unavailable
+from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.standin import generate
+
+_Id = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
+_MaxTokens = Annotated[int, msgspec.Meta(ge=1, le=16_384)]
+
+
+class _Message(msgspec.Struct):
+    role: str
+    content: str
+
+
+class _Options(msgspec.Struct, kw_only=True):
+    max_tokens: _MaxTokens | None = None
+    max_completion_tokens: _MaxTokens | None = None
+    n: Annotated[int, msgspec.Meta(ge=1, le=128)] | None = None
+    return_token_ids: bool = False
+    token_interval_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
+
+
+class _Completion(_Options):
+    prompt: str | list[_Id]
+
+
+class _Chat(_Options):
+    messages: Annotated[list[_Message], msgspec.Meta(min_length=1)]
+
+
+class StandinEngine:
+    maps_buffer = True
+
+    def __init__(self, setup: Setup) -> None:
+        self._model = setup.model
+        self._load: Load | None = None
+
+    async def load(self, load: Load) -> None:
+        self._load = load
+
+    async def holds(self, token: str) -> bool:
+        return self._load is not None and self._load.token == token
+
+    async def close(self) -> None:
+        self._load = None
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        load, asked = self._load, _parse(request)
+        if load is None or load.token != request.token:
+            raise Unavailable("the engine has lost its weights")
+        is_chat, prompt_ids = isinstance(asked, _Chat), _prompt_ids(asked)
+        count, choices = asked.max_completion_tokens or asked.max_tokens or 16, asked.n or 1
+        envelope = {
+            "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{secrets.token_hex(8)}",
+            "object": "chat.completion.chunk" if is_chat else "text_completion",
+            "created": int(time.time()),
+            "model": self._model,
+        }
+        tokens = generate(load.data, _text(prompt_ids))
+        for at in range(count):
+            await asyncio.sleep(asked.token_interval_s)
+            token = next(tokens)
+            choice: Json = {"finish_reason": "length" if at + 1 == count else None}
+            chunk = dict(envelope)
+            if is_chat:
+                choice["delta"] = {"content": _text([token])} | (
+                    {} if at else {"role": "assistant"}
+                )
+            else:
+                choice["text"] = _text([token])
+            if asked.return_token_ids:
+                choice["token_ids"] = [token]
+            if asked.return_token_ids and at == 0:
+                (chunk if is_chat else choice)["prompt_token_ids"] = prompt_ids
+            yield chunk | {"choices": [{"index": index, **choice} for index in range(choices)]}
+        usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": count * choices}
+        yield envelope | {"choices": [], "usage": usage | {"total_tokens": sum(usage.values())}}
+
+
+def _parse(request: Request) -> _Completion | _Chat:
+    try:
+        if request.route == "completions":
+            return msgspec.convert(request.body, _Completion)
+        return msgspec.convert(request.body, _Chat)
+    except msgspec.ValidationError as error:
+        raise Rejected(f"fix the request: {error}") from None
+
+
+def _prompt_ids(asked: _Completion | _Chat) -> list[int]:
+    if isinstance(asked, _Chat):
+        lines = [f"{message.role}: {message.content}\n" for message in asked.messages]
+        return list("".join([*lines, "assistant:"]).encode())
+    return list(asked.prompt.encode()) if isinstance(asked.prompt, str) else asked.prompt
+
+
+def _text(ids: list[int]) -> str:
+    return b"".join(b"%c" % i if i < 256 else b" %08x" % i for i in ids).decode(errors="replace")
