@@ -6,7 +6,7 @@ import random
 import time
 from collections.abc import Callable, Collection, Iterable
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import AbstractContextManager, ExitStack, nullcontext
+from contextlib import AbstractContextManager, ExitStack, nullcontext, suppress
 from dataclasses import dataclass
 from itertools import chain
 from typing import Self
@@ -240,11 +240,13 @@ class Run:
 
     def _inexact(self, workers: list[str], number: int) -> list[str]:
         def holds_the_truth(worker: str) -> bool:
-            try:
-                with self._attachments[worker].pin() as served:
+            """A refusal is counted among the rollouts, and says nothing of the bytes."""
+            deadline = time.monotonic() + self._timeout_s
+            while time.monotonic() < deadline:
+                with suppress(Stale), self._attachments[worker].pin() as served:
                     return served.version == number and self.source.weights.fills(served.path)
-            except Stale:
-                return False
+                time.sleep(POLL_S)
+            return False
 
         exact = self._pool.map(holds_the_truth, workers)
         return [name for name, is_exact in zip(workers, exact, strict=True) if not is_exact]
