@@ -104,6 +104,19 @@ def http(local: LocalCluster, name: str, path: str, body: bytes | None = None) -
     return send(Probe(local.address(name), tls), method, path, body, headers)
 
 
+def openai_options(local: LocalCluster, name: str, is_async: bool = False) -> dict[str, Any]:
+    """What the official client needs to reach a worker's gateway."""
+    import openai  # It takes a second, which most users of this module needn't pay.
+
+    tls, headers = local.rollout_credentials()
+    make = openai.DefaultAsyncHttpxClient if is_async else openai.DefaultHttpxClient
+    return {
+        "base_url": f"{local.url(name)}/v1",
+        "api_key": headers.get("Authorization", "none").split()[-1],
+        "http_client": make(verify=tls or True, trust_env=False),
+    }
+
+
 def rollout(local: LocalCluster, name: str, prompt: str = "hello", **options: float) -> Reply:
     return http(local, name, "/rollout", json.dumps({"prompt": prompt, **options}).encode())
 

@@ -95,7 +95,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a swap puts off the scrub", "roles", "worker/buffers.py",
      "min(self._standby.hashed_at_s, default=now_s())", "now_s()"),
     ("a draft is staged in a pinned buffer", "roles", "worker/buffers.py",
-     "await self._changes.until(lambda: not standby.pins)", "standby.pins.clear()"),
+     "await self.changes.until(lambda: not standby.pins)", "standby.pins.clear()"),
     ("nobody forwards", "peer", "worker/heads.py",
      "= answer.guide, answer.draft", "= Guide(), answer.draft"),
     ("nobody leaves a feeder", "peer", "worker/stripe.py",

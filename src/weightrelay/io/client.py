@@ -19,6 +19,7 @@ from weightrelay.errors import (
     Forbidden,
     Missing,
     NoSpace,
+    Rejected,
     Unavailable,
     WeightRelayError,
 )
@@ -33,6 +34,7 @@ Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
 
 # How errors cross HTTP. Any other status that isn't a success means Declined.
 STATUS_OF: dict[type[WeightRelayError], int] = {
+    Rejected: 400,
     Corrupt: 400,
     Forbidden: 403,
     Missing: 404,

@@ -158,7 +158,7 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
         try:
             await service.check_ready()
         except WeightRelayError as error:
-            return _failure(503, error)
+            return _failure(request, 503, error)
         return await healthz(request)
 
     async def status(_: web.Request) -> web.Response:
@@ -206,7 +206,9 @@ def _guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handl
         if role in callers or (has_key and API_KEY in callers):
             return await handler(request)
         if API_KEY in callers:
-            return _failure(401, Forbidden("send a valid API key: `Authorization: Bearer KEY`"))
+            return _failure(
+                request, 401, Forbidden("send a valid API key: `Authorization: Bearer KEY`")
+            )
         needed = " or ".join(callers)
         raise Forbidden(f"{role or 'an unknown caller'} may not do this: use the keys of {needed}")
 
@@ -243,13 +245,20 @@ async def _errors_as_statuses(request: web.Request, handler: Handler) -> web.Str
     try:
         return await handler(request)
     except WeightRelayError as error:
-        return _failure(STATUS_OF.get(type(error), 503), error)
+        return _failure(request, STATUS_OF.get(type(error), 503), error)
     except OSError as error:
-        return _failure(503, error)
+        return _failure(request, 503, error)
     except _BAD_HTTP:
-        return _failure(400, Corrupt("the request's body is malformed"))
+        return _failure(request, 400, Corrupt("the request's body is malformed"))
 
 
-def _failure(status: int, error: Exception) -> web.Response:
+def _failure(request: web.Request, status: int, error: Exception) -> web.Response:
     headers = {401: {"WWW-Authenticate": "Bearer"}, 503: {"Retry-After": "1"}}.get(status)
-    return web.json_response({"error": str(error)}, status=status, headers=headers)
+    body = openai_error(status, error) if request.path.startswith("/v1/") else {"error": str(error)}
+    return web.json_response(body, status=status, headers=headers)
+
+
+def openai_error(status: int, error: Exception) -> dict[str, Any]:
+    kind = "invalid_request_error" if status < 500 else "server_error"
+    code = "invalid_api_key" if status == 401 else type(error).__name__.lower()
+    return {"error": {"message": str(error), "type": kind, "param": None, "code": code}}

@@ -1,5 +1,8 @@
 """The one door through which every rollout comes, over HTTP or from a process on the host."""
 
+import contextlib
+from collections.abc import Iterator
+
 from prometheus_client import Counter
 
 from weightrelay.errors import Stale
@@ -14,6 +17,16 @@ ROLLOUTS = Counter("weightrelay_rollouts", "Rollouts that asked to be admitted."
 _PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.
 
 
+@contextlib.contextmanager
+def counted() -> Iterator[None]:
+    try:
+        yield
+    except Stale:
+        ROLLOUTS.labels("refused").inc()
+        raise
+    ROLLOUTS.labels("admitted").inc()
+
+
 class Admission:
     def __init__(self, heads: Heads, buffers: Buffers, builder: Builder) -> None:
         self._heads = heads
@@ -21,25 +34,24 @@ class Admission:
         self._builder = builder
 
     async def admit(self) -> Pin:
-        arrived_at_s = now_s()
-        try:
-            while (patience_s := self.check(arrived_at_s)) is not None:
-                await self._heads.refresh(arrived_at_s, patience_s)
-        except Stale:
-            ROLLOUTS.labels("refused").inc()
-            raise
-        ROLLOUTS.labels("admitted").inc()
+        with counted():
+            await self.confirm(now_s())
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
 
-    async def check_ready(self) -> None:
+    async def confirm(self, arrived_at_s: float, version: int | None = None) -> None:
+        """Raises Stale unless that version, by default the active one, is fresh enough to serve."""
+        while (patience_s := self.check(arrived_at_s, version)) is not None:
+            await self._heads.refresh(arrived_at_s, patience_s)
+
+    async def check_ready(self, version: int | None = None) -> None:
         """Raises Stale unless a rollout would be admitted. Those who ask can't wait as long."""
         arrived_at_s = now_s()
-        if (patience_s := self.check(arrived_at_s)) is not None:
+        if (patience_s := self.check(arrived_at_s, version)) is not None:
             await self._heads.refresh(arrived_at_s, min(patience_s, _PROBE_PATIENCE_S))
-            if self.check(arrived_at_s) is not None:
+            if self.check(arrived_at_s, version) is not None:
                 raise Stale(f"perhaps too far behind, and can't tell: {self._heads.trouble}")
 
-    def check(self, arrived_at_s: float) -> float | None:
+    def check(self, arrived_at_s: float, version: int | None = None) -> float | None:
         """Raises Stale, or admits with None, or says how long to wait for a newer read."""
         read, manifest, now = self._heads.read, self._buffers.manifest, now_s()
         trouble = f" ({self._builder.trouble})" if self._builder.trouble else ""
@@ -50,12 +62,12 @@ class Admission:
             raise Stale(f"starting: {doing}{trouble}")
         if self._buffers.damaged:
             raise Stale(f"version {manifest.version} was damaged in memory: mending it{trouble}")
-        age_s = now - read.asked_at_s
-        match judge(read, manifest.version, arrived_at_s, now):
+        age_s, version = now - read.asked_at_s, version or manifest.version
+        match judge(read, version, arrived_at_s, now):
             case Verdict.CUT_OFF:
                 raise Stale(f"cut off from the head for {age_s:.0f} s: {self._heads.trouble}")
             case Verdict.BEHIND:
-                behind = read.version - manifest.version
+                behind = read.version - version
                 raise Stale(f"{behind} versions behind the head: catching up{trouble}")
             case Verdict.ASK:
                 return read.cutoff_s - age_s

@@ -103,11 +103,13 @@ class Buffer:
 class Pin:
     def __init__(self, buffer: Buffer, manifest: Manifest, released: Callable[[], None]) -> None:
         self.buffer = buffer
+        self.manifest = manifest
         self.version = manifest.version
         self.hash = manifest.hash
         self.revoked = asyncio.Event()
         self.on_revoked: Callable[[], None] = lambda: None
         self.unsound = False  # The bits were found damaged, so even what it has read is suspect.
+        self.is_firm = False  # Its holder keeps to limits of its own, so only rot revokes it.
         self._released = released
         buffer.pins.add(self)
 
@@ -115,6 +117,9 @@ class Pin:
         return self
 
     def __exit__(self, *_: object) -> None:
+        self.release()
+
+    def release(self) -> None:
         self.buffer.pins.discard(self)
         self._released()
 
@@ -125,10 +130,11 @@ class Buffers:
         self._settings = settings
         self._standby: Buffer | None = None
         self._pin_timer: asyncio.TimerHandle | None = None
-        self._changes = Changes()
+        self.changes = Changes()
         self.active: Buffer | None = None
         self.manifest: Manifest | None = None  # of the active buffer
         self.damaged = False
+        self.on_condemned: Callable[[Buffer], None] = lambda _: None
 
     @property
     def version(self) -> int:
@@ -144,7 +150,7 @@ class Buffers:
 
     def pin(self) -> Pin:
         assert self.active is not None and self.manifest is not None and not self.damaged
-        return Pin(self.active, self.manifest, self._changes.announce)
+        return Pin(self.active, self.manifest, self.changes.announce)
 
     def readable(self) -> list[Buffer]:
         pinned = [self._standby] if self._standby and self._standby.pins else []
@@ -153,15 +159,16 @@ class Buffers:
     async def drain_standby(self) -> None:
         if self._standby is not None:
             pins = self._standby.pins
-            await self._changes.until(lambda: not pins, self._settings.drain_s)
+            await self.changes.until(lambda: not pins, self._settings.drain_s)
             self._revoke(self._standby)
+            await self.changes.until(lambda: not pins)
 
     async def claim_idle_standby(self) -> Buffer | None:
         """Once its pins have gone of their own accord, and only if it is like the active one."""
         standby, active = self._standby, self.active
         if not (standby and active and standby.layout == active.layout):
             return None
-        await self._changes.until(lambda: not standby.pins)
+        await self.changes.until(lambda: not standby.pins)
         return await self.claim_standby(active.layout)
 
     async def claim_standby(self, layout: Layout) -> Buffer:
@@ -193,6 +200,7 @@ class Buffers:
         self._pin_timer = asyncio.get_running_loop().call_later(
             self._settings.pin_limit_s, lambda: self._revoke(self._standby)
         )
+        self.changes.announce()
 
     def condemn(self, buffer: Buffer, chunk_index: int | None) -> None:
         """It has rotted, in this chunk or in its header."""
@@ -202,13 +210,14 @@ class Buffers:
         for pin in buffer.pins:
             pin.unsound = True
         self._revoke(buffer)
+        self.on_condemned(buffer)
 
     def _revoke(self, buffer: Buffer | None) -> None:
-        while buffer and buffer.pins:
-            pin = buffer.pins.pop()
+        for pin in [p for p in buffer.pins if p.unsound or not p.is_firm] if buffer else ():
+            pin.buffer.pins.remove(pin)
             pin.revoked.set()
             pin.on_revoked()
-        self._changes.announce()
+        self.changes.announce()
 
 
 def _map_new_file(path: Path, size_bytes: int) -> memoryview:

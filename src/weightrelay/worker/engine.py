@@ -47,8 +47,8 @@ class Request:
 class Engine(Protocol):
     @property
     def maps_buffer(self) -> bool:
-        """If it generates from the buffer itself, which then stays pinned until the next load has
-        returned. Otherwise it takes a copy, and may not read the buffer after `load`."""
+        """If it generates from the buffer itself, which then stays pinned until just before the
+        next load. Otherwise it takes a copy, and may not read the buffer after `load`."""
 
     async def load(self, load: Load) -> None:
         """Returns only when the engine holds every tensor and has dropped its caches. Starts or

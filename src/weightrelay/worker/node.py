@@ -36,7 +36,12 @@ async def run_worker(cluster: Cluster, name: str, make_engine: "MakeEngine | Non
     node, shm_dir = find_node(cluster.workers, name), cluster.shm_dir(name)
     with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir):
         async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
-            worker = Worker(cluster, node, client)
+            if make_engine is None:
+                worker = Worker(cluster, node, client)
+            else:  # Most of a worker's start is imports, so only one with an engine pays for these.
+                from weightrelay.worker.engine_node import EngineWorker
+
+                worker = EngineWorker(cluster, node, client, make_engine)
             async with (
                 serving(cluster, node, client.keys, worker),
                 serving_readers(shm_dir, worker.admission),

@@ -59,7 +59,7 @@ class StandinEngine:
             raise Unavailable("the engine has lost its weights")
         is_chat, prompt_ids = isinstance(asked, _Chat), _prompt_ids(asked)
         count, choices = asked.max_completion_tokens or asked.max_tokens or 16, asked.n or 1
-        envelope = {
+        envelope: Json = {
             "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{secrets.token_hex(8)}",
             "object": "chat.completion.chunk" if is_chat else "text_completion",
             "created": int(time.time()),
@@ -69,21 +69,21 @@ class StandinEngine:
         for at in range(count):
             await asyncio.sleep(asked.token_interval_s)
             token = next(tokens)
-            choice: Json = {"finish_reason": "length" if at + 1 == count else None}
+            choice = _choice(token, is_chat, is_first=at == 0, is_last=at + 1 == count)
             chunk = dict(envelope)
-            if is_chat:
-                choice["delta"] = {"content": _text([token])} | (
-                    {} if at else {"role": "assistant"}
-                )
-            else:
-                choice["text"] = _text([token])
             if asked.return_token_ids:
                 choice["token_ids"] = [token]
-            if asked.return_token_ids and at == 0:
-                (chunk if is_chat else choice)["prompt_token_ids"] = prompt_ids
+                if at == 0:
+                    (chunk if is_chat else choice)["prompt_token_ids"] = prompt_ids
             yield chunk | {"choices": [{"index": index, **choice} for index in range(choices)]}
         usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": count * choices}
         yield envelope | {"choices": [], "usage": usage | {"total_tokens": sum(usage.values())}}
+
+
+def _choice(token: int, is_chat: bool, is_first: bool, is_last: bool) -> Json:
+    text, role = _text([token]), {"role": "assistant"} if is_first else {}
+    made = {"delta": role | {"content": text}} if is_chat else {"text": text}
+    return {**made, "finish_reason": "length" if is_last else None}
 
 
 def _parse(request: Request) -> _Completion | _Chat:

@@ -1,0 +1,137 @@
+"""Finishes a rollout that swaps cut short, as segments that each have their own version.
+
+    client = openai.AsyncOpenAI(base_url=f"{worker_url}/v1", api_key=key)
+    rollout = await segments.chat(client, model="policy", messages=messages, max_tokens=8000)
+
+It goes on by token ids if the engine gives them, since text may be tokenized differently the second
+time. Otherwise it goes on by text. Waiting out refusals is left to the client's `max_retries`.
+"""
+
+from dataclasses import dataclass
+from typing import TYPE_CHECKING, Any
+
+if TYPE_CHECKING:
+    from openai import AsyncOpenAI
+
+_Json = dict[str, Any]
+
+_UNFINISHED = "abort"
+# They shape a chat's prompt, which its token ids already hold.
+_TEMPLATE_OPTIONS = frozenset(
+    {"messages", "tools", "tool_choice", "parallel_tool_calls", "documents", "chat_template"}
+    | {"chat_template_kwargs", "add_generation_prompt", "continue_final_message"}
+)
+
+
+@dataclass(frozen=True)
+class Segment:
+    """What one version made."""
+
+    version: int
+    hash: str
+    text: str
+    token_ids: list[int]  # empty if the engine gives none
+    logprobs: list[float]  # of those tokens, if asked for
+
+
+@dataclass(frozen=True)
+class Rollout:
+    segments: list[Segment]
+    prompt_token_ids: list[int]
+    finish_reason: str  # still "abort" if `max_segments` were not enough
+
+    @property
+    def text(self) -> str:
+        return "".join(segment.text for segment in self.segments)
+
+    @property
+    def token_ids(self) -> list[int]:
+        return [token for segment in self.segments for token in segment.token_ids]
+
+    @property
+    def logprobs(self) -> list[float]:
+        return [logprob for segment in self.segments for logprob in segment.logprobs]
+
+
+async def complete(
+    client: "AsyncOpenAI", *, prompt: str | list[int], max_tokens: int, **options: Any
+) -> Rollout:
+    """`options` are the request's other fields, the engine's own too, and `max_segments`."""
+    return await _roll_out(client, max_tokens, prompt=prompt, **options)
+
+
+async def chat(
+    client: "AsyncOpenAI", *, messages: list[Any], max_tokens: int, **options: Any
+) -> Rollout:
+    """`options` are as for `complete`."""
+    return await _roll_out(client, max_tokens, messages=messages, **options)
+
+
+async def _roll_out(
+    client: "AsyncOpenAI", max_tokens: int, max_segments: int = 100, **first: Any
+) -> Rollout:
+    first = {"return_token_ids": True} | (first.pop("extra_body", None) or {}) | first
+    if first.get("stream") or first.get("echo") or (first.get("n") or 1) != 1:
+        raise ValueError("segments are of one choice, neither streamed nor echoed: call once each")
+    rollout, body = Rollout([], [], _UNFINISHED), first
+    for _ in range(max_segments):
+        route = "/chat/completions" if "messages" in body else "/completions"
+        body = body | {"max_tokens": max_tokens}
+        reply: Any = await client.post(route, body=body, cast_to=object)
+        choice, segment = reply["choices"][0], _segment(reply)
+        max_tokens -= _token_count(reply, segment)
+        is_spent = choice["finish_reason"] == _UNFINISHED and max_tokens <= 0
+        prompt_ids = reply.get("prompt_token_ids") or choice.get("prompt_token_ids") or []
+        rollout = Rollout(
+            rollout.segments + ([segment] if segment.text or segment.token_ids else []),
+            rollout.prompt_token_ids or prompt_ids,
+            "length" if is_spent else choice["finish_reason"],
+        )
+        if rollout.finish_reason != _UNFINISHED:
+            break
+        body = _continuation(first, rollout) | {"min_weights_version": segment.version}
+    return rollout
+
+
+def _segment(reply: _Json) -> Segment:
+    choice = reply["choices"][0]
+    text = choice["message"]["content"] if "message" in choice else choice["text"]
+    given = choice.get("logprobs") or {}
+    logprobs = given.get("token_logprobs") or [t["logprob"] for t in given.get("content") or []]
+    token_ids = choice.get("token_ids") or []
+    return Segment(reply["weights_version"], reply["weights_hash"], text or "", token_ids, logprobs)
+
+
+def _token_count(reply: _Json, segment: Segment) -> int:
+    """If nothing says, words are a fair lower bound."""
+    said = (reply.get("usage") or {}).get("completion_tokens")
+    return len(segment.token_ids) or said or len(segment.logprobs) or len(segment.text.split())
+
+
+def _continuation(first: _Json, rollout: Rollout) -> _Json:
+    if not rollout.segments:
+        return first
+    body = dict(first)
+    if body.get("seed") is not None:  # The same draws again would not be a fair sample.
+        body["seed"] = hash((body["seed"], len(rollout.segments))) % (1 << 31)
+    if body.get("min_tokens"):
+        body["min_tokens"] = max(0, body["min_tokens"] - len(rollout.token_ids))
+    if rollout.prompt_token_ids and rollout.token_ids:
+        return _as_completion(body) | {"prompt": rollout.prompt_token_ids + rollout.token_ids}
+    if "messages" not in body:
+        return body | {"prompt": body["prompt"] + rollout.text}
+    *messages, last = body["messages"]
+    if body.get("continue_final_message"):
+        messages += [last | {"content": last["content"] + rollout.text}]
+    else:
+        messages += [last, {"role": "assistant", "content": rollout.text}]
+    resumed = {"continue_final_message": True, "add_generation_prompt": False}
+    return body | resumed | {"messages": messages}
+
+
+def _as_completion(body: _Json) -> _Json:
+    if "messages" not in body:
+        return body
+    body = {key: value for key, value in body.items() if key not in _TEMPLATE_OPTIONS}
+    wanted, alternatives = body.pop("logprobs", None), body.pop("top_logprobs", None)
+    return body | ({"logprobs": alternatives or 0} if wanted else {})

@@ -1,0 +1,54 @@
+"""A worker with an engine. It serves and reports the engine's version, not its buffers'."""
+
+from prometheus_client import Gauge
+
+from weightrelay.config import Cluster, RegionNode
+from weightrelay.io.client import Client
+from weightrelay.io.server import API_KEY, Routes
+from weightrelay.io.tasks import together
+from weightrelay.worker.engine import MakeEngine, Setup
+from weightrelay.worker.gateway import Gateway
+from weightrelay.worker.loader import Loader
+from weightrelay.worker.node import Worker
+
+ENGINE_VERSION = Gauge("weightrelay_engine_version", "The version that the engine last loaded.")
+
+
+class EngineWorker(Worker):
+    def __init__(
+        self, cluster: Cluster, node: RegionNode, client: Client, make_engine: MakeEngine
+    ) -> None:
+        super().__init__(cluster, node, client)
+        settings, drain_s = cluster.engine, cluster.settings.drain_s
+        assert settings is not None
+        options = settings.options | settings.worker_options.get(node.name, {})
+        self._engine = make_engine(
+            Setup(node.name, settings.model, options, cluster.data_dir(node))
+        )
+        self._loader = Loader(
+            self._engine, settings, drain_s, self.admission, self._heads, self._buffers
+        )
+        self._gateway = Gateway(self._engine, self._loader, settings)
+        ENGINE_VERSION.set_function(lambda: self._loader.version)
+
+    async def run(self) -> None:
+        try:
+            await together(super().run(), self._loader.run())
+        finally:
+            await self._engine.close()
+
+    def status(self, ready: bool) -> dict[str, object]:
+        load = self._loader.last
+        return super().status(ready) | {
+            "version": self._loader.version,
+            "hash": load.hash if load else None,
+            "state": "serving" if ready else "stale" if load else "starting",
+            "buffer_version": self._buffers.version,
+            "swap_pause_s": self._loader.swap_pause_s,
+        }
+
+    async def check_ready(self) -> None:
+        await self._loader.check_ready()
+
+    def routes(self) -> Routes:
+        return {**super().routes(), (API_KEY,): self._gateway.routes()}

@@ -1,0 +1,242 @@
+"""OpenAI's completions and chat, in front of the engine, with a tag on everything that comes back.
+
+It is no proxy. A request's body is parsed, and handed to the engine under one of two fixed names,
+so no path or header of a client's can reach the engine's other routes.
+"""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Iterator
+from functools import partial
+from typing import Annotated, NoReturn
+
+import msgspec
+from aiohttp import web
+
+from weightrelay.config import EngineSettings
+from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
+from weightrelay.io.client import STATUS_OF
+from weightrelay.io.server import openai_error, read_body
+from weightrelay.worker.admission import counted
+from weightrelay.worker.chunks import Tally, as_reply, encode, join
+from weightrelay.worker.engine import Engine, Json, Load, Request, Route
+from weightrelay.worker.loader import Loader, Turn, describe
+
+_BODY_BYTES = 32 << 20
+_ALL_BODIES_BYTES = 1 << 30
+_MOST_CHOICES = 1024
+_LAST_WRITE_S = 60.0  # for a client to take the end of its reply
+
+
+class _StreamOptions(msgspec.Struct):
+    include_usage: bool | None = None
+
+
+class _Asked(msgspec.Struct):
+    """What the gateway itself reads of a request."""
+
+    model: str | None = None
+    stream: bool | None = None
+    stream_options: _StreamOptions | None = None
+    n: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
+
+
+class Gateway:
+    def __init__(self, engine: Engine, loader: Loader, settings: EngineSettings) -> None:
+        self._engine = engine
+        self._loader = loader
+        self._settings = settings
+        self._created = int(time.time())
+        self._request_count = self._bodies_bytes = 0
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/v1/completions", partial(self._complete, "completions")),
+            web.post("/v1/chat/completions", partial(self._complete, "chat/completions")),
+            web.get("/v1/models", self._list_models),
+            web.get("/v1/models/{model:.+}", self._show_model),
+            web.route("*", "/v1/{rest:.*}", _no_such_route),
+        ]
+
+    async def _list_models(self, _: web.Request) -> web.Response:
+        return web.json_response({"object": "list", "data": [self._model()]})
+
+    async def _show_model(self, http: web.Request) -> web.Response:
+        self._check_model(http.match_info["model"])
+        return web.json_response(self._model())
+
+    def _model(self) -> Json:
+        tag = _tag(self._loader.last) if self._loader.last else {}
+        model = {"id": self._settings.model, "object": "model", "created": self._created}
+        return model | {"owned_by": "weightrelay"} | tag
+
+    def _check_model(self, name: str | None) -> None:
+        if name and name != self._settings.model:
+            raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
+
+    async def _complete(self, route: Route, http: web.Request) -> web.StreamResponse:
+        with self._room_for(http):
+            body, asked = await _parse(http)
+            self._check_model(asked.model)
+            choice_count = _count_choices(route, body, asked)
+            with counted():
+                turn = await self._loader.admit(_min_version(http, asked))
+            with turn:
+                request = Request(turn.load.token, route, body | {"model": self._settings.model})
+                tally = Tally(request, choice_count)
+                reply = (_Stream if asked.stream else _Whole)(http, turn.load, asked)
+                failure = await self._generate(turn, request, tally, reply)
+            # The turn is over, so a client that is slow to read holds up no swap.
+            if failure and not reply.response.prepared:
+                raise failure
+            try:
+                async with asyncio.timeout(_LAST_WRITE_S):
+                    if not (failure or tally.is_finished):
+                        await reply.add(tally.ending())
+                    await reply.end(failure)
+            except OSError:
+                if http.transport:
+                    http.transport.abort()
+            return reply.response
+
+    @contextlib.contextmanager
+    def _room_for(self, http: web.Request) -> Iterator[None]:
+        size_bytes = min(http.content_length or _BODY_BYTES, _BODY_BYTES)
+        is_full = self._request_count >= self._settings.max_requests
+        if is_full or self._bodies_bytes + size_bytes > _ALL_BODIES_BYTES:
+            raise Unavailable(f"{self._request_count} requests are here: try another worker")
+        self._request_count += 1
+        self._bodies_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self._request_count -= 1
+            self._bodies_bytes -= size_bytes
+
+    async def _generate(
+        self, turn: Turn, request: Request, tally: Tally, reply: "_Whole | _Stream"
+    ) -> WeightRelayError | None:
+        """Until the engine ends or fails, or the turn is cut. A client that hangs up cancels it."""
+        try:
+            async with (
+                contextlib.aclosing(self._engine.generate(request)) as chunks,
+                _until_cut(turn),
+            ):
+                async for chunk in chunks:
+                    if turn.is_cut:
+                        break
+                    tally.note(chunk)
+                    await reply.add(chunk)
+        except Rejected as error:
+            return error
+        except Exception as error:
+            if not turn.is_cut:
+                self._loader.suspect()
+                if not tally.has_begun:  # Otherwise what it made is sound, and only unfinished.
+                    return Unavailable(f"the engine failed: {describe(error)}")
+        if turn.unsound:
+            return Stale(f"version {turn.load.version} was found damaged: discard this rollout")
+        return None
+
+
+@contextlib.asynccontextmanager
+async def _until_cut(turn: Turn) -> AsyncIterator[None]:
+    """Raises TimeoutError out of whatever the block waits for, be it the engine or the client."""
+    async with asyncio.timeout(None) as deadline:
+        turn.on_cut = lambda: deadline.reschedule(0)
+        try:
+            yield
+        finally:
+            turn.on_cut = lambda: None
+
+
+class _Whole:
+    def __init__(self, http: web.Request, load: Load, _: _Asked) -> None:
+        self._http = http
+        self._tag = _tag(load)
+        self._joined: Json = {}
+        self.response = web.Response(headers=_headers(load, "application/json"))
+
+    async def add(self, chunk: Json) -> None:
+        join(self._joined, chunk)
+
+    async def end(self, _: WeightRelayError | None) -> None:
+        self.response.body = encode(as_reply(self._joined) | self._tag)
+        await self.response.prepare(self._http)
+        await self.response.write_eof()
+
+
+class _Stream:
+    """Server-sent events. The headers wait for the first chunk, so that an error before it has a
+    status of its own."""
+
+    def __init__(self, http: web.Request, load: Load, asked: _Asked) -> None:
+        self._http = http
+        self._tag = _tag(load)
+        self._wants_usage = asked.stream_options and asked.stream_options.include_usage
+        self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
+
+    async def add(self, chunk: Json) -> None:
+        if chunk["choices"] or self._wants_usage:
+            if not self.response.prepared:
+                await self.response.prepare(self._http)
+            await self.response.write(_event(chunk | self._tag))
+
+    async def end(self, failure: WeightRelayError | None) -> None:
+        if failure:
+            status = STATUS_OF.get(type(failure), 503)
+            await self.response.write_eof(_event(openai_error(status, failure)))
+        else:
+            await self.response.write_eof(b"data: [DONE]\n\n")
+
+
+def _event(message: Json) -> bytes:
+    return b"data: %b\n\n" % encode(message)
+
+
+def _tag(load: Load) -> Json:
+    return {"weights_version": load.version, "weights_hash": load.hash}
+
+
+def _headers(load: Load, content_type: str) -> dict[str, str]:
+    return {
+        "Content-Type": content_type,
+        "Cache-Control": "no-store",
+        "X-Weights-Version": str(load.version),
+        "X-Weights-Hash": load.hash,
+    }
+
+
+async def _parse(http: web.Request) -> tuple[Json, _Asked]:
+    try:
+        body = msgspec.json.decode(await read_body(http, _BODY_BYTES), type=Json)
+        asked = msgspec.convert(body, _Asked)
+    except web.HTTPRequestEntityTooLarge:
+        raise Rejected(f"send at most {_BODY_BYTES >> 20} MiB") from None
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
+    body.pop("min_weights_version", None)
+    return body, asked
+
+
+def _min_version(http: web.Request, asked: _Asked) -> int:
+    header = http.headers.get("X-Min-Weights-Version", "0")
+    if not (header.isascii() and header.isdigit() and len(header) < 20):
+        raise Rejected("put a version's number in X-Min-Weights-Version")
+    return max(int(header), asked.min_weights_version or 0)
+
+
+def _count_choices(route: Route, body: Json, asked: _Asked) -> int:
+    """A prompt may be a text or token ids, or a list of either."""
+    count, prompt = asked.n or 1, body.get("prompt") if route == "completions" else None
+    if isinstance(prompt, list) and prompt and not isinstance(prompt[0], int):
+        count *= len(prompt)
+    if count > _MOST_CHOICES:
+        raise Rejected(f"ask for at most {_MOST_CHOICES} choices at once")
+    return count
+
+
+async def _no_such_route(_: web.Request) -> NoReturn:
+    raise Missing("use POST /v1/completions, POST /v1/chat/completions or GET /v1/models")

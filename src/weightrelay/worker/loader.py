@@ -1,0 +1,266 @@
+"""Keeps the engine on the newest verified version, and gives each request its turn on one load.
+
+A swap goes: close the door, let running requests drain, cut the rest, load, open the door. So no
+turn spans two loads, and a turn's tag is that of its load. Whenever the engine may hold anything
+else than a whole verified version, there is no load, and the loop tries until there is one.
+"""
+
+import asyncio
+import math
+import secrets
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from prometheus_client import Counter, Histogram
+
+from weightrelay.config import EngineSettings
+from weightrelay.errors import Stale
+from weightrelay.io.tasks import first_of, logger, now_s
+from weightrelay.worker.admission import Admission
+from weightrelay.worker.buffers import Buffer, Buffers, Pin
+from weightrelay.worker.engine import Engine, Load
+from weightrelay.worker.heads import Heads
+
+_BUCKETS_S = (0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300)
+DRAINS = Histogram("weightrelay_engine_drain_seconds", "Before each load.", buckets=_BUCKETS_S)
+LOADS = Histogram("weightrelay_engine_load_seconds", "Loads that succeeded.", buckets=_BUCKETS_S)
+FAILURES = Counter("weightrelay_engine_failures", "Loads that failed, or were lost afterwards.")
+
+_ASK_EVERY_S = 1.0
+_ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
+_STOP_S = 5.0  # for requests that were cut to let go of the engine
+_RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
+_LEAST_CATCH_UP_S = 1.0
+
+
+class Turn:
+    """One request's use of one load."""
+
+    def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
+        self.load = load
+        self.is_cut = False
+        self.unsound = (
+            False  # The weights were found damaged, so even its tokens so far are suspect.
+        )
+        self.on_cut: Callable[[], None] = lambda: None
+        self._ended = ended
+
+    def __enter__(self) -> "Turn":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._ended(self)
+
+
+@dataclass
+class _Held:
+    load: Load
+    pin: Pin
+    turns: set[Turn] = field(default_factory=set)
+    is_rotten: bool = False
+
+
+class Loader:
+    def __init__(
+        self,
+        engine: Engine,
+        settings: EngineSettings,
+        drain_s: float,
+        admission: Admission,
+        heads: Heads,
+        buffers: Buffers,
+    ) -> None:
+        self._engine = engine
+        self._settings = settings
+        self._drain_s = drain_s
+        self._admission = admission
+        self._heads = heads
+        self._buffers = buffers
+        self._changes = buffers.changes
+        self._held: _Held | None = None  # from the start of its load until the next one's
+        self._closed_at_s: float | None = -math.inf  # None while the door is open
+        self._is_suspect = False
+        self._load_s = 0.0
+        self._trouble: str | None = "starting: the engine is loading its first version"
+        self.last: Load | None = None  # the latest that succeeded
+        self.swap_pause_s = 0.0
+        buffers.on_condemned = self._note_rot
+
+    @property
+    def version(self) -> int:
+        return self.last.version if self.last else 0
+
+    # What requests see.
+
+    async def check_ready(self) -> None:
+        self._check(now_s())
+        await self._admission.check_ready(self.version)
+
+    async def admit(self, min_version: int) -> Turn:
+        arrived_at_s = now_s()
+        self._check(arrived_at_s)
+        while True:
+            patience_s = arrived_at_s + self._settings.wait_s - now_s()
+            await self._changes.until(
+                lambda: self._trouble or self._offers(min_version), patience_s
+            )
+            if not self._offers(min_version):
+                self._check(arrived_at_s)
+                raise Stale(
+                    f"waited {self._settings.wait_s:g} s for version"
+                    f" {max(min_version, self._buffers.version)}, and has {self.version}"
+                )
+            if turn := await self._take_turn(arrived_at_s):
+                return turn
+
+    def suspect(self) -> None:
+        """A request has failed, so the engine is asked now."""
+        self._is_suspect = True
+        self._changes.announce()
+
+    def _check(self, arrived_at_s: float) -> None:
+        self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
+        if self._trouble:
+            raise Stale(self._trouble)
+        if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
+            raise Stale(f"the engine has been changing its weights for {closed_s:.0f} s")
+        self._admission.check(arrived_at_s, self.version)
+
+    def _offers(self, min_version: int) -> bool:
+        return self._closed_at_s is None and self.version >= min_version
+
+    async def _take_turn(self, arrived_at_s: float) -> Turn | None:
+        """First the turn, and then the proof that it is fresh, which may take a round trip: with
+        swaps back to back, the door would have closed again by then."""
+        held = self._held
+        assert held is not None
+
+        def ended(turn: Turn) -> None:
+            held.turns.discard(turn)
+            if self._closed_at_s is not None and not held.turns:
+                self._changes.announce()
+
+        held.turns.add(turn := Turn(held.load, ended))
+        try:
+            await self._admission.confirm(arrived_at_s, held.load.version)
+        except BaseException:
+            ended(turn)
+            raise
+        if turn.is_cut:
+            ended(turn)
+            return None
+        return turn
+
+    # What the engine sees.
+
+    async def run(self) -> None:
+        retry_s = _RETRY_S
+        while True:
+            held = await self._pin_newest()
+            with held.pin:
+                is_loaded = await self._load(held)
+                if is_loaded:
+                    await self._serve(held)
+            retry_s = _RETRY_S if is_loaded else min(2 * retry_s, _LONGEST_RETRY_S)
+            if not is_loaded:
+                await self._changes.until(self._is_replaced, retry_s)
+
+    def _is_replaced(self) -> bool:
+        return self._held is not None and self._buffers.version > self._held.load.version
+
+    async def _pin_newest(self) -> _Held:
+        """The last pin may have kept the builder waiting. It now gets as long as a load takes to
+        reach the head, which then saves a load."""
+        buffers, head = self._buffers, self._heads.version
+        patience_s = min(max(self._load_s, _LEAST_CATCH_UP_S), self._drain_s)
+        await self._changes.until(lambda: buffers.version >= head, patience_s)
+        await self._changes.until(lambda: buffers.manifest and not buffers.damaged)
+        pin = buffers.pin()
+        pin.is_firm = True  # Or an engine that loads more slowly than versions come never would.
+        buffer, token = pin.buffer, secrets.token_hex(16)
+        layout = buffer.layout.weights
+        load = Load(token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder)
+        self._held = _Held(load, pin)
+        return self._held
+
+    async def _load(self, held: _Held) -> bool:
+        load, began_s = held.load, now_s()
+        try:
+            async with asyncio.timeout(self._settings.load_timeout_s):
+                await self._engine.load(load)
+        except Exception as error:  # An engine's bug must not end the worker, which feeds others.
+            why = describe(error)
+            if now_s() - began_s >= self._settings.load_timeout_s:
+                why = f"it took more than {self._settings.load_timeout_s:g} s"
+            self._fail(
+                f"the engine could not load version {load.version}, and will try again: {why}"
+            )
+            return False
+        if held.is_rotten:
+            return False
+        self._load_s = now_s() - began_s
+        LOADS.observe(self._load_s)
+        if self.last and self._closed_at_s:
+            self.swap_pause_s = now_s() - self._closed_at_s
+        self.last, self._trouble, self._closed_at_s = load, None, None
+        logger.info("the engine has version %d, after %.2f s", load.version, self._load_s)
+        return True
+
+    async def _serve(self, held: _Held) -> None:
+        if not self._engine.maps_buffer:
+            held.pin.release()
+        self._changes.announce()
+        await asyncio.sleep(
+            0
+        )  # Those who waited take their turns, even if a newer version is here.
+        is_over = self._changes.until(lambda: self._is_replaced() or self._trouble)
+        await first_of(is_over, self._watch(held.load))
+        self._closed_at_s = began_s = self._closed_at_s or now_s()
+        await self._changes.until(lambda: not held.turns or self._trouble, self._drain_s)
+        _cut(held)
+        if not await self._changes.until(lambda: not held.turns, _STOP_S):
+            logger.warning("the engine has not let go of %d requests", len(held.turns))
+        DRAINS.observe(now_s() - began_s)
+
+    async def _watch(self, load: Load) -> bool:
+        """Ends once the engine has lost it."""
+        while True:
+            await self._changes.until(lambda: self._is_suspect, _ASK_EVERY_S)
+            self._is_suspect, why = False, "it has stopped or restarted"
+            try:
+                async with asyncio.timeout(min(_ANSWER_S, self._settings.load_timeout_s)):
+                    if await self._engine.holds(load.token):
+                        continue
+            except Exception as error:
+                why = describe(error)
+            self._fail(f"the engine has lost version {load.version}, and is loading again: {why}")
+            return True
+
+    def _note_rot(self, buffer: Buffer) -> None:
+        """Nothing tells whether an engine took its copy before the damage or after."""
+        held = self._held
+        if held and buffer is held.pin.buffer and buffer.manifest is held.pin.manifest:
+            held.is_rotten = True
+            _cut(held)
+            self._fail(f"version {held.load.version} was damaged in memory: loading it again")
+
+    def _fail(self, trouble: str) -> None:
+        if trouble != self._trouble:
+            logger.error("%s", trouble)
+        FAILURES.inc()
+        self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
+        self._changes.announce()
+
+
+def _cut(held: _Held) -> None:
+    for turn in held.turns:
+        turn.unsound = held.is_rotten
+        if not turn.is_cut:
+            turn.is_cut = True
+            turn.on_cut()
+
+
+def describe(error: Exception) -> str:
+    if isinstance(error, TimeoutError):
+        return "it does not answer"
+    return " ".join(str(error).split())[:500] or type(error).__name__
