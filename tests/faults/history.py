@@ -13,6 +13,7 @@ A run, in order:
            been fenced off. Give every trainer of a run the same seed.
        python -m tests.faults.load [--seed N] [--rate PER_WORKER_PER_S] [--long-s S] [--worker W]...
            HTTP rollouts, on all workers by default. Asks each once more before it ends.
+           If they have an engine it asks their gateways, and then no reader may be recorded.
        python -m tests.faults.reader --worker W... [--seed N] [--long-s S] [--hold]
            Pins, on the workers' host. With --hold it prints "pinned" and keeps that pin for ever.
        python -m tests.faults.audit [--version N] [--every-s S]
@@ -119,7 +120,7 @@ class Rollout(Record, frozen=True):
 
     start: float
     worker: str
-    via: Literal["http", "pin"]
+    via: Literal["http", "pin", "gateway"]
     outcome: Literal["answered", "refused", "silent", "broken"]
     admitted_by: float = 0.0  # no sooner than the admission
     version: int = 0
@@ -130,6 +131,7 @@ class Rollout(Record, frozen=True):
     tokens: tuple[int, ...] = ()
     seen: tuple[str, ...] = ()  # the hashes of what a reader saw under its pin
     reason: str = ""
+    min_version: int = 0  # as asked of a gateway
 
 
 class Status(Record, frozen=True):

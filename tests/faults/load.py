@@ -2,6 +2,8 @@
 
 import argparse
 import asyncio
+import contextlib
+import json
 import random
 import ssl
 import threading
@@ -25,6 +27,7 @@ MAX_IN_FLIGHT = 200
 LONG_SHARE = 0.03
 BURST_SHARE = 0.02
 BURST = 10
+MINIMUM_SHARE = 0.2
 
 
 class Ask(NamedTuple):
@@ -49,6 +52,7 @@ class Fleet(NamedTuple):
     urls: dict[str, str]
     tls: ssl.SSLContext | bool
     headers: dict[str, str]
+    has_gateways: bool
 
 
 def fleet_of(config: Path) -> Fleet:
@@ -57,11 +61,11 @@ def fleet_of(config: Path) -> Fleet:
     scheme = "https" if keys_dir else "http"
     urls = {worker["name"]: f"{scheme}://{worker['address']}" for worker in cluster["workers"]}
     if not keys_dir:
-        return Fleet(urls, True, {})
+        return Fleet(urls, True, {}, "engine" in cluster)
     keys = config.parent / keys_dir
     key = (keys / "client/api-key").read_text().strip()
     tls = ssl.create_default_context(cafile=keys / "trust/ca.pem")
-    return Fleet(urls, tls, {"Authorization": f"Bearer {key}"})
+    return Fleet(urls, tls, {"Authorization": f"Bearer {key}"}, "engine" in cluster)
 
 
 class Caller:
@@ -141,6 +145,51 @@ class Caller:
         self._recorder.write(Status(start, self._worker, serving, status["version"]))
 
 
+class GatewayCaller(Caller):
+    """Half of its requests stream, and some ask for the newest version seen on any worker."""
+
+    newest = 0
+
+    async def _rollout(self, ask: Ask) -> None:
+        start = now()
+        rng = random.Random(start)
+        stream, min_version = rng.random() < 0.5, self.newest * (rng.random() < MINIMUM_SHARE)
+        options = {"stream": stream, "min_weights_version": min_version, "return_token_ids": True}
+        timeout = aiohttp.ClientTimeout(ask.max_tokens * ask.token_interval_s + PATIENCE_S)
+        url, request = f"{self._url}/v1/completions", ask._asdict() | options
+        try:
+            async with self._session.post(url, json=request, timeout=timeout) as reply:
+                body = await reply.read()
+        except (aiohttp.ClientError, OSError) as error:
+            record = Rollout(start, self._worker, "http", "silent", reason=client.describe(error))
+        else:
+            record = self._judge_form(start, ask, reply, body)
+        GatewayCaller.newest = max(self.newest, record.version)
+        self._recorder.write(
+            msgspec.structs.replace(record, via="gateway", min_version=min_version)
+        )
+
+    def _judge_form(
+        self, start: float, ask: Ask, reply: aiohttp.ClientResponse, body: bytes
+    ) -> Rollout:
+        with contextlib.suppress(ValueError, LookupError, TypeError):
+            events = body.removesuffix(b"data: [DONE]\n\n").removesuffix(b"\n\n").split(b"\n\n")
+            parts = [json.loads(event.removeprefix(b"data: ")) for event in events]
+            is_refusal = reply.status == 503 and "Retry-After" in reply.headers
+            if is_refusal or (reply.status == 200 and "error" in parts[-1]):
+                reason = parts[-1]["error"]["message"]
+                return Rollout(start, self._worker, "http", "refused", reason=reason)
+            version, hash = int(reply.headers["X-Weights-Version"]), reply.headers["X-Weights-Hash"]
+            tags = {(part["weights_version"], part["weights_hash"]) for part in parts}
+            choices = [choice for part in parts for choice in part["choices"]]
+            tokens = tuple(token for choice in choices for token in choice.get("token_ids", ()))
+            finished = {"length": True, "abort": False}[choices[-1]["finish_reason"]]
+            if reply.status == 200 and tags == {(version, hash)}:
+                return _answered(start, ask, Answer(self._worker, version, hash, tokens, finished))
+        reason = f"{reply.status} {dict(reply.headers)} {body[-200:]!r}"
+        return Rollout(start, self._worker, "http", "broken", reason=reason)
+
+
 def _draw(rng: random.Random, long_s: float) -> Ask:
     if rng.random() < LONG_SHARE:
         return Ask(rng.choice(PROMPTS), MAX_TOKENS, rng.uniform(0.05, 1) * long_s / MAX_TOKENS)
@@ -171,9 +220,10 @@ async def run(options: argparse.Namespace, recorder: Recorder, stop: threading.E
     connector = aiohttp.TCPConnector(ssl=fleet.tls, limit=0, force_close=True)
     timeout = aiohttp.ClientTimeout(PATIENCE_S)
     session = aiohttp.ClientSession(connector=connector, headers=fleet.headers, timeout=timeout)
+    caller = GatewayCaller if fleet.has_gateways else Caller
     async with session, asyncio.TaskGroup() as group:
         for name in options.worker or fleet.urls:
-            group.create_task(Caller(session, name, fleet.urls[name], recorder).run(options, stop))
+            group.create_task(caller(session, name, fleet.urls[name], recorder).run(options, stop))
 
 
 def main() -> None:

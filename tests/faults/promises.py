@@ -150,6 +150,9 @@ def tagged(t: Timeline) -> Verdicts:
             " and no such thing was committed"
         )
         yield _hold("tags", answer.at, holds, wrong)
+        if answer.min_version:
+            wrong = f"{answer.worker} served {answer.version} when asked for {answer.min_version}"
+            yield _hold("minimum_versions", answer.at, answer.version >= answer.min_version, wrong)
     for rollout in t.history.of(Rollout):
         if rollout.outcome == "broken":
             yield Verdict("tags", rollout.at, f"{rollout.worker} replied {rollout.reason}")
@@ -292,7 +295,9 @@ def pinned(t: Timeline) -> Verdicts:
         if t.excused(answer.worker, answer.start, answer.at):
             continue
         what = f"{answer.worker}'s pin on version {answer.version}"
-        if answer.finished:
+        if answer.via == "gateway":
+            yield from _drained(t, answer)
+        elif answer.finished:
             replaced = t.served[answer.worker].reaches(answer.version + 1)
             if replaced < answer.at:
                 limit = replaced + run.pin_limit_s * CLOCK_RATE + REPLY_S + t.slack_s
@@ -302,6 +307,17 @@ def pinned(t: Timeline) -> Verdicts:
             expired = t.head_at_most(answer.at - run.pin_limit_s / CLOCK_RATE) > answer.version
             drained = t.head_at_most(answer.at - run.drain_s / CLOCK_RATE) > answer.version + 1
             yield _hold("revocations", answer.at, expired or drained, f"{what} was revoked early")
+
+
+def _drained(t: Timeline, answer: Rollout) -> Verdicts:
+    """An engine has one version: a rollout gets `drain_s`, and is over before the next serves."""
+    what = f"{answer.worker}'s rollout on version {answer.version}"
+    if not answer.finished:
+        drained = t.head_at_most(answer.at - t.run.drain_s / CLOCK_RATE) > answer.version
+        yield _hold("cuts", answer.at, drained, f"{what} was cut early")
+    if (replaced := t.served[answer.worker].reaches(answer.version + 1)) < answer.at:
+        wrong = f"{what} went on {answer.at - replaced:.0f} s into the next"
+        yield _hold("ends_at_swap", answer.at, answer.at <= replaced + REPLY_S + t.slack_s, wrong)
 
 
 def once(t: Timeline) -> Verdicts:

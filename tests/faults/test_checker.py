@@ -383,3 +383,26 @@ def test_the_checker_imports_nothing_from_the_system() -> None:
 
 def test_every_promise_has_a_broken_system() -> None:
     assert {broken.promise for broken in broken_systems.BROKEN.values()} == set(promises.PROMISES)
+
+
+@pytest.mark.parametrize(("cut_at", "broken"), [(209.0, {"pinned"}), (210.0, set())])
+def test_a_gateway_drains_for_its_time(cut_at: float, broken: set[str]) -> None:
+    story = Story(1)
+    story.publish(200, 2)
+    story.answer(150, 1, via="gateway", finished=False, at=cut_at)
+    story.answer(211, 2, via="gateway")
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("end", "broken"), [(202.0, set()), (204.0, {"pinned"})])
+def test_an_engine_serves_one_version_at_a_time(end: float, broken: set[str]) -> None:
+    story = Story(2)
+    story.answer(150, 1, via="gateway", at=end)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("min_version", "broken"), [(1, set()), (2, {"tagged"})])
+def test_a_minimum_version_is_kept(min_version: int, broken: set[str]) -> None:
+    story = Story(2)
+    story.answer(150, 1, via="gateway", min_version=min_version)
+    assert story.broken() == broken
