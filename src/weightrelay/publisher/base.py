@@ -6,9 +6,10 @@ delta is coded, so a failed publish or a flipped bit can cost bytes, but can't m
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
+import numpy.typing as npt
 
 from weightrelay.codec.chunk import Capture, capture_chunks, checksum
 from weightrelay.errors import Unavailable
@@ -17,6 +18,7 @@ from weightrelay.publisher.tensors import Readable
 from weightrelay.weights.layout import Chunk, ChunkKey
 
 _SPARE_SIZES = 8  # Fresh memory costs a page fault for every 4 kB. Most models have few sizes.
+_SAMPLE_SIZE = 480  # numpy keeps the GIL for under 500 elements, which saves two handovers.
 
 
 class _Held(NamedTuple):
@@ -59,6 +61,13 @@ class Base:
 
     def read(self, chunk: Chunk, out: memoryview) -> None:
         out[:] = self.view(chunk)
+
+    def sample(self, chunk: Chunk) -> npt.NDArray[Any] | None:
+        """A copy of a few of its elements, the same ones each time."""
+        if (held := self._chunks.get(chunk.key)) is None:
+            return None
+        words = np.frombuffer(held.bits, f"u{max(chunk.tensor.dtype.bits // 8, 1)}")
+        return words[:: (len(words) // _SAMPLE_SIZE + 1) | 1].copy()  # odd, to cross the columns
 
     def advance(
         self, weights: Readable, chunks: Sequence[Chunk], *, delta: bool

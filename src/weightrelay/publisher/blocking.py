@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 import itertools
+import os
+import sys
 import threading
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import Future
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn, Self, TypeVar
+from typing import Any, NoReturn, Protocol, Self, TypeVar
 
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights
@@ -25,7 +27,12 @@ from weightrelay.publisher.tensors import Arrays, Files, Tensors
 
 T = TypeVar("T")
 
-StateDict = Mapping[str, Any] | TensorFiles
+
+class Module(Protocol):
+    def state_dict(self) -> Mapping[str, Any]: ...
+
+
+Model = Module | Mapping[str, Any] | TensorFiles
 
 
 class Publisher:
@@ -45,19 +52,20 @@ class Publisher:
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
         try:
-            _wait_for(self._start(partial(self._open, ranks, threads or min(32, core_count()))))
+            _wait_for(self._start(partial(self._open, ranks, threads or _threads(ranks))))
         except BaseException:
             self.close()
             raise
 
     def publish(
         self,
-        weights: StateDict,
+        weights: Model,
         *,
         step: int | None = None,
         files: SmallFiles | None = None,
         labels: Mapping[str, str] | None = None,
         keyframe: bool = False,
+        dtype: object = None,
     ) -> Version:
         """Returns once the version is safe on two machines and committed.
 
@@ -66,24 +74,28 @@ class Publisher:
         the versions. `files` are the model's configuration, tokenizer and so on, as bytes by name
         or as a Hugging Face folder; give them every time, since unchanged ones cost nothing.
         Ranks must agree on `step`, and rank 0's `files`, `labels` and `keyframe` count.
+
+        `dtype` is what floating weights are published as: one for all, or by patterns of names,
+        like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers keep their own.
         """
-        return _wait_for(self._submit(weights, step, files, labels, keyframe))
+        return _wait_for(self._submit(weights, step, files, labels, keyframe, dtype))
 
     def submit(
         self,
-        weights: StateDict,
+        weights: Model,
         *,
         step: int | None = None,
         files: SmallFiles | None = None,
         labels: Mapping[str, str] | None = None,
         keyframe: bool = False,
+        dtype: object = None,
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
 
         The future has the version, or whatever `publish` would have raised, which is logged too.
         Versions are published in order: the next call, and `close`, wait for this one to finish.
         """
-        future = self._submit(weights, step, files, labels, keyframe)
+        future = self._submit(weights, step, files, labels, keyframe, dtype)
         future.add_done_callback(_log_failure)
         return future
 
@@ -102,11 +114,12 @@ class Publisher:
 
     def _submit(
         self,
-        weights: StateDict,
+        weights: Model,
         step: int | None,
         files: SmallFiles | None,
         labels: Mapping[str, str] | None,
         keyframe: bool,
+        dtype: object,
     ) -> Future[Version]:
         if self._loop.is_closed():
             raise BadConfig("this publisher is closed: open another")
@@ -115,9 +128,7 @@ class Publisher:
         if step is not None:
             recorded["step"] = str(step)
         try:
-            tensors: Tensors = (
-                Files(weights) if isinstance(weights, TensorFiles) else Arrays(weights)
-            )
+            tensors = take(weights, dtype)
             if files is not None and self._group.rank == LEADER:
                 tensors = WithFiles(tensors, files)
         except BadWeights as error:  # The other ranks are to hear of it too.
@@ -153,6 +164,23 @@ class Publisher:
                 return await work()
 
         return asyncio.run_coroutine_threadsafe(alone(), self._loop)
+
+
+def _threads(ranks: Ranks) -> int:
+    return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
+
+
+def take(weights: Any, dtype: object) -> Tensors:
+    if isinstance(weights, TensorFiles):
+        if dtype is not None:
+            raise BadWeights("files are published as they are: leave out dtype")
+        return Files(weights)
+    if "torch" not in sys.modules:  # Then these are not its tensors.
+        return Arrays(weights, dtype)
+    from weightrelay.publisher.torch.state import state_of
+
+    tensors, buffers = state_of(weights)
+    return Arrays(tensors, dtype, uncast=buffers)
 
 
 def _wait_for(future: Future[T]) -> T:

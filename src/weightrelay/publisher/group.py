@@ -12,6 +12,7 @@ import ipaddress
 import os
 import secrets
 import socket
+import sys
 from collections import Counter, defaultdict
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
@@ -50,6 +51,7 @@ class Ranks:
     count: int
     leader: str  # HOST:PORT, where rank 0 listens and the others find it
     join_timeout_s: float = 300.0  # how long the first to open waits for the last
+    local_count: int = 1  # of the ranks that share this machine's cores
 
     def __post_init__(self) -> None:
         if not 0 <= self.rank < self.count:
@@ -61,10 +63,17 @@ class Ranks:
 
     @classmethod
     def from_env(cls, port: int | None = None) -> Self:
-        """As torchrun and its like describe it. By default, the port after MASTER_PORT."""
+        """As torchrun and its like describe it.
+
+        By default rank 0 listens on a free port, which the others learn through torch.distributed,
+        or if that is not set up, on the port after MASTER_PORT.
+        """
         try:
-            host, port = os.environ["MASTER_ADDR"], port or int(os.environ["MASTER_PORT"]) + 1
-            return cls(int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"]), _address(host, port))
+            rank, count = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
+            port = port or _agreed_port() or int(os.environ["MASTER_PORT"]) + 1
+            local_count = int(os.environ.get("LOCAL_WORLD_SIZE", "1"))
+            leader = _address(os.environ["MASTER_ADDR"], port)
+            return cls(rank, count, leader, local_count=local_count)
         except (KeyError, ValueError) as error:
             raise BadConfig(
                 f"set RANK, WORLD_SIZE, MASTER_ADDR and MASTER_PORT, as torchrun does ({error})"
@@ -311,6 +320,20 @@ class Group:
 
     def _has_ended(self, number: int) -> bool:
         return number < self._call.number or number in self._endings
+
+
+def _agreed_port() -> int | None:
+    """MASTER_PORT is often any free port, and then the next may be taken."""
+    distributed = sys.modules.get("torch.distributed")
+    if not (distributed and distributed.is_available() and distributed.is_initialized()):
+        return None
+    # Its store, because a collective would hang unless every rank called at the same point.
+    store = distributed.distributed_c10d._get_default_store()
+    key = f"weightrelay/{os.environ.get('TORCHELASTIC_RESTART_COUNT', 0)}/port"
+    if distributed.get_rank() == LEADER and not store.check([key]):
+        with socket.create_server(("", 0)) as probe:
+            store.set(key, str(probe.getsockname()[1]))
+    return int(store.get(key))
 
 
 def _address(host: str, port: int) -> str:

@@ -23,6 +23,7 @@ class Version:
     size_bytes: int  # of its pieces and manifest: what crosses each link
     raw_bytes: int
     keyframe: bool
+    changed: float | None = None  # the share of the weights, from a sample; None for a keyframe
 
 
 class Joiner(msgspec.Struct, frozen=True, array_like=True):
@@ -67,9 +68,10 @@ class Codings(msgspec.Struct, frozen=True, array_like=True):
     by_first_chunk: dict[int, list[bytes]]
 
 
-class Report(msgspec.Struct, frozen=True, array_like=True):
+class Report(msgspec.Struct, array_like=True):
     pieces: dict[int, PieceInfo]  # by index: those that the rank has put on two stores
     hashes: dict[int, bytes]  # of each run of chunks that it coded, by the first
+    changed_bytes: int  # about how many of them lie in elements that changed
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):

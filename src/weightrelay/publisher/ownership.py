@@ -151,8 +151,8 @@ def _tile(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
 
 def _gap(tensor: Tensor, start: int, stop: int) -> BadWeights:
     return BadWeights(
-        f"no rank holds rows {start} to {stop - 1} of {tensor.name!r}: check the start and total"
-        " of its Rows, and that every rank publishes"
+        f"no rank holds rows {start} to {stop - 1} of {tensor.name!r}: open a publisher on"
+        " every rank, with ranks=Ranks.from_env(), and check the start and total of any Rows"
     )
 
 

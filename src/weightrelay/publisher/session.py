@@ -27,6 +27,7 @@ from weightrelay.protocol.retention import fold_has_stalled
 from weightrelay.publisher.group import Group
 from weightrelay.publisher.letters import Offer, Version
 from weightrelay.publisher.share import Share
+from weightrelay.publisher.surprises import surprise
 from weightrelay.publisher.team import Team
 from weightrelay.publisher.tensors import Tensors
 
@@ -79,7 +80,7 @@ class Session:
         self._fence_is_spent = True
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
-            manifest = await self._upload(attempt, tensors, head, labels)
+            manifest, changed = await self._upload(attempt, tensors, head, labels)
             await self._stores.secure(Secure(attempt))
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
@@ -92,7 +93,16 @@ class Session:
         await self._confirm(manifest)
         size_bytes = manifest.size_bytes + len(manifest.encoded)
         raw_bytes = manifest.layout.size_bytes
-        return Version(manifest.version, manifest.hash, size_bytes, raw_bytes, head is None)
+        if head and (advice := surprise(head, manifest, changed, self._share.has_head_layout)):
+            logger.warning("version %d %s", manifest.version, advice)
+        return Version(
+            manifest.version,
+            manifest.hash,
+            size_bytes,
+            raw_bytes,
+            keyframe=head is None,
+            changed=changed if head else None,
+        )
 
     async def _witness_log(self) -> None:
         self._seen = self._seen.or_later(await self._stores.witness_log(self._timeout_s))
@@ -138,14 +148,14 @@ class Session:
 
     async def _upload(
         self, attempt: Attempt, tensors: Tensors, base: Entry | None, labels: dict[str, str]
-    ) -> Manifest:
+    ) -> tuple[Manifest, float]:
         plan = self._team.plan(delta=base is not None)
         alike = base.attempt if base and self._share.has_head_layout else None
         self._stores.announce(Draft(attempt, alike, plan.order))
-        pieces, hashes = await self._team.upload(attempt, tensors)
+        pieces, hashes, changed_bytes = await self._team.upload(attempt, tensors)
         manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
         await self._stores.put(attempt, manifest.encoded)
-        return manifest
+        return manifest, changed_bytes / max(plan.layout.size_bytes, 1)
 
     async def _commit(self, manifest: Manifest) -> None:
         token, entry = self._token, manifest.entry

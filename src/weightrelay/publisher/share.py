@@ -4,7 +4,6 @@ from collections import defaultdict
 from collections.abc import Awaitable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
-from functools import partial
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
@@ -63,7 +62,7 @@ class Share:
     async def upload(self, attempt: Attempt, tensors: Tensors) -> Report:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
-        outbox, report = Outbox(self._layout, self._spans), Report({}, {})
+        outbox, report = Outbox(self._layout, self._spans), Report({}, {}, 0)
 
         async def dispatch(task: Task) -> None:
             async with outbox.take(task.index) as codings:
@@ -75,7 +74,7 @@ class Share:
 
         # Every rank works in the order of the chunks, so the lowest unfinished one is never stuck.
         await together(
-            self._code(tensors, outbox, report.hashes),
+            self._code(tensors, outbox, report),
             each(self._assignment.tasks, dispatch, width=_PIECES_AT_ONCE),
         )
         self._holds = attempt
@@ -98,24 +97,34 @@ class Share:
             raise Unavailable(str(error)) from None
         return info
 
-    async def _code(self, tensors: Tensors, outbox: Outbox, hashes: dict[int, bytes]) -> None:
+    async def _code(self, tensors: Tensors, outbox: Outbox, report: Report) -> None:
         """Threads share the spans of one piece, so that pieces are finished one after another."""
         is_second_try = tensors.released.is_set()  # The base is the only copy left.
-        advance = partial(self._base.advance, delta=self._is_delta)
 
         async def code(job: tuple[int, range]) -> None:
             index, span = job
             chunks = self._layout.chunks[span.start : span.stop]
             async with outbox.room_to_code(span):
                 source = self._base if is_second_try else await self._borrow(chunks, tensors)
-                coded, made = await in_thread(self._pool, advance, source, chunks)
+                coded, made, changed = await in_thread(self._pool, self._advance, source, chunks)
                 outbox.put(index, span, coded)
-            hashes[span.start] = b"".join(made)
+            report.hashes[span.start] = b"".join(made)
+            report.changed_bytes += round(changed * self._layout.span_bytes(span))
 
         jobs = ((index, span) for index, spans in self._spans.items() for span in spans)
         loans = [] if is_second_try else self._loans(tensors)
         await together(each(jobs, code, width=2 * self._threads + 1), *loans)
         tensors.release()
+
+    def _advance(
+        self, source: Readable, chunks: Sequence[Chunk]
+    ) -> tuple[list[bytes], list[bytes], float]:
+        """Returns the codings, the hashes, and about what share of the elements changed."""
+        witness = max(chunks, key=lambda chunk: chunk.size_bytes)
+        before = self._base.sample(witness)
+        coded, hashes = self._base.advance(source, chunks, delta=self._is_delta)
+        changed = 1.0 if before is None else (before != self._base.sample(witness)).mean()
+        return coded, hashes, float(changed)
 
     def _take_on(self, assignment: Assignment) -> None:
         self._holds = None

@@ -49,13 +49,16 @@ class Team:
             if ready.missing is not None:
                 raise Missing(ready.missing)
 
-    async def upload(self, attempt: Attempt, tensors: Tensors) -> tuple[list[PieceInfo], bytes]:
-        """Returns the pieces and the chunks' hashes, as a manifest lists them."""
+    async def upload(
+        self, attempt: Attempt, tensors: Tensors
+    ) -> tuple[list[PieceInfo], bytes, int]:
+        """Returns the pieces and the hashes, as a manifest lists them, and `changed_bytes`."""
         orders = [Upload(attempt) for _ in self._group.followers]
         reports = await self._order(orders, lambda: self._share.upload(attempt, tensors), Report)
         pieces = sorted(item for report in reports for item in report.pieces.items())
         hashes = sorted(item for report in reports for item in report.hashes.items())
-        return [info for _, info in pieces], b"".join(run for _, run in hashes)
+        changed_bytes = sum(report.changed_bytes for report in reports)
+        return [info for _, info in pieces], b"".join(run for _, run in hashes), changed_bytes
 
     async def _order(
         self, orders: Sequence[Recall | Upload], obey: Callable[[], Awaitable[T]], kind: type[T]

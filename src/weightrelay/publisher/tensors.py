@@ -2,10 +2,11 @@
 
 import math
 import operator
-import sys
 import threading
-from collections.abc import Mapping
+from abc import ABC, abstractmethod
+from collections.abc import Container, Iterator, Mapping
 from dataclasses import KW_ONLY, dataclass
+from types import EllipsisType
 from typing import Any, NamedTuple, Protocol
 
 import numpy as np
@@ -13,11 +14,12 @@ import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
 from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.publisher.casting import Cast, convert, dtype_of, numpy_dtype
 from weightrelay.publisher.ownership import Holding
-from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import Chunk
 
-_BY_ARRAY_NAME = {dtype.array_name: dtype for dtype in DTYPES.values()}
+Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,42 +63,60 @@ class Files(Tensors):
         self._files.read(chunk, out)
 
 
+class Lazy(ABC):
+    """A tensor that is not in this process's memory, and is fetched a box at a time."""
+
+    shape: tuple[int, ...]
+    array_name: str  # of its dtype
+
+    @abstractmethod
+    def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
+        """Called from many threads. The result may have a dtype that has yet to be converted."""
+
+
 class _Array(NamedTuple):
-    bits: npt.NDArray[Any]
-    run: memoryview | None  # the same as bytes, if they are contiguous
+    source: npt.NDArray[Any] | Lazy
+    dtype: DType  # as it is published
+    run: memoryview | None  # the published bytes, if they lie in memory in that order
     start_bytes: int  # within the whole tensor
 
 
 class Arrays(Tensors):
-    def __init__(self, tensors: Mapping[str, object]) -> None:
+    def __init__(
+        self, tensors: Mapping[str, object], dtype: object = None, uncast: Container[str] = ()
+    ) -> None:
         if not isinstance(tensors, Mapping):
-            raise BadWeights("publish takes tensors by name: pass a state dict")
+            raise BadWeights("publish takes tensors by name: pass a module or a state dict")
         super().__init__([])
         self._arrays: dict[str, _Array] = {}
+        cast = Cast(dtype, uncast)
         for name, value in tensors.items():
             if not isinstance(name, str):
                 raise BadWeights(f"name every tensor with a string, unlike {name!r}")
-            self._add(name, value)
+            self._add(name, value, cast)
 
     def view(self, chunk: Chunk) -> memoryview | None:
-        _, run, start_bytes = self._arrays[chunk.tensor.name]
+        _, _, run, start_bytes = self._arrays[chunk.tensor.name]
         start = chunk.offset_bytes - start_bytes
         return None if run is None else run[start : start + chunk.size_bytes]
 
     def read(self, chunk: Chunk, out: memoryview) -> None:
-        bits, run, start_bytes = self._arrays[chunk.tensor.name]
-        into = np.frombuffer(out, bits.dtype)
-        start = (chunk.offset_bytes - start_bytes) // bits.itemsize
-        flat = bits.flat if run is None else bits.reshape(-1)
-        np.copyto(into, flat[start : start + len(into)])
+        source, dtype, _, start_bytes = self._arrays[chunk.tensor.name]
+        into = np.frombuffer(out, numpy_dtype(dtype))
+        start = (chunk.offset_bytes - start_bytes) // into.itemsize
+        for box in _boxes(source.shape, start, start + len(into)):
+            part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
+            convert(part, into[: part.size].reshape(part.shape))
+            into = into[part.size :]
 
     def release(self) -> None:
         self._arrays.clear()  # They may be copies that the caller made, and would now be rid of.
         super().release()
 
-    def _add(self, name: str, value: object) -> None:
-        dtype, bits = _as_bits(name, value.array if isinstance(value, Rows) else value)
-        shape, rows, start_bytes = bits.shape, None, 0
+    def _add(self, name: str, value: object, cast: Cast) -> None:
+        own, source = _source(name, value.array if isinstance(value, Rows) else value)
+        dtype = cast.of(name, own)
+        shape, rows, start_bytes, run = source.shape, None, 0, None
         if isinstance(value, Rows):
             start, total = operator.index(value.start), operator.index(value.total)
             # A rank that is left no rows may well count its start beyond the end.
@@ -106,31 +126,37 @@ class Arrays(Tensors):
                     f" {total}: check its Rows"
                 )
             shape, rows = (total, *shape[1:]), (start, start + shape[0])
-            start_bytes = start * math.prod(shape[1:]) * bits.itemsize
-        run = bits.reshape(-1).view(np.uint8).data if bits.flags.c_contiguous else None
-        self._arrays[name] = _Array(bits, run, start_bytes)
+            start_bytes = start * math.prod(shape[1:]) * dtype.bits // 8
+        if isinstance(source, np.ndarray) and source.flags.c_contiguous:
+            source = source.reshape(-1)
+            run = source.view(np.uint8).data if dtype == own else None
+        self._arrays[name] = _Array(source, dtype, run, start_bytes)
         self.holdings.append(Holding(name, dtype.name, shape, rows))
 
 
-def _as_bits(name: str, value: Any) -> tuple[DType, npt.NDArray[Any]]:
-    """A view as integers, through which no NaN is ever quieted."""
-    torch = sys.modules.get("torch")  # If it was never imported, this is not one of its tensors.
-    if torch is not None and isinstance(value, torch.Tensor):
-        dtype = _dtype(name, str(value.dtype).removeprefix("torch."))
-        if value.device.type != "cpu" or value.layout != torch.strided:
-            raise BadWeights(f"tensor {name!r} is not a dense CPU tensor: call .cpu() on it")
-        plain = value.detach().resolve_conj().resolve_neg()
-        return dtype, plain.view(getattr(torch, f"int{dtype.bits}")).numpy()
+def _source(name: str, value: object) -> tuple[DType, npt.NDArray[Any] | Lazy]:
+    if isinstance(value, Lazy):
+        return dtype_of(name, value.array_name), value
     if isinstance(value, np.ndarray | np.generic):
         array = np.asarray(value)
-        dtype = _dtype(name, array.dtype.name)
         if array.dtype.byteorder == ">":
-            array = array.byteswap()
-        return dtype, array.view(f"<i{dtype.bits // 8}")
+            array = array.byteswap().view(array.dtype.newbyteorder())
+        return dtype_of(name, array.dtype.name), array
     raise BadWeights(f"{name!r} is a {type(value).__name__}: pass a numpy array or a torch tensor")
 
 
-def _dtype(name: str, array_name: str) -> DType:
-    if array_name not in _BY_ARRAY_NAME:
-        raise BadWeights(f"safetensors has no dtype {array_name}: convert tensor {name!r}")
-    return _BY_ARRAY_NAME[array_name]
+def _boxes(shape: tuple[int, ...], start: int, stop: int) -> Iterator[Box]:
+    """Cuts a run of elements into few enough pieces that each can be copied by its strides."""
+    if not shape:
+        yield (...,)
+        return
+    row_size = math.prod(shape[1:])
+    while start < stop:
+        row, within = divmod(start, row_size)
+        if not within and (count := (stop - start) // row_size):
+            yield (slice(row, row + count),)
+            start += count * row_size
+        else:
+            end = min(stop - row * row_size, row_size)
+            yield from ((row, *box) for box in _boxes(shape[1:], within, end))
+            start += end - within

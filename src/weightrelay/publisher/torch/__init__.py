@@ -1,0 +1,1 @@
+"""Torch's modules and tensors, as trainers have them. Imported only if torch already is."""

@@ -1,0 +1,64 @@
+"""One torch tensor: a view if it is in this process's memory, and otherwise copies of its parts."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import numpy.typing as npt
+import torch
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.casting import dtype_of, numpy_dtype
+from weightrelay.publisher.tensors import Box, Lazy
+from weightrelay.weights.dtypes import DType
+
+
+class Computed(Lazy):
+    """Torch makes each part, wherever the tensor is."""
+
+    def __init__(self, name: str, tensor: Any) -> None:
+        self.shape, self.array_name = tuple(tensor.shape), _array_name(tensor)
+        self._name, self._tensor = name, tensor
+
+    def part(self, box: Box) -> Any:
+        return self._tensor[box]
+
+    def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
+        try:
+            # Cast where it is, so that half as much crosses the bus.
+            part = self.part(box).to(getattr(torch, str(dtype.array_name)))
+            host = torch.empty(part.shape, dtype=part.dtype, device="cpu")
+            host.copy_(part)
+        except RuntimeError as error:  # such as a device that is out of memory
+            raise BadWeights(f"can't copy {self._name!r} from its device: {error}") from error
+        return _as_array(self._name, host)
+
+
+def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
+    if tensor.is_meta:
+        raise BadWeights(f"{name!r} is on the meta device, and has no values: load it first")
+    if tensor.layout != torch.strided or tensor.is_nested:
+        raise BadWeights(f"{name!r} is not a dense tensor: convert it")
+    if type(tensor).__name__ == "ShardedTensor":
+        raise BadWeights(f"{name!r} is a ShardedTensor: use FSDP2, or pass a full state dict")
+    tensor = tensor.detach()
+    if type(tensor) is torch.Tensor and tensor.device.type == "cpu":
+        return _as_array(name, tensor.resolve_conj().resolve_neg())
+    return Computed(name, tensor)
+
+
+def wait_for_devices(tensors: Iterable[Any]) -> None:
+    """The coding threads copy on the default stream, which may not wait for the trainer's."""
+    accelerator = torch.accelerator.current_accelerator()
+    for device in {tensor.device for tensor in tensors}:
+        if accelerator and device.type == accelerator.type:
+            torch.accelerator.synchronize(device)
+
+
+def _as_array(name: str, tensor: Any) -> npt.NDArray[Any]:
+    dtype = dtype_of(name, _array_name(tensor))
+    bits: npt.NDArray[Any] = tensor.view(getattr(torch, f"int{dtype.bits}")).numpy()
+    return bits.view(numpy_dtype(dtype))
+
+
+def _array_name(tensor: Any) -> str:
+    return str(tensor.dtype).removeprefix("torch.")

@@ -1,0 +1,49 @@
+"""This rank's part of a DTensor."""
+
+import sys
+from typing import Any
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.tensors import Rows
+
+_DTENSORS = "torch.distributed.tensor"  # slow to import, and absent from some builds
+
+
+def is_sharded(value: object) -> bool:
+    return _DTENSORS in sys.modules and isinstance(value, sys.modules[_DTENSORS].DTensor)
+
+
+def own_part(name: str, tensor: Any) -> Any:
+    """Rows or a whole replica, or None on a rank that is outside the tensor's mesh."""
+    mesh = tensor.device_mesh
+    if (coordinate := mesh.get_coordinate()) is None:
+        return None
+    tensor = _by_rows(name, tensor.detach())
+    local = tensor.to_local()
+    if all(placement.is_replicate() for placement in tensor.placements):
+        return local
+    start, count = 0, tensor.shape[0]
+    for placement, index, parts in zip(tensor.placements, coordinate, mesh.shape, strict=True):
+        if not placement.is_replicate():  # As torch.chunk cuts: the last are short, or empty.
+            each = -(-count // parts)
+            start, count = start + index * each, max(min(each, count - index * each), 0)
+    if not count:  # torch leaves some empty shards with only one dimension.
+        local = local.new_empty((0, *tensor.shape[1:]))
+    if local.shape != (count, *tensor.shape[1:]):
+        raise BadWeights(
+            f"{name!r} is not cut as torch cuts a DTensor, which would leave this rank {count}"
+            f" rows and not {tuple(local.shape)}: pass it as weightrelay.Rows"
+        )
+    return Rows(local, start=start, total=tensor.shape[0])
+
+
+def _by_rows(name: str, tensor: Any) -> Any:
+    """Other cuts, such as tensor parallelism makes, are exchanged among the ranks."""
+    if any(placement.is_partial() for placement in tensor.placements):
+        raise BadWeights(f"{name!r} is a partial sum on each rank: redistribute it first")
+    by_rows = sys.modules[_DTENSORS].Shard(0)
+    wanted = tuple(it if it.is_replicate() else by_rows for it in tensor.placements)
+    # By type too: in some releases a strided shard is a Shard, and equals one.
+    if all(type(a) is type(b) and a == b for a, b in zip(tensor.placements, wanted, strict=True)):
+        return tensor
+    return tensor.redistribute(placements=wanted)

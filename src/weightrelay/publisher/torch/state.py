@@ -1,0 +1,106 @@
+"""A module or a state dict, as the tensors that an engine expects under the names it knows."""
+
+import sys
+from collections.abc import Hashable, Mapping
+from dataclasses import replace
+from typing import Any
+
+import torch
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.tensors import Rows
+from weightrelay.publisher.torch.devices import readable, wait_for_devices
+from weightrelay.publisher.torch.shards import is_sharded, own_part
+
+# What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
+_WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
+_PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
+
+
+def state_of(weights: Any) -> tuple[Mapping[str, object], set[str]]:
+    """Returns tensors that can be read without torch, and which of them are buffers."""
+    if isinstance(weights, torch.nn.Module):
+        state, buffers = _of_module(weights)
+    elif isinstance(weights, Mapping) and _is_torch_state(weights):
+        is_parallel = all(_plain(name).startswith("module.") for name in weights)
+        state, buffers = _renamed(weights, {""} if is_parallel else set()), set()
+    else:
+        return weights, set()
+    with torch.no_grad():
+        tensors = {name: _own(name, value) for name, value in _untied(state).items()}
+    wait_for_devices(_torch_tensors(state))
+    return {name: it for name, it in tensors.items() if it is not None}, buffers
+
+
+def _is_torch_state(weights: Mapping[Any, Any]) -> bool:
+    return all(isinstance(name, str) for name in weights) and bool(_torch_tensors(weights))
+
+
+def _torch_tensors(state: Mapping[str, Any]) -> list[Any]:
+    values = (it.array if isinstance(it, Rows) else it for it in state.values())
+    return list(filter(torch.is_tensor, values))
+
+
+def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
+    if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
+        raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
+    modules = dict(module.named_modules(remove_duplicate=False))
+    parallel = {_plain(path) for path, it in modules.items() if isinstance(it, _PARALLEL)}
+    layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
+    state = _renamed(module.state_dict(keep_vars=True), parallel)
+    state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
+    buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
+    if "peft" in sys.modules:
+        from weightrelay.publisher.torch.lora import merged
+
+        state, buffers = merged(state, buffers, layers)
+    # Of tied names the first is kept, and transformers says which ones `save_pretrained` drops.
+    aliases = getattr(layers[""], "all_tied_weights_keys", None) or ()
+    return dict(sorted(state.items(), key=lambda item: item[0] in aliases)), buffers
+
+
+def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:
+    renamed = {}
+    for name, value in state.items():
+        if (plain := _plain(name, parallel)) in renamed:
+            raise BadWeights(f"without its wrappers, {name!r} is {plain!r} again: leave one out")
+        renamed[plain] = value
+    return renamed
+
+
+def _plain(name: str, parallel: set[str] | None = None) -> str:
+    """`parallel` says where the DDP wrappers are, since a layer too may be called "module"."""
+    parts = [part for part in name.split(".") if part not in _WRAPPED]
+    return ".".join(
+        part
+        for depth, part in enumerate(parts)
+        if not (parallel and part == "module" and ".".join(parts[:depth]) in parallel)
+    )
+
+
+def _untied(state: dict[str, Any]) -> dict[str, Any]:
+    """Only the first name of each tensor."""
+    names: dict[Hashable, str] = {}
+    for name, value in state.items():
+        names.setdefault(_identity(value) or name, name)
+    return {name: state[name] for name in names.values()}
+
+
+def _identity(value: Any) -> Hashable | None:
+    """Not the address: empty shards all have the same, and every rank must find the same ties."""
+    if not torch.is_tensor(value) or not value.numel() or value.layout != torch.strided:
+        return None
+    local = value.to_local() if is_sharded(value) else value
+    try:
+        storage = local.untyped_storage()
+    except RuntimeError:  # Some backends have none.
+        return id(value)
+    return storage, local.storage_offset(), local.stride(), value.shape, value.dtype
+
+
+def _own(name: str, value: Any) -> object:
+    if is_sharded(value):
+        value = own_part(name, value)
+    if isinstance(value, Rows):
+        return replace(value, array=_own(name, value.array))
+    return readable(name, value) if torch.is_tensor(value) else value

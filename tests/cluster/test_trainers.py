@@ -1,0 +1,82 @@
+import gc
+import subprocess
+import sys
+import weakref
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import weightrelay
+from tests.cluster.kit import QUICK, cli
+from tests.conftest import Launch
+from weightrelay.config import Settings
+
+
+def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_path: Path) -> None:
+    pytest.importorskip("torch")
+    local, script = launch(settings=QUICK), Path(__file__).with_name("sharded_trainer.py")
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=4"]
+    subprocess.run(
+        [*torchrun, "--local-addr=127.0.0.1", script, local.config_path, tmp_path], check=True
+    )
+
+    def outcomes(case: str) -> set[str]:
+        return {(tmp_path / f"{case}.{rank}").read_text() for rank in range(4)}
+
+    for case in ("ddp", "fsdp", "fsdp-state", "hsdp", "tensor-parallel", "placements"):
+        assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
+    assert all("partial sum" in outcome for outcome in outcomes("partial"))
+
+
+def test_changing_nothing_or_nearly_everything_logs_the_likely_cause(
+    launch: Launch, caplog: pytest.LogCaptureFixture
+) -> None:
+    rng = np.random.default_rng(0)
+    masters = 0.02 * rng.standard_normal((2000, 1024), np.float32)
+
+    def warnings(name: str = "w", dtype: str | None = "bfloat16", nudge: float = 0) -> str:
+        masters[:] += nudge * rng.standard_normal(masters.shape, np.float32)
+        caplog.clear()
+        versions.append(publisher.publish({name: masters}, dtype=dtype))
+        return " ".join(line for line in caplog.messages if line.startswith("version"))
+
+    versions: list[weightrelay.Version] = []
+    with weightrelay.Publisher(launch(settings=QUICK).config_path) as publisher:
+        assert not warnings()
+        assert "version 2 changes nothing" in warnings()
+        before = masters.astype("bfloat16")
+        assert not warnings(nudge=2e-6)
+        truly = (before != masters.astype("bfloat16")).mean()
+        assert [it.changed for it in versions] == [None, 0, pytest.approx(truly, abs=0.02)]
+        assert "learning rate" in warnings(nudge=0.01)
+        assert "names, dtypes or shapes" in warnings("renamed", None)
+        assert "dtype=torch.bfloat16" in warnings("renamed", None, nudge=2e-6)
+
+
+def test_memory_does_not_grow_from_publish_to_publish(launch: Launch) -> None:
+    pytest.importorskip("torch")
+    script = """
+import resource, sys, torch, weightrelay
+model = torch.nn.Sequential(*(torch.nn.Linear(1000, 1000 + n) for n in range(10)))
+with weightrelay.Publisher(sys.argv[1], threads=2) as publisher, torch.no_grad():
+    for step in range(30):
+        for parameter in model.parameters():
+            parameter.view(-1)[step::50] *= 1.01
+        publisher.submit(model, dtype=torch.bfloat16).result()
+        print(resource.getrusage(resource.RUSAGE_SELF).ru_maxrss)
+"""
+    config = launch(settings=Settings(cutoff_s=0.5)).config_path
+    peaks_kb = subprocess.check_output([sys.executable, "-c", script, config]).split()
+    assert int(peaks_kb[-1]) - int(peaks_kb[9]) < 10_000  # Half a version, in twenty of them.
+
+
+def test_the_trainers_tensors_are_let_go_of(launch: Launch) -> None:
+    weights = np.ones(1000, np.float32)
+    watched = weakref.ref(weights)
+    with weightrelay.Publisher(launch().config_path) as publisher:
+        future = publisher.submit({"w": weights}, dtype="bfloat16")
+        del weights
+        gc.collect()
+        assert watched() is None
+        assert future.result().number == 1

@@ -1,0 +1,69 @@
+import subprocess
+import sys
+
+import ml_dtypes
+import numpy as np
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from tests.publisher.reading import published
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.tensors import Arrays
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Chunk, Tensor
+
+
+@given(st.lists(st.integers(1, 5), min_size=1, max_size=4), st.data())
+def test_any_run_of_an_array_is_read_whatever_its_strides(
+    shape: list[int], data: st.DataObject
+) -> None:
+    array = np.arange(np.prod(shape), dtype=np.int32).reshape(shape)
+    array = array.transpose(data.draw(st.permutations(range(len(shape)))))[::-1]
+    start = data.draw(st.integers(0, array.size - 1))
+    out = np.empty(data.draw(st.integers(1, array.size - start)), np.int32)
+    chunk = Chunk(0, Tensor("w", DTYPES["I32"], array.shape), 4 * start, 0, out.nbytes)
+    Arrays({"w": array}).read(chunk, out.view(np.uint8).data)
+    assert out.tolist() == array.reshape(-1)[start:][: len(out)].tolist()
+
+
+def test_only_wide_floats_are_cast_and_the_first_pattern_counts() -> None:
+    ones = np.ones(3, np.float32)
+    arrays = {"w": ones, "a.router.w": ones, "ids": ones.astype(np.int64), "flag": np.True_}
+    arrays["quantised"] = ones.astype(ml_dtypes.float8_e4m3fn)
+    dtypes = published(arrays, {"*.router.*": None, "*": ml_dtypes.bfloat16})
+    assert {name: it[0] for name, it in dtypes.items()} == {
+        "w": "bfloat16",
+        "a.router.w": "float32",
+        "ids": "int64",
+        "flag": "bool",
+        "quantised": "float8_e4m3fn",
+    }
+    assert dtypes["w"][2] == b"\x80\x3f" * 3
+
+
+@pytest.mark.parametrize("dtype", ["bf16", np.int8, "float8_e4m3fn"])
+def test_a_cast_that_would_ruin_the_weights_is_refused(dtype: object) -> None:
+    with pytest.raises(BadWeights, match=r"can't cast.*bfloat16"):
+        published({"w": np.ones(3)}, dtype)
+
+
+def test_the_core_imports_and_casts_without_torch() -> None:
+    script = """
+import importlib, importlib.metadata, pkgutil, sys
+import numpy, weightrelay
+
+class Absent:
+    def find_spec(self, name, *_):
+        assert name not in ("torch", "transformers", "peft", "verl", "vllm"), name
+
+sys.meta_path.insert(0, Absent())
+optional = "weightrelay.integrations.", "weightrelay.publisher.torch.", "weightrelay.__main__"
+for module in pkgutil.walk_packages(weightrelay.__path__, "weightrelay."):
+    if not module.name.startswith(optional):
+        importlib.import_module(module.name)
+assert weightrelay.publisher.blocking.take({"w": numpy.ones(3)}, "bfloat16").holdings
+needs = importlib.metadata.requires("weightrelay")
+assert not [it for it in needs if "torch" in it and "extra" not in it]
+"""
+    subprocess.run([sys.executable, "-c", script], check=True)

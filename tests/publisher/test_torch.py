@@ -1,0 +1,139 @@
+import itertools
+import tracemalloc
+from typing import Any, Self
+
+import pytest
+
+from tests.publisher.reading import bits_of, published
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.blocking import take
+from weightrelay.publisher.ownership import make_plan
+from weightrelay.weights.layout import CHUNK_BYTES
+
+pytest.importorskip("torch")
+import torch
+from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
+
+FLOATS = torch.float64, torch.float32, torch.float16, torch.bfloat16
+
+
+class Elsewhere(torch.Tensor):  # type: ignore[misc]
+    """As on a device: it has no memory here, and its values come only by copies, which it lists."""
+
+    __torch_function__ = torch._C._disabled_torch_function_impl
+
+    def __new__(cls, values: Any, copies: list[int]) -> Self:
+        options = {"strides": values.stride(), "dtype": values.dtype}
+        self: Self = torch.Tensor._make_wrapper_subclass(cls, values.shape, **options)
+        self.held, self.copies = values, copies
+        return self
+
+    @classmethod
+    def __torch_dispatch__(cls, op: Any, _: Any, args: Any, kwargs: Any = None) -> Any:
+        if op is torch.ops.aten.copy_.default:
+            out, source = args
+            source.copies.append(source.held.nbytes)
+            return out.copy_(source.held)
+        own, *rest = args
+        result = op(own.held, *rest, **(kwargs or {}))
+        assert op.is_view or result.nbytes <= CHUNK_BYTES, "the device has no room"
+        return cls(result, own.copies)
+
+
+def tied_model() -> Any:
+    model = torch.nn.ModuleDict(
+        {
+            "embed": torch.nn.Embedding(50, 8),
+            "module": torch.nn.Sequential(torch.nn.Linear(8, 8), torch.nn.BatchNorm1d(8)),
+            "head": torch.nn.Linear(8, 50, bias=False),
+        }
+    )
+    model.head.weight = model.embed.weight
+    return model
+
+
+@pytest.mark.parametrize(("given", "wanted"), list(itertools.permutations(FLOATS, 2)), ids=str)
+def test_casts_round_as_torch_does(given: Any, wanted: Any) -> None:
+    # Every sign and exponent, at and on either side of each tie.
+    low = torch.tensor([0, 1, 0xFFF, 0x1000, 0x1001, 0x7FFF, 0x8000, 0x8001, 0xFFFF])
+    bits = (torch.arange(-(1 << 15), 1 << 15)[:, None] << 16) | low
+    values = bits.to(torch.int32).view(torch.float32).double()
+    values = values[~values.isnan()]  # whose bits torch itself doesn't settle
+    state = {"w": torch.cat([values, values * (1 + 2**-40)]).to(given)}
+    assert published(state, wanted) == bits_of({"w": state["w"].to(wanted)})
+
+
+def test_a_cast_needs_no_copy_of_the_whole() -> None:
+    state = {"w": torch.randn(3000, 2000), "t": torch.randn(3000, 2000).T}
+    out = memoryview(bytearray(CHUNK_BYTES))
+    with torch.profiler.profile(profile_memory=True) as profile:
+        tracemalloc.start()
+        tensors = take(state, torch.bfloat16)
+        for chunk in make_plan([tensors.holdings]).layout.chunks:
+            tensors.read(chunk, out[: chunk.size_bytes])
+        _, peak_bytes = tracemalloc.get_traced_memory()
+        tracemalloc.stop()
+    assert peak_bytes + sum(max(it.cpu_memory_usage, 0) for it in profile.events()) < 4e6
+
+
+@pytest.mark.parametrize("dtype", [None, torch.bfloat16], ids=str)
+def test_views_are_published_as_their_values(dtype: Any) -> None:
+    base = torch.randn(70, 130, 170)
+    state = {"turned": base.permute(2, 0, 1), "gaps": base[3:, ::2, 5:], "one": base[1, 2, 3]}
+    state |= {"spread": base[0, 0].expand(4000, 170), "none": base[:0]}
+    assert published(state, dtype) == bits_of({k: v.to(dtype) for k, v in state.items()})
+
+
+def test_tensors_on_a_device_cross_once_a_chunk_at_a_time_and_already_cast() -> None:
+    state = {"w": torch.randn(1501, 1201), "t": torch.randn(9, 300_001).T, "one": torch.randn(())}
+    copies: list[int] = []
+    distant = {name: Elsewhere(tensor, copies) for name, tensor in state.items()}
+    with pytest.raises(RuntimeError):
+        distant["w"].numpy()
+    assert published(distant, "bfloat16") == bits_of({k: v.bfloat16() for k, v in state.items()})
+    assert max(copies) <= CHUNK_BYTES
+    assert sum(copies) == sum(2 * tensor.numel() for tensor in state.values())
+
+
+def test_tied_weights_are_sent_once_under_their_first_name() -> None:
+    model = tied_model()
+    expected = bits_of(model.state_dict())
+    del expected["head.weight"]
+    assert published(model) == published(model.state_dict()) == expected
+
+
+def test_tensors_that_only_share_a_buffer_or_their_values_are_not_tied() -> None:
+    flat = torch.zeros(2, 4, 4)
+    state = {"a": flat[0], "b": flat[1], "c": flat[0].T, "d": flat[0, :2], "e": flat[0].clone()}
+    state |= {"f": flat[:0], "g": flat[:0]}
+    assert published(state).keys() == state.keys()
+
+
+def test_a_modules_buffers_keep_their_dtype() -> None:
+    dtypes = {name: it[0] for name, it in published(tied_model(), torch.bfloat16).items()}
+    assert dtypes["module.1.weight"] == "bfloat16"
+    assert dtypes["module.1.running_var"] == "float32"
+    assert dtypes["module.1.num_batches_tracked"] == "int64"
+
+
+def test_wrappers_leave_no_trace_in_the_names() -> None:
+    model = tied_model()
+    expected, cast = published(model), published(model, torch.bfloat16)
+    model.module[1] = checkpoint_wrapper(model.module[1])
+    model.embed = torch.compile(model.embed, backend="eager")
+    wrapped = torch.compile(torch.nn.DataParallel(model), backend="eager")
+    assert "_orig_mod.module.embed._orig_mod.weight" in wrapped.state_dict()
+    assert published(wrapped) == published(wrapped.state_dict()) == expected
+    assert published(wrapped, torch.bfloat16) == cast
+
+
+def test_tensors_without_their_values_are_refused() -> None:
+    emptied = torch.nn.Linear(2, 2)
+    emptied.weight.ds_id = 0
+    for weights, words in [
+        (torch.nn.Linear(2, 2, device="meta"), "meta device"),
+        ({"w": torch.eye(3).to_sparse()}, "not a dense"),
+        (emptied, "ZeRO-3"),
+    ]:
+        with pytest.raises(BadWeights, match=words):
+            published(weights)
