@@ -199,8 +199,9 @@ all of `results/`.
 | the same, two runs | 40; 48 | 3.8; 4.1 | 4.2; 4.2 | +10%; +1% |
 | the same, with churn and its joiners | 150 | 7.8 | 5.5 | -29% |
 | [Separate machines](separate-machines.md), 700 MB | 10; 100; 300 | 2.2; 2.8; 3.4 | 2.6; 2.8; 3.0 | +18%; -3%; -12% |
+| the same again, with [today's simulator](#again-with-news-and-early-requests) | 10; 300; 10 | 2.15; 3.12; 2.09 | 2.43; 2.94; 2.41 | +13%; -6%; +16% |
 
-So for our design it is mostly too quick, by up to 29%. All but the last were short of cores,
+So for our design it is mostly too quick, by up to 29%. All but the last two were short of cores,
 and in all of them NICs were the limit. None checks the case where loops are, as at 140 GB. Nor can it show the
 storms of TLS handshakes that real relays have met once their answers came late.
 
@@ -235,3 +236,47 @@ link is busy for as much as 2 s. **Event loops give way first**, and both kinds 
 Faster coding would gain little: below about 12 s, these loops set the time at any size.
 
 On this busy machine, all of `make bench-fanout` took about 100 minutes of CPU, and its longest run 17.
+
+### Again, with news and early requests
+
+The simulator now does as relays do: it passes on a draft or a commit at once, with no read over the
+link, and asks for pieces two round trips before the store has them. Spares race, as above. The costs
+were measured afresh at e363553, on two idle virtual machines (4 cores, AMD EPYC). The first's are used.
+
+| | Each request, ms | Each MB, ms | On the second machine |
+|---|---|---|---|
+| A worker fetches a piece | 1.66 | 2.11 | 1.61, 2.52 |
+| A worker serves one | 0.11 | 1.12 | 0.11, 1.15 |
+| A relay fetches one | 2.70 | 3.47 | 2.77, 3.55 |
+| A relay serves one | 0.46 | 1.34 | 0.51, 1.69 |
+| A relay answers a poll | 0.26 | | 0.25 |
+
+A piece of 1.4 MB costs a relay 45% more to fetch than before. Both the code and the processor differ,
+and we don't know which is the cause. The Xeon, at load 116, gave 5.6 ms and 2.9 ms.
+
+Against the second run on separate machines it is within 16%. But it has 300 take 1.2 times as long as
+10, where they took 1.46 times, so **it still understates what size costs**.
+
+Cases of `simulate --only growth`, with seed 51816, at e013f7c. Seconds, as in the last table:
+
+| Workers in a region | Time-to-fleet | Store | Relay | Worker |
+|---|---|---|---|---|
+| 10 | 14.7 | 14.7 | 13.6 | 7.0 |
+| 300 | 14.9 | 15.0 | 14.1 | 8.6 |
+| 1,250 | 16.0 | 15.6 | 15.5 | 8.8 |
+| **1,250 in each of the 8: 10,000** | **18.5** | 15.6 | 18.5 | 10.1 |
+| 2,500 | 18.9 | 15.6 | 18.8 | 8.8 |
+| 1,250, with 4 relays | 17.7 | 16.3 | 17.3 | 9.5 |
+| 1,250, with loops that cost nothing | 13.9 | | | |
+| 1,250, in 3 regions | 16.9 | 11.5 | 16.5 | 10.4 |
+| 1,250, in 16 regions | 24.2 | 23.8 | 16.8 | 8.8 |
+
+That is worse than the 15.0 s above. News and early requests save tenths of a second, and the dearer
+pieces cost seconds. **At 10,000 workers the relays' event loops give way first**: the slowest is busy for the
+whole 18.5 s, most of it with pieces, while the slowest worker applies for 14.6 s and no NIC or link
+works for 2 s. More relays don't help, as each still takes in a whole copy and feeds two rows. The
+stores' loops come next, and lead in a smaller fleet or with more regions; but their costs are only
+taken to be a relay's. No real run checks a case in which loops are the limit.
+
+We have no new figures for 5,000 or 10,000 in one region: the whole study was given up after 17
+minutes, with one case still running, and only the cases above were run again.

@@ -30,8 +30,9 @@ were released. Nothing is known of those two, and the checker reports them as no
 
 ## 300 workers against 10
 
-The aim is that 300 take at most 1.5 times as long as 10. **They took 1.52 times as long: a narrow
-miss.** Resampling the versions gives 1.36 to 1.59 (95%), so this one run can't tell it from 1.5.
+The aim is that 300 take at most 1.5 times as long as 10. In this first run **they took 1.52 times as
+long: a narrow miss.** [The second](#again-with-290-joining-at-once) gave 1.46. Resampling the versions gives 1.36 to 1.59
+(95%), so this one run can't tell it from 1.5.
 
 **Set-up**, at e78d0cc, with `python -m benchmarks.machines` and seed 2033975714.
 
@@ -94,3 +95,52 @@ rationed more tightly since, which this run doesn't test.
 and -12%. It has 300 take 1.14 times as long as 10, so it understates what size costs.
 
 An earlier cluster, at f1ce72c, took 2.35 s with 10 workers and 2.68 s with 30, over 8 versions each.
+
+## Again, with 290 joining at once
+
+At e013f7c, with seed 1694447657: after news of commits, early requests, and spares that race. The same
+machines, limits and clients, and a version every 8.5 to 9.1 s. This time 10 workers ran first. Then
+290 empty ones were started within 4 s, and in the end their machines were destroyed.
+
+**300 took 1.46 times as long as 10** (3.14 s against 2.16 s, over both spells with 10). That meets the
+aim, but again too narrowly to be sure of: resampling gives 1.37 to 1.56. It is one run.
+
+| Workers | 10, before | The same 10, while 290 join | 300 | 10, after |
+|---|---|---|---|---|
+| Versions | 5 to 11 | 12 to 33 | 34 to 45 | 50 to 58 |
+| **Time-to-fleet**, median; worst | **2.18**; 2.52 s | **2.35**; 4.66 s | **3.14**; 5.85 s | **2.11**; 2.41 s |
+| Each worker, median; 99th percentile | 2.15; 2.52 s | 2.31; 4.59 s | 2.65; 3.24 s | 2.00; 2.41 s |
+| Median by rows from the relay | 2.15 | 2.31 | 2.43, 2.56, 2.64, 2.75 | 2.00 |
+| Copies from the busier relay, median; worst | 2.5; 2.5 | 2.5; **9.9** | 2.5; 3.2 | 2.5; 2.5 |
+| Copies over the link, in every version | 1.00 | 1.00 | 1.00 | 1.00 |
+| Requests over the link, each version | 93 to 95 | 89 to 94 | 92 to 94 | 94 to 97 |
+
+The 5.85 s was version 34, published just after the last joiners began to serve. The other eleven took
+at most 3.42 s, with 2.5 copies each. Left out are versions 2 to 4 (13.4, 5.0 and 2.8 s), when the first
+keyframe was still spreading or the limits had just been set, and 46 to 49, when the machines were
+destroyed: those took the 10 at most 2.67 s. Requests over the link don't grow with the fleet, but
+there are 20 more than in the first run; we didn't look for why.
+
+746,000 rollouts were answered and none was wrong, and all 5,095 whole buffers matched the trainer's.
+Workers refused rollouts until they had a version, and none after their first buffer was hashed.
+
+**Joining** took 164 s at the median, 96 s at best and 188 s at worst, where a keyframe takes a NIC
+30 s. All 290 took the weights from peers, and nothing more crossed the link. The 10 current workers
+were 0.2 s later than usual, but for one version.
+
+**A relay passed 4 copies in three of those 22 versions: a miss, and not fixed.** The 10 current
+workers drew their usual share, so the excess went to joiners.
+
+| Version | Copies | What was happening |
+|---|---|---|
+| 22 | 9.9, and 4.7 from the other relay | Version 21 had just been folded. This is the one that took 4.66 s. |
+| 32 and 33 | 4.7 and 5.9 | The last 71 joiners were fetching the deltas that bring them level. |
+
+The likely cause of the first, from the timing and the code alone: a new keyframe tells every joiner at
+the same moment to bring what it has level (`worker/joiner.py`), and each then wants ten old deltas.
+These count against the version in which they were sent, although they are copies of older ones.
+
+**The simulator** gives 2.4 s for 10 and 2.9 s for 300: off by +13 to +16%, and -6%. It has no joiners.
+
+A rehearsal on unfinished code (seed 3848350359) took 2.00 s with 4 workers and 2.41 s with 20. Its 16
+joiners took 85 to 103 s, and a relay sent 3.3 copies at worst.
