@@ -1,0 +1,1 @@
+"""Trainers and inference engines. Each needs an optional extra, and is imported only if used."""

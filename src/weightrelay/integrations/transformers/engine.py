@@ -1,0 +1,127 @@
+"""The event loop's side. It imports neither torch nor transformers, which take seconds.
+
+One thread does all that touches the model, a step at a time, so a load that has had its turn on
+that thread knows that nothing reads the old buffer any more.
+"""
+
+import asyncio
+import importlib.util
+from collections import deque
+from collections.abc import AsyncGenerator
+from concurrent.futures import ThreadPoolExecutor
+from typing import TYPE_CHECKING
+
+from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
+from weightrelay.integrations.transformers.choices import Choice, Prompt, Reply
+from weightrelay.integrations.transformers.options import EngineOptions, parse
+from weightrelay.io.tasks import cancel, in_thread, logger
+from weightrelay.worker.engine import Json, Load, Request, Setup
+
+if TYPE_CHECKING:
+    from weightrelay.integrations.transformers.batch import Batch
+    from weightrelay.integrations.transformers.policy import Policy
+
+
+class TransformersEngine:
+    maps_buffer = True
+
+    def __init__(self, setup: Setup) -> None:
+        if not all(map(importlib.util.find_spec, ("torch", "transformers"))):
+            raise BadConfig("this engine needs more: pip install 'weightrelay[transformers]'")
+        self._model_name = setup.model
+        self._options = setup.options_as(EngineOptions)
+        self._thread = ThreadPoolExecutor(1, "engine")
+        self._token: str | None = None
+        self._waiting: deque[Prompt] = deque()
+        self._inboxes: dict[Reply, asyncio.Queue[Json | Unavailable]] = {}
+        self._runner: asyncio.Task[None] | None = None
+        self.policy: Policy | None = None
+
+    async def load(self, load: Load) -> None:
+        await self._halt()
+        await in_thread(self._thread, self._bind, load)
+        self._token = load.token
+
+    async def holds(self, token: str) -> bool:
+        return token == self._token
+
+    async def close(self) -> None:
+        await self._halt()
+        await in_thread(None, self._thread.shutdown)
+        self.policy = None
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        asked, policy = parse(request), self._policy_for(request)
+        prompts_ids = await in_thread(self._thread, policy.tokenize, asked)
+        self._policy_for(request)  # A load may have begun meanwhile.
+        reply = Reply(self._model_name, asked, prompts_ids, policy.vocabulary)
+        inbox = self._inboxes[reply] = asyncio.Queue()
+        self._waiting.extend(reply.prompts)
+        if self._runner is None or self._runner.done():
+            self._runner = asyncio.create_task(self._run(policy.new_batch()))
+        try:
+            unfinished = len(reply.prompts) * asked.n
+            while unfinished:
+                if isinstance(chunk := await inbox.get(), Unavailable):
+                    raise chunk
+                unfinished -= chunk["choices"][0]["finish_reason"] is not None
+                yield chunk
+            yield reply.usage()
+        finally:
+            reply.is_wanted = False
+            del self._inboxes[reply]
+
+    def _policy_for(self, request: Request) -> "Policy":
+        if self.policy is None or request.token != self._token:
+            raise Unavailable("the engine does not hold that version")
+        return self.policy
+
+    async def _run(self, batch: "Batch") -> None:
+        """Prompts join between two tokens of the others, so none waits for a batch to finish."""
+        try:
+            while (prompt := self._next_prompt(len(batch))) or len(batch):
+                if prompt:
+                    self._deliver(await in_thread(self._thread, batch.join, prompt))
+                else:
+                    self._deliver(await in_thread(self._thread, batch.advance))
+        except Exception as error:  # Whatever torch raises, these clients must hear of it.
+            logger.exception("the model failed")
+            self._fail_all(f"the model failed: {error}")
+
+    def _next_prompt(self, running: int) -> Prompt | None:
+        while self._waiting and not self._waiting[0].reply.is_wanted:
+            self._waiting.popleft()
+        if self._waiting and (
+            not running or running + len(self._waiting[0].choices) <= self._options.max_batch
+        ):
+            return self._waiting.popleft()
+        return None
+
+    def _deliver(self, made: list[tuple[Choice, Json]]) -> None:
+        for choice, chunk in made:
+            if inbox := self._inboxes.get(choice.reply):
+                inbox.put_nowait(chunk)
+
+    def _fail_all(self, reason: str) -> None:
+        self._waiting.clear()
+        for inbox in self._inboxes.values():
+            inbox.put_nowait(Unavailable(reason))
+
+    async def _halt(self) -> None:
+        self._token = None
+        self._fail_all("the engine has let go of that version")
+        await cancel([self._runner] if self._runner else [])
+
+    def _bind(self, load: Load) -> None:
+        policy, self.policy = self.policy, None  # After a failure nothing points into a buffer.
+        try:
+            from weightrelay.integrations.transformers.policy import Policy
+
+            if policy is None or not policy.move_to(load):
+                policy = Policy(load, self._options)
+        except WeightRelayError:
+            raise
+        except Exception as error:
+            logger.exception("transformers can't load version %d", load.version)
+            raise BadConfig(f"transformers can't load version {load.version}: {error}") from None
+        self.policy = policy

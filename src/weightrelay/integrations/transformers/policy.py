@@ -1,0 +1,181 @@
+"""A model and its tokenizer, laid over a buffer.
+
+transformers builds the model round the buffer's own memory, and so decides on names, ties and what
+is missing just as it would for a checkpoint. The next version then only needs its pointers moved.
+"""
+
+import os
+from collections import Counter
+from pathlib import Path
+from typing import Any
+
+import torch
+import transformers
+from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
+
+from weightrelay.errors import BadConfig, BadWeights, Rejected
+from weightrelay.integrations.transformers.batch import Batch
+from weightrelay.integrations.transformers.choices import Vocabulary
+from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
+from weightrelay.io.tasks import core_count, logger
+from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.worker.engine import Load
+
+_DEFAULT_CONTEXT_TOKENS = 2048
+
+
+class Policy:
+    def __init__(self, load: Load, options: EngineOptions) -> None:
+        if options.threads or "OMP_NUM_THREADS" not in os.environ:
+            torch.set_num_threads(options.threads or core_count())
+        transformers.logging.disable_progress_bar()
+        folder, tensors = _find_folder(load, options), _view_tensors(load)
+        self._made_from = load.layout, _read_files(load.folder)
+        self._tokenizer = transformers.AutoTokenizer.from_pretrained(
+            folder, trust_remote_code=False
+        )
+        self.model = _build(folder, tensors, options.dtype)
+        self._places = _find_places(self.model, tensors)
+        if self._places is None:
+            logger.warning("transformers converts these weights, so each load may make a copy")
+        text = self.model.config.get_text_config()
+        self._size: int = text.vocab_size
+        self.vocabulary = Vocabulary(
+            lambda ids, skip: self._tokenizer.decode(ids, skip, clean_up_tokenization_spaces=False),
+            _eos_ids(folder, text, self._tokenizer),
+            getattr(text, "max_position_embeddings", _DEFAULT_CONTEXT_TOKENS),
+        )
+
+    def move_to(self, load: Load) -> bool:
+        """False unless that version differs from this one in its bits alone."""
+        if self._places is None or self._made_from != (load.layout, _read_files(load.folder)):
+            return False
+        tensors = _view_tensors(load)
+        for name, place in self._places:
+            place.data = tensors[name]
+        return True
+
+    def new_batch(self) -> Batch:
+        return Batch(self.model)
+
+    def tokenize(self, asked: Asked) -> list[list[int]]:
+        """Refuses here whatever would later fail the whole batch."""
+        try:
+            prompts = self._encode(asked)
+        except Exception as error:  # A chat template may raise anything.
+            raise Rejected(f"can't make a prompt of this: {error}") from None
+        limit = self.vocabulary.context_tokens
+        for ids in prompts:
+            if not 0 < len(ids) < limit:
+                raise Rejected(f"a prompt has {len(ids)} tokens: give it from 1 to {limit - 1}")
+            if max(0, *ids, *asked.logit_bias, *asked.stop_token_ids) >= self._size:
+                raise Rejected(f"this model's token ids are below {self._size}: check yours")
+        return prompts
+
+    def _encode(self, asked: Asked) -> list[list[int]]:
+        if not isinstance(asked, Chat):
+            encode, special = self._tokenizer.encode, asked.add_special_tokens
+            return [
+                encode(prompt, add_special_tokens=special) if isinstance(prompt, str) else prompt
+                for prompt in asked.prompts
+            ]
+        text = self._tokenizer.apply_chat_template(
+            [_as_text(message) for message in asked.messages],
+            chat_template=None,  # So a client can't name a template of its own among the rest.
+            tokenize=False,
+            add_generation_prompt=asked.add_generation_prompt and not asked.continue_final_message,
+            continue_final_message=asked.continue_final_message,
+            **asked.chat_template_kwargs,
+        )
+        return [self._tokenizer.encode(text, add_special_tokens=False)]
+
+
+def _find_folder(load: Load, options: EngineOptions) -> Path:
+    for folder in (load.folder, *([Path(options.model_dir)] if options.model_dir else [])):
+        if (folder / "config.json").is_file():
+            return folder
+    raise BadConfig(
+        f"version {load.version} carries no config.json: publish with files=, or set the engine's"
+        " model_dir"
+    )
+
+
+def _read_files(folder: Path) -> dict[str, bytes]:
+    return {path.name: path.read_bytes() for path in folder.iterdir() if path.name != WEIGHTS_FILE}
+
+
+def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
+    tensors, starts = {}, load.layout.starts_bytes
+    for tensor in load.layout.tensors:
+        if tensor.dtype.array_name is None:
+            raise BadWeights(f"torch has no {tensor.dtype.name}: convert tensor {tensor.name!r}")
+        dtype = getattr(torch, tensor.dtype.array_name)
+        data = load.data[starts[tensor.name] :][: tensor.size_bytes]
+        flat = torch.frombuffer(data, dtype=dtype) if data else torch.empty(0, dtype=dtype)
+        tensors[tensor.name] = flat.view(tensor.shape)
+    return tensors
+
+
+def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str | None) -> Any:
+    config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
+    model, report = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)].from_pretrained(
+        None,
+        config=config,
+        state_dict=dict(tensors),
+        # Not the configuration's, which a trainer with FP32 masters leaves at float32.
+        dtype=dtype or _commonest_dtype(tensors),
+        output_loading_info=True,
+        ignore_mismatched_sizes=True,  # They are in the report, with their names.
+    )
+    # Left to itself, transformers fills the gaps with random numbers and logs a warning.
+    for problem, names in (
+        ("lacks", report["missing_keys"]),
+        ("has no place in the model for", report["unexpected_keys"]),
+        ("has the wrong shape in", [name for name, *_ in report["mismatched_keys"]]),
+    ):
+        if names:
+            some = ", ".join(sorted(names)[:3]) + (", ..." if len(names) > 3 else "")
+            raise BadWeights(
+                f"the version {problem} {some}: publish what its config.json describes"
+            )
+    layers = {type(layer) for layer in transformers.DynamicCache(config=model.config).layers}
+    if not layers <= {DynamicLayer, DynamicSlidingWindowLayer}:
+        raise BadConfig(f"{config.model_type} keeps more than keys and values: use another engine")
+    return model.eval().requires_grad_(False)
+
+
+def _commonest_dtype(tensors: dict[str, torch.Tensor]) -> torch.dtype:
+    sizes = Counter[torch.dtype]()
+    for tensor in tensors.values():
+        sizes[tensor.dtype] += tensor.numel() * tensor.is_floating_point()
+    return sizes.most_common(1)[0][0]
+
+
+def _find_places(
+    model: Any, tensors: dict[str, torch.Tensor]
+) -> list[tuple[str, torch.Tensor]] | None:
+    """Which of the version's tensors each of the model's is, unless any was converted or unused."""
+
+    def identity(tensor: torch.Tensor) -> object:
+        return tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()
+
+    names = {identity(tensor): name for name, tensor in tensors.items()}
+    held = model.state_dict(keep_vars=True).values()
+    if {identity(place) for place in held} != names.keys():
+        return None
+    return [(names[identity(place)], place) for place in held]
+
+
+def _eos_ids(folder: Path, config: Any, tokenizer: Any) -> frozenset[int]:
+    if (folder / "generation_config.json").is_file():
+        config = transformers.GenerationConfig.from_pretrained(folder)
+    named = getattr(config, "eos_token_id", None)
+    ids = [*(named if isinstance(named, list) else [named]), tokenizer.eos_token_id]
+    return frozenset(id_ for id_ in ids if id_ is not None)
+
+
+def _as_text(message: dict[str, Any]) -> dict[str, Any]:
+    """OpenAI allows a list of parts where templates expect a string."""
+    if isinstance(parts := message.get("content"), list):
+        return message | {"content": "\n".join(part["text"] for part in parts)}
+    return message

@@ -1,0 +1,57 @@
+"""From one row of logits to a token."""
+
+import math
+
+import torch
+
+from weightrelay.integrations.transformers.choices import Choice, Token
+from weightrelay.integrations.transformers.options import Asked
+
+_LOWEST_LOGPROB = -9999.0  # JSON has no infinity.
+_GREEDY_BELOW = 1e-5
+
+
+def sample(logits: torch.Tensor, choice: Choice) -> tuple[Token, list[Token]]:
+    """Also the likeliest tokens. Logprobs are the model's own, before any option, as in vLLM."""
+    asked, logprobs = choice.reply.asked, logits.log_softmax(-1)
+    scores = _adjust(logits, choice)
+    if asked.temperature < _GREEDY_BELOW:
+        picked = int(scores.argmax())
+    else:
+        reached = _truncate((scores / asked.temperature).softmax(-1), asked).double().cumsum(0)
+        draw = choice.random.random() * float(reached[-1])
+        picked = int(torch.searchsorted(reached, draw, right=True))
+    if math.isnan(logprobs[0]):
+        raise ArithmeticError("its logits are not numbers")
+    likeliest = logprobs.topk(asked.top_count).indices.tolist() if asked.top_count else []
+    token, *others = (
+        Token(id_, max(float(logprobs[id_]), _LOWEST_LOGPROB)) for id_ in (picked, *likeliest)
+    )
+    return token, others
+
+
+def _adjust(logits: torch.Tensor, choice: Choice) -> torch.Tensor:
+    asked, scores = choice.reply.asked, logits.clone()
+    if asked.logit_bias:
+        scores[list(asked.logit_bias)] += torch.tensor(list(asked.logit_bias.values()))
+    if (penalty := asked.repetition_penalty) != 1:
+        seen = list({*choice.prompt_ids, *choice.ids})
+        scores[seen] = torch.where(scores[seen] > 0, scores[seen] / penalty, scores[seen] * penalty)
+    if choice.ids and (asked.frequency_penalty or asked.presence_penalty):
+        ids, counts = torch.tensor(choice.ids).unique(return_counts=True)
+        scores[ids] -= asked.frequency_penalty * counts + asked.presence_penalty
+    if len(choice.ids) < asked.min_tokens:
+        scores[list(choice.reply.stop_ids)] = torch.finfo(scores.dtype).min
+    return scores
+
+
+def _truncate(chances: torch.Tensor, asked: Asked) -> torch.Tensor:
+    """Leaves the unlikely no chance. What remains needn't add up to one."""
+    if asked.min_p:
+        chances[chances < asked.min_p * chances.max()] = 0
+    if 0 < asked.top_k < len(chances):
+        chances[chances < chances.topk(asked.top_k).values[-1]] = 0
+    if asked.top_p < 1:
+        ranked, order = chances.sort(descending=True)
+        chances[order[ranked.cumsum(0) - ranked >= asked.top_p * ranked.sum()]] = 0
+    return chances

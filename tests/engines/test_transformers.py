@@ -1,0 +1,327 @@
+"""The transformers engine, against models that transformers loads afresh from disk."""
+
+import asyncio
+import json
+import math
+import shutil
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import pytest
+import torch
+import transformers
+from safetensors.torch import load_file, save_file
+
+from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
+from tests.engines.models import EOS, MAX_LENGTH, VOCABULARY, greedy, save, tiny_model
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations.transformers import make_engine
+from weightrelay.worker.engine import Json, Load, Setup
+
+PROMPT = [5 + 7 * at % 90 for at in range(40)]
+K_PROJ = "model.layers.1.self_attn.k_proj.weight"
+
+Start = Callable[..., Driver]
+
+
+def subject_of(
+    first: Path, second: Path, incomplete: Path | None = None, **options: object
+) -> Subject:
+    setup = Setup("worker", MODEL, {"threads": 1} | options, first)
+    return Subject(lambda: make_engine(setup), (first, second), greedy, incomplete=incomplete)
+
+
+def edited(source: Path, folder: Path, edit: Callable[[dict[str, Any]], object]) -> Path:
+    tensors = load_file(source / "model.safetensors")
+    edit(tensors)
+    save_file(tensors, shutil.copytree(source, folder) / "model.safetensors", {"format": "pt"})
+    return folder
+
+
+class TestTransformers(Contract):
+    @pytest.fixture(scope="class")
+    @classmethod
+    def subject(cls, tmp_path_factory: pytest.TempPathFactory) -> Subject:
+        """In 32 bits, where the batch that a row is in can't tip its greedy choice."""
+        root = tmp_path_factory.mktemp("models")
+        first, second = (save(tiny_model(seed).float(), root / str(seed)) for seed in range(2))
+        return subject_of(first, second, edited(first, root / "less", lambda t: t.pop(K_PROJ)))
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    return save(
+        tiny_model(1, "llama", tie_word_embeddings=True).float(), tmp_path_factory.mktemp("m")
+    )
+
+
+@pytest.fixture
+def start(model: Path, tmp_path: Path) -> Iterator[Start]:
+    drivers: list[Driver] = []
+    with asyncio.Runner() as runner:
+
+        def start_one(**options: Any) -> Driver:
+            drivers.append(Driver(subject_of(model, model, **options), runner, tmp_path / "shm"))
+            return drivers[-1]
+
+        yield start_one
+        for driver in drivers:
+            driver.run(driver.engine.close())
+
+
+def model_in(driver: Driver) -> Any:
+    assert isinstance(driver.engine, make_engine) and driver.engine.policy is not None
+    return driver.engine.policy.model
+
+
+def text(chunks: list[Json], index: int = 0) -> str:
+    return "".join(choice["text"] for choice in choices(chunks, index))
+
+
+def logprobs(chunks: list[Json]) -> list[float]:
+    return [p for choice in choices(chunks) for p in choice["logprobs"]["token_logprobs"]]
+
+
+def fresh_answer(folder: Path, count: int, **options: object) -> tuple[list[int], list[float]]:
+    fresh = transformers.AutoModelForCausalLM.from_pretrained(folder)
+    made = fresh.generate(
+        torch.tensor([PROMPT]),
+        max_new_tokens=count,
+        do_sample=False,
+        eos_token_id=VOCABULARY,
+        output_logits=True,
+        return_dict_in_generate=True,
+        **options,
+    )
+    tokens = made.sequences[0, len(PROMPT) :].tolist()
+    return tokens, [
+        float(row[0].log_softmax(-1)[t]) for row, t in zip(made.logits, tokens, strict=True)
+    ]
+
+
+def lies_in(load: Load, tensor: Any) -> bool:
+    return bool(
+        0 <= tensor.data_ptr() - np.frombuffer(load.data, np.uint8).ctypes.data < len(load.data)
+    )
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        {"kind": "llama", "tie_word_embeddings": True},
+        {"kind": "qwen3", "tie_word_embeddings": False},
+        {"kind": "mistral", "sliding_window": 4096},
+    ],
+    ids=lambda config: config["kind"],
+)
+def test_after_each_swap_it_is_a_fresh_model_that_lies_in_the_buffer(
+    start: Start, tmp_path: Path, config: Json
+) -> None:
+    driver = start()
+    for seed in range(3):
+        version = save(tiny_model(seed, **config), tmp_path / str(seed))
+        load = driver.load(version)
+        assert all(lies_in(load, tensor) for tensor in model_in(driver).state_dict().values())
+        chunks = driver.ask(load, prompt=PROMPT, logprobs=0)
+        assert (ids(chunks), logprobs(chunks)) == fresh_answer(version, 8)
+        load.data[:] = b"\xff" * len(load.data)  # Whatever still reads it gets NaNs.
+
+
+def test_experts_that_transformers_joins_are_swapped_too(start: Start, tmp_path: Path) -> None:
+    driver = start()
+    for seed in range(2):
+        version = save(tiny_model(seed, "mixtral", num_local_experts=2), tmp_path / str(seed))
+        chunks = driver.ask(driver.load(version), prompt=PROMPT, logprobs=0)
+        assert (ids(chunks), logprobs(chunks)) == fresh_answer(version, 8)
+
+
+def test_a_head_that_parts_from_its_tied_embedding_is_not_ignored(
+    start: Start, model: Path, tmp_path: Path
+) -> None:
+    driver, embedding = start(), load_file(model / "model.safetensors")["model.embed_tokens.weight"]
+    answers = []
+    for name, head in {"same": embedding, "other": embedding.flip(0)}.items():
+        version = edited(model, tmp_path / name, lambda t: t.update({"lm_head.weight": head}))  # noqa: B023
+        answers.append(ids(driver.ask(driver.load(version), prompt=PROMPT, max_tokens=1))[0])
+    assert answers[1] == VOCABULARY - 1 - answers[0]
+
+
+@pytest.mark.parametrize(
+    ("edit", "complaint"),
+    [
+        (lambda t: t.pop(K_PROJ), f"lacks {K_PROJ}"),
+        (lambda t: t.pop("model.embed_tokens.weight"), "lacks"),
+        (lambda t: t.update({K_PROJ: torch.zeros(3, 3)}), f"wrong shape in {K_PROJ}"),
+        (lambda t: t.update({"model.layers.2.mlp.up_proj.weight": torch.zeros(3)}), "no place"),
+    ],
+)
+def test_weights_that_do_not_fit_are_named(
+    start: Start, model: Path, tmp_path: Path, edit: Any, complaint: str
+) -> None:
+    with pytest.raises(BadWeights, match=complaint):
+        start().load(edited(model, tmp_path / "unfit", edit))
+
+
+def test_files_come_from_the_version_or_else_from_model_dir(
+    start: Start, model: Path, tmp_path: Path
+) -> None:
+    (bare := tmp_path / "bare").mkdir()
+    shutil.copy(model / "model.safetensors", bare)
+    with pytest.raises(BadConfig, match="files="):
+        start().load(bare)
+    driver, chat = start(model_dir=str(model)), [{"role": "user", "content": "hi"}]
+    changed = shutil.copytree(model, tmp_path / "changed")
+    (changed / "chat_template.jinja").write_text("{{ messages[0].content }}")
+    for version, length in ((bare, len("user: hi\nassistant:")), (model, 19), (changed, 2)):
+        chunks = driver.ask(driver.load(version), "chat/completions", messages=chat)
+        assert chunks[-1]["usage"]["prompt_tokens"] == length
+
+
+def test_a_configuration_that_says_float32_makes_no_copy(start: Start, tmp_path: Path) -> None:
+    version = save(tiny_model(1), tmp_path / "cast")
+    config = json.loads((version / "config.json").read_text()) | {"dtype": "float32"}
+    (version / "config.json").write_text(json.dumps(config))
+    load = (driver := start()).load(version)
+    assert all(lies_in(load, tensor) for tensor in model_in(driver).parameters())
+
+
+@pytest.mark.parametrize("config", [{}, {"kind": "mistral", "sliding_window": 8}])
+def test_requests_join_and_leave_a_running_batch(
+    start: Start, tmp_path: Path, config: Json
+) -> None:
+    version, driver = save(tiny_model(1, **config).float(), tmp_path / "m"), start(max_batch=5)
+    load, widths = driver.load(version), []
+    model_in(driver).register_forward_pre_hook(lambda _, given: widths.append(len(given[0])))
+    asked = [(PROMPT[:3], 30), (PROMPT, 5), (PROMPT[7:20], 12), (PROMPT[:1], 1), (PROMPT[9:], 9)]
+
+    async def ask_all() -> list[list[Json]]:
+        requests = [driver.request(load, prompt=p, max_tokens=count, n=2) for p, count in asked]
+        return await asyncio.gather(*map(driver.collect, requests))
+
+    for (prompt, count), chunks in zip(asked, driver.run(ask_all()), strict=True):
+        assert ids(chunks, 0) == ids(chunks, 1) == greedy(version, prompt, count)
+    assert max(widths) == 4
+
+
+def test_the_loop_runs_while_the_model_does_and_a_load_waits_for_it(
+    start: Start, model: Path
+) -> None:
+    driver, entered, leave = start(), threading.Event(), threading.Event()
+    load, following = driver.load(model), driver.offer(model)
+
+    def linger(*_: object) -> None:
+        entered.set()
+        leave.wait(60)
+
+    model_in(driver).register_forward_pre_hook(linger)
+
+    async def swap_in_mid_step() -> None:
+        asking = asyncio.ensure_future(driver.collect(driver.request(load)))
+        await asyncio.to_thread(entered.wait, 60)
+        asking.cancel()
+        await asyncio.wait([asking])
+        loading = asyncio.ensure_future(driver.engine.load(following))
+        await asyncio.wait([loading], timeout=0.3)
+        assert not loading.done() and all(lies_in(load, p) for p in model_in(driver).parameters())
+        leave.set()
+        await loading
+
+    driver.run(swap_in_mid_step())
+    driver.assert_serves(following, model)
+
+
+def test_weights_that_give_no_numbers_fail_the_request(
+    start: Start, model: Path, tmp_path: Path
+) -> None:
+    driver = start()
+    load = driver.load(
+        edited(model, tmp_path / "nan", lambda t: t["model.norm.weight"].fill_(math.nan))
+    )
+    for temperature in (0, 1):
+        with pytest.raises(Unavailable, match="not numbers"):
+            driver.ask(load, temperature=temperature)
+    driver.assert_serves(driver.load(model), model)
+
+
+@pytest.mark.parametrize(
+    "options", [{}, {"temperature": 0.5}, {"top_k": 3}, {"top_p": 0.3}, {"min_p": 0.3}], ids=str
+)
+def test_tokens_are_drawn_as_transformers_would(start: Start, model: Path, options: Json) -> None:
+    fresh = transformers.AutoModelForCausalLM.from_pretrained(model)
+    reference = fresh.generate(
+        torch.tensor([PROMPT]),
+        **{"top_k": None} | options,
+        do_sample=True,
+        max_new_tokens=1,
+        output_scores=True,
+        return_dict_in_generate=True,
+    )
+    chances = reference.scores[0][0].softmax(-1).tolist()
+    driver = start()
+    load, drawn = driver.load(model), Counter[int]()
+    for seed in range(4):
+        asked: Json = {"temperature": 1, "n": 128, "max_tokens": 1, "seed": seed} | options
+        chunks = driver.ask(load, prompt=[PROMPT] * 8, **asked)
+        drawn.update(chunk["choices"][0]["token_ids"][0] for chunk in chunks[:-1])
+    for token, chance in enumerate(chances):
+        due = chance * 4096
+        assert abs(drawn[token] - due) <= 5 * math.sqrt(due) + 3 * (chance > 0), token
+
+
+def test_a_seed_repeats_its_choices_and_they_differ(start: Start, model: Path) -> None:
+    load = (driver := start()).load(model)
+    one, again, other = (driver.ask(load, temperature=1, n=2, seed=seed) for seed in (1, 1, 2))
+    assert [ids(one, 0), ids(one, 1)] == [ids(again, 0), ids(again, 1)]
+    assert ids(one, 1) != ids(one, 0) != ids(other, 0)
+
+
+def test_penalties_steer_the_tokens_and_not_their_logprobs(start: Start, model: Path) -> None:
+    load = (driver := start()).load(model)
+    chunks = driver.ask(load, prompt=PROMPT, repetition_penalty=3.0, logprobs=0)
+    tokens, expected = fresh_answer(model, 8, repetition_penalty=3.0)
+    assert ids(chunks) == tokens and logprobs(chunks) == pytest.approx(expected, abs=1e-4)
+    biased: Json = {"logit_bias": {"7": 100, "8": 100}, "max_tokens": 40}
+    counts = Counter(ids(driver.ask(load, frequency_penalty=2, **biased)))
+    assert counts.keys() == {7, 8} and min(counts.values()) > 15
+
+
+def test_each_way_to_stop(start: Start, model: Path) -> None:
+    load = (driver := start()).load(model)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(model)
+    sampled: Json = {"temperature": 2, "seed": 1, "max_tokens": 300, "logit_bias": {str(EOS): -100}}
+    whole = driver.ask(load, **sampled)
+    assert text(whole) == tokenizer.decode(ids(whole))
+    assert any(ord(character) > 127 and character != "\ufffd" for character in text(whole))
+
+    stop = text(whole)[50:55]
+    cut = driver.ask(load, stop=["never", stop], **sampled)
+    assert text(cut) == text(whole).partition(stop)[0]
+    assert choices(cut)[-1]["finish_reason"] == "stop"
+    assert text(driver.ask(load, stop=stop + "never", **sampled)) == text(whole)
+    assert ids(driver.ask(load, stop_token_ids=ids(whole)[:1], **sampled)) == ids(whole)[:1]
+
+    ended = driver.ask(load, ignore_eos=False, logit_bias={str(EOS): 100}, min_tokens=3)
+    assert (ids(ended)[3:], choices(ended)[-1]["finish_reason"]) == ([EOS], "stop")
+    assert len(ids(driver.ask(load, prompt=[1] * (MAX_LENGTH - 2)))) == 2
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"prompt": [VOCABULARY]},
+        {"prompt": ""},
+        {"prompt": [1] * MAX_LENGTH},
+        {"prompt": [1, "a"]},
+        {"logit_bias": {str(VOCABULARY): 1}},
+        {"response_format": {"type": "json_object"}},
+    ],
+    ids=lambda options: str(options)[:30],
+)
+def test_what_it_cannot_do_is_rejected(start: Start, model: Path, options: Json) -> None:
+    load = (driver := start()).load(model)
+    with pytest.raises(Rejected):
+        driver.ask(load, **options)
