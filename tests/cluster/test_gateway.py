@@ -1,0 +1,328 @@
+"""The gateway, through the official client, on real clusters."""
+
+import asyncio
+import json
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from typing import Any
+
+import openai
+import pytest
+
+import weightrelay
+from tests.cluster.kit import Trainer, flip_byte, http, openai_options
+from tests.faults.engine import FRAIL
+from tests.faults.reference import text_of
+from tests.waiting import wait_until
+from weightrelay import segments
+from weightrelay.config import EngineSettings, Settings
+from weightrelay.local.launcher import LocalCluster
+
+# The client warns of the completions route, which every engine has and RL depends on.
+pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+
+WORKER = "us-worker-1"
+ENDLESS: dict[str, Any] = {"max_tokens": 16_000, "token_interval_s": 0.02}
+HI: list[Any] = [{"role": "user", "content": "hi"}]
+
+
+class Lab:
+    def __init__(self, local: LocalCluster) -> None:
+        self.local = local
+        self.trainer = Trainer(local, size_bytes=1_000_000)
+        self.client = openai.OpenAI(**openai_options(local, WORKER), max_retries=0, timeout=60)
+        self.folder = local.data_dir(WORKER)
+        self.hashes: dict[int, str] = {}
+
+    def publish(self) -> int:
+        version = self.trainer.publish()
+        self.hashes[version.number] = version.hash
+        return version.number
+
+    def advance(self) -> int:
+        self.local.wait_for_version(version := self.publish())
+        return version
+
+    def ask(self, stream: bool = False, **options: object) -> Any:
+        options = {"return_token_ids": True} | options
+        return self.client.completions.create(
+            model="policy", prompt="hi", stream=stream, extra_body=options
+        )
+
+    def assert_sound(self, parts: list[Any], prompt: str = "hi") -> int:
+        """Of one reply's chunks, or the reply. Gives its version."""
+        [(version, hash)] = {(part.weights_version, part.weights_hash) for part in parts}
+        assert hash == self.hashes[version]
+        ids = [i for part in parts for c in part.choices[:1] for i in getattr(c, "token_ids", [])]
+        assert ids == self.trainer.expected_tokens(version, prompt, len(ids))
+        return int(version)
+
+    def status(self) -> dict[str, Any]:
+        return self.local.status(WORKER)
+
+    def wait_for_refusal(self, words: str) -> None:
+        wait_until(lambda: words in (self.status()["reason"] or ""), f"a refusal: {words}")
+        assert self.status()["state"] == "stale"
+        assert http(self.local, WORKER, "/readyz").status == 503
+        with pytest.raises(openai.InternalServerError) as refusal:
+            self.ask()
+        assert (refusal.value.status_code, refusal.value.code) == (503, "stale")
+        assert refusal.value.response.headers["Retry-After"]
+        assert words in refusal.value.message
+
+    def wait_for_engine(self, what: str, value: int) -> None:
+        wait_until(lambda: (self.folder / what).read_text() == str(value), f"{what}: {value}")
+
+    @contextmanager
+    def fault(self, name: str) -> Iterator[None]:
+        (self.folder / name).touch()
+        try:
+            yield
+        finally:
+            (self.folder / name).unlink()
+
+    def rot(self) -> None:
+        with weightrelay.attach(self.local.config_path, WORKER).pin() as weights:
+            path = weights.path
+        flip_byte(path, path.stat().st_size - 9)
+
+
+@contextmanager
+def running(
+    folders: pytest.TempPathFactory, engine: EngineSettings, drain_s: float = 1.0
+) -> Iterator[Lab]:
+    settings = Settings(cutoff_s=3.0, drain_s=drain_s, scrub_pause_s=0.5)
+    with LocalCluster(folders.mktemp("cluster"), 1, 1, settings, engine=engine) as local:
+        lab = Lab(local)
+        with lab.trainer.publisher, lab.client:
+            lab.advance()
+            yield lab
+        assert "Traceback" not in local.log_path(WORKER).read_text()
+
+
+def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) -> None:
+    with running(tmp_path_factory, EngineSettings("standin", wait_s=3)) as lab:
+        for check in (_completions, _chat, _models, _errors, _other_routes, _minimum_version):
+            check(lab)
+
+
+def _completions(lab: Lab) -> None:
+    raw = lab.client.completions.with_raw_response.create(
+        model="policy", prompt="hi", max_tokens=5, n=2, extra_body={"return_token_ids": True}
+    )
+    assert (raw.headers["X-Weights-Version"], raw.headers["X-Weights-Hash"]) == ("1", lab.hashes[1])
+    reply = openai.types.Completion.model_validate_json(raw.text)
+    assert lab.assert_sound([reply]) == 1
+    text = text_of(lab.trainer.expected_tokens(1, "hi", 5))
+    assert [(c.text, c.finish_reason) for c in reply.choices] == [(text, "length")] * 2
+    assert reply.usage and reply.usage.completion_tokens == 10
+
+    stream = lab.ask(stream=True, max_tokens=5)
+    assert stream.response.headers["X-Weights-Hash"] == lab.hashes[1]
+    chunks = list(stream)
+    assert lab.assert_sound(chunks) == 1
+    assert "".join(chunk.choices[0].text for chunk in chunks) == text
+
+
+def _chat(lab: Lab) -> None:
+    create = lab.client.chat.completions.create
+    text = text_of(lab.trainer.expected_tokens(1, "user: hi\nassistant:", 4))
+    reply = create(model="policy", messages=HI, max_completion_tokens=4)
+    openai.types.chat.ChatCompletion.model_validate(reply.to_dict())
+    assert (reply.choices[0].message.role, reply.choices[0].message.content) == ("assistant", text)
+    assert lab.assert_sound([reply]) == 1
+
+    options: Any = {"max_tokens": 4, "stream_options": {"include_usage": True}}
+    *chunks, last = create(model="policy", messages=HI, stream=True, **options)
+    assert "".join(chunk.choices[0].delta.content for chunk in chunks) == text
+    assert last.usage.completion_tokens == 4
+    assert lab.assert_sound([*chunks, last]) == 1
+
+
+def _models(lab: Lab) -> None:
+    [model] = lab.client.models.list()
+    assert (model.id, model.to_dict()["weights_version"]) == ("policy", 1)
+    assert lab.client.models.retrieve("policy") == model
+
+
+def _errors(lab: Lab) -> None:
+    stranger = lab.client.with_options(api_key="guess")
+    cases: list[tuple[Callable[[], object], int, str]] = [
+        (lambda: stranger.completions.create(model="policy", prompt="hi"), 401, "invalid_api_key"),
+        (stranger.models.list, 401, "invalid_api_key"),
+        (lambda: lab.ask(model="other"), 404, "missing"),
+        (lambda: lab.ask(max_tokens=-1), 400, "rejected"),
+        (lambda: lab.ask(stream=True, max_tokens=-1), 400, "rejected"),
+        (lambda: lab.ask(n=10**9), 400, "rejected"),
+        (lambda: lab.ask(min_weights_version="new"), 400, "rejected"),
+    ]
+    for call, status, code in cases:
+        with pytest.raises(openai.APIStatusError) as error:
+            call()
+        assert (error.value.status_code, error.value.code) == (status, code)
+        assert error.value.type == "invalid_request_error"
+    for body in (b"", b"[]", b"\xff", b"[" * 100_000, b'{"a":' * 100_000, b'{"prompt": "\\ud800"}'):
+        assert http(lab.local, WORKER, "/v1/completions", body).json["error"]["code"] == "rejected"
+
+
+def _other_routes(lab: Lab) -> None:
+    for path in (
+        *("/update_weights", "/pause", "/rollout", "/v1/embeddings", "/v1/load_lora_adapter"),
+        *("/v1/../pause", "/v1/completions/../../pause", "/v1/completions/%2e%2e/%2e%2e/pause"),
+        *("/v1/completions%2f..%2fpause", "//v1/completions", "/v1/completions;/pause"),
+    ):
+        assert http(lab.local, WORKER, path, json.dumps({"prompt": "hi"}).encode()).status == 404
+
+
+def _minimum_version(lab: Lab) -> None:
+    with pytest.raises(openai.InternalServerError, match="for version 2, and has 1"):
+        lab.client.with_options(default_headers={"X-Min-Weights-Version": "2"}).completions.create(
+            model="policy", prompt="hi"
+        )
+    for _ in range(2):
+        version = lab.publish()
+        assert lab.assert_sound([lab.ask(min_weights_version=version)]) == version
+
+
+def test_a_swap_drains_to_a_deadline_while_new_requests_wait(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with (
+        running(tmp_path_factory, EngineSettings(FRAIL), drain_s=5) as lab,
+        ThreadPoolExecutor() as pool,
+    ):
+        whole, streamed = pool.submit(lab.ask, **ENDLESS), lab.ask(stream=True, n=2, **ENDLESS)
+        short = pool.submit(lab.ask, max_tokens=4, token_interval_s=1)
+        lab.wait_for_engine("running", 3)
+        with lab.fault("hang-load"):
+            lab.publish()
+            chunks = list(streamed)
+            lab.wait_for_engine("loading", 2)
+            waiting = pool.submit(lab.ask)
+            status = lab.status()
+            assert (status["state"], status["version"], status["buffer_version"]) == (
+                "serving",
+                1,
+                2,
+            )
+        assert lab.assert_sound([waiting.result()]) == 2
+        assert lab.assert_sound(chunks) == lab.assert_sound([whole.result()]) == 1
+        assert [choice.finish_reason for choice in chunks[-1].choices] == ["abort"] * 2
+        assert whole.result().choices[0].finish_reason == "abort"
+        assert (
+            whole.result().usage.completion_tokens == len(whole.result().choices[0].token_ids) > 0
+        )
+        assert short.result().choices[0].finish_reason == "length"
+
+
+@pytest.mark.parametrize("by_ids", [True, False])
+def test_a_rollout_longer_than_a_step_finishes_as_segments(
+    tmp_path_factory: pytest.TempPathFactory, by_ids: bool
+) -> None:
+    async def roll_out(lab: Lab) -> list[segments.Rollout]:
+        options: Any = {"model": "policy", "max_tokens": 150, "token_interval_s": 0.03}
+        options["return_token_ids"] = by_ids
+        async with openai.AsyncOpenAI(**openai_options(lab.local, WORKER, is_async=True)) as client:
+            calls = [segments.complete(client, prompt="hi", **options)]
+            calls += [segments.chat(client, messages=HI, **options)] if by_ids else []
+            both = asyncio.gather(*calls)
+            while not both.done():
+                await asyncio.to_thread(lab.advance)
+            return await both
+
+    with running(tmp_path_factory, EngineSettings("standin"), drain_s=0.1) as lab:
+        rollouts = asyncio.run(roll_out(lab))
+    for rollout, prompt in zip(rollouts, ["hi", "user: hi\nassistant:"], strict=False):
+        versions = [segment.version for segment in rollout.segments]
+        assert len(versions) > 1 and versions == sorted(set(versions))
+        assert (rollout.finish_reason, len(rollout.text.split())) == ("length", 150)
+        assert len(rollout.token_ids) == (150 if by_ids else 0)
+        for segment in rollout.segments:
+            right = lab.trainer.expected_tokens(segment.version, prompt, len(segment.text.split()))
+            assert (segment.text, segment.hash) == (text_of(right), lab.hashes[segment.version])
+            prompt += segment.text
+
+
+def test_a_failing_engine_is_not_ready_until_it_has_loaded_again(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL, load_timeout_s=2)) as lab:
+        for fault, words in [("fail-load", "out of memory"), ("hang-load", "more than 2 s")]:
+            with lab.fault(fault):
+                version = lab.publish()
+                lab.wait_for_refusal(words)
+                assert lab.status()["version"] == version - 1
+            lab.local.wait_for_version(version)
+            assert lab.assert_sound([lab.ask()]) == version
+
+        stream = lab.ask(stream=True, **ENDLESS)
+        with lab.fault("fail-load"):
+            (lab.folder / "restart").touch()
+            chunks = list(stream)
+            lab.wait_for_refusal("out of memory")
+        assert (lab.assert_sound(chunks), chunks[-1].choices[0].finish_reason) == (version, "abort")
+        lab.local.wait_for_version(version)
+
+        stream = lab.ask(stream=True, **ENDLESS)
+        with lab.fault("freeze"):
+            assert list(stream)[-1].choices[0].finish_reason == "abort"
+            lab.wait_for_refusal("the engine")
+        lab.local.wait_for_version(version)
+        assert lab.assert_sound([lab.ask()]) == version
+
+
+def test_a_long_load_keeps_its_buffer_and_then_skips_versions(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=60), drain_s=2) as lab:
+        with lab.fault("hang-load"):
+            lab.publish()
+            lab.wait_for_engine("loading", 2)
+            lab.publish()
+            wait_until(lambda: lab.status()["buffer_version"] == 3)
+            for _ in range(2):
+                lab.publish()
+            # Its buffers are only 2 behind, but they are not what it serves.
+            lab.wait_for_refusal("4 versions behind")
+            for _ in range(2):  # for longer than any other pin would hold a buffer
+                head = lab.publish()
+            assert lab.status()["buffer_version"] == 3
+        lab.local.wait_for_version(head)
+        assert lab.assert_sound([lab.ask()]) == head
+
+
+@pytest.mark.parametrize("kind", ["standin", FRAIL])
+def test_rot_in_the_engines_buffer_voids_its_rollouts_and_is_mended(
+    tmp_path_factory: pytest.TempPathFactory, kind: str
+) -> None:
+    with running(tmp_path_factory, EngineSettings(kind)) as lab:
+        stream = lab.ask(stream=True, **ENDLESS)
+        lab.rot()
+        with pytest.raises(openai.APIError, match="damaged"):
+            list(stream)
+        lab.local.wait_for_version(1)
+        assert lab.assert_sound([lab.ask(max_tokens=500)]) == 1
+        assert lab.local.log_path(WORKER).read_text().count("the engine has version 1") == 2
+
+
+def test_clients_that_hang_up_or_never_read_hold_nothing(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL, max_requests=2)) as lab:
+        streams = [lab.ask(stream=True, **ENDLESS) for _ in range(2)]
+        with pytest.raises(openai.InternalServerError, match="2 requests are here"):
+            lab.ask()
+        for stream in streams:
+            stream.close()
+        lab.wait_for_engine("running", 0)
+
+        with pytest.raises(openai.APITimeoutError):
+            lab.client.completions.create(
+                model="policy", prompt="", extra_body=ENDLESS, timeout=0.5
+            )
+        lab.wait_for_engine("running", 0)
+
+        unread = lab.ask(stream=True, max_tokens=16_000, n=128)  # far more than sockets hold
+        assert lab.assert_sound([lab.ask(min_weights_version=lab.publish())]) == 2
+        assert list(unread)[-1].choices[0].finish_reason == "abort"

@@ -1,0 +1,70 @@
+"""An engine that takes a copy, as a server does, and fails when files in its folder say so."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncGenerator
+from dataclasses import replace
+
+from weightrelay.errors import Unavailable
+from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.standin_engine import StandinEngine
+
+FRAIL = "tests.faults.engine:FrailEngine"
+
+
+class FrailEngine(StandinEngine):
+    """`fail-load` and `hang-load` do so half way. `restart` makes it forget its weights, once, and
+    `freeze` stops its answers. It says what it does in `loading` and `running`."""
+
+    maps_buffer = False
+
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
+        self._folder = setup.data_dir
+        self._running = 0
+        self._count(0)
+
+    async def load(self, load: Load) -> None:
+        assert not self._running
+        self._load = None
+        self._say("loading", load.version)
+        half = len(load.data) // 2
+        first_half = bytes(load.data[:half])
+        if (self._folder / "fail-load").exists():
+            raise RuntimeError("out of memory")
+        await self._while("hang-load")
+        await self._while("freeze")
+        self._load = replace(load, data=memoryview(first_half + load.data[half:]))
+
+    async def holds(self, token: str) -> bool:
+        await self._suffer()
+        return await super().holds(token)
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        self._count(1)
+        try:
+            await self._suffer()
+            async for chunk in super().generate(request):
+                if not await self.holds(request.token):
+                    raise Unavailable("connection reset")
+                yield chunk
+        finally:
+            self._count(-1)
+
+    async def _suffer(self) -> None:
+        await self._while("freeze")
+        if (self._folder / "restart").exists():
+            (self._folder / "restart").unlink()
+            self._load = None
+
+    async def _while(self, name: str) -> None:
+        while (self._folder / name).exists():
+            await asyncio.sleep(0.01)
+
+    def _count(self, change: int) -> None:
+        self._running += change
+        self._say("running", self._running)
+
+    def _say(self, name: str, number: int) -> None:
+        with contextlib.suppress(OSError):  # The disk may be full.
+            (self._folder / name).write_text(str(number))

@@ -1,0 +1,61 @@
+"""What is asked next. tests/cluster/test_gateway.py has it on a real cluster."""
+
+import asyncio
+from typing import Any
+
+from weightrelay import segments
+
+ASKED = [{"role": "user", "content": "hi"}]
+
+
+class Scripted:
+    def __init__(self, *choices: dict[str, Any]) -> None:
+        self._choices = choices
+        self.asked: list[tuple[str, dict[str, Any]]] = []
+
+    async def post(self, route: str, body: dict[str, Any], cast_to: object) -> dict[str, Any]:
+        self.asked.append((route, body))
+        choice = {"finish_reason": "abort"} | self._choices[len(self.asked) - 1]
+        return {"weights_version": len(self.asked), "weights_hash": "", "choices": [choice]}
+
+    def chat(self: Any, **options: Any) -> segments.Rollout:
+        return asyncio.run(segments.chat(self, messages=ASKED, max_tokens=9, **options))
+
+
+def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
+    logprobs = {"content": [{"logprob": -1.0}]}
+    client = Scripted(
+        {"message": {"content": ""}},  # cut before its first token
+        {
+            "message": {"content": "a"},
+            "prompt_token_ids": [1],
+            "token_ids": [2],
+            "logprobs": logprobs,
+        },
+        {
+            "text": "b",
+            "token_ids": [3],
+            "logprobs": {"token_logprobs": [-2.0]},
+            "finish_reason": "stop",
+        },
+    )
+    rollout = client.chat(logprobs=True, seed=1, tools=[])
+    assert [segment.version for segment in rollout.segments] == [2, 3]
+    assert (rollout.text, rollout.token_ids, rollout.logprobs) == ("ab", [2, 3], [-1.0, -2.0])
+    route, body = client.asked[-1]
+    assert (route, body.pop("seed") != 1) == ("/completions", True)
+    kept = {"return_token_ids": True, "logprobs": 0}
+    assert body == kept | {"prompt": [1, 2], "max_tokens": 8, "min_weights_version": 2}
+
+
+def test_without_ids_it_goes_on_by_text_for_a_bounded_time() -> None:
+    client = Scripted(*[{"message": {"content": " a"}}] * 3)
+    assert client.chat(max_segments=3).finish_reason == "abort"
+    _, body = client.asked[-1]
+    assert body["messages"] == [*ASKED, {"role": "assistant", "content": " a a"}]
+    assert (body["continue_final_message"], body["max_tokens"]) == (True, 7)
+
+
+def test_a_rollout_cut_at_its_last_token_is_finished() -> None:
+    client = Scripted({"message": {"content": "a"}, "token_ids": [2] * 9})
+    assert client.chat().finish_reason == "length"

@@ -1,0 +1,57 @@
+import json
+from typing import Any
+
+from weightrelay.worker.chunks import Tally, as_reply, encode, join
+from weightrelay.worker.engine import Json, Request
+
+
+def chat(*choices: Json, **more: object) -> Json:
+    return {"id": "a", "object": "chat.completion.chunk", "choices": list(choices), **more}
+
+
+def joined(*chunks: Json) -> Any:
+    whole: Json = {}
+    for chunk in chunks:
+        join(whole, chunk)
+    return json.loads(encode(as_reply(whole)))
+
+
+def test_interleaved_choices_keep_their_own_text_and_logprobs() -> None:
+    def step(index: int, text: str, end: str | None = None) -> Json:
+        logprobs = {"content": [{"token": text, "logprob": -1.0}]}
+        choice = {"index": index, "delta": {"content": text}, "logprobs": logprobs}
+        return chat(choice | {"finish_reason": end}, usage=None)
+
+    usage = {"completion_tokens": 3}
+    reply = joined(step(1, "x"), step(0, "a", "stop"), step(1, "y", "length"), chat(usage=usage))
+    assert (reply["object"], reply["usage"]) == ("chat.completion", usage)
+    assert [c["message"]["content"] for c in reply["choices"]] == ["a", "xy"]
+    assert [c["finish_reason"] for c in reply["choices"]] == ["stop", "length"]
+    assert [token["token"] for token in reply["choices"][1]["logprobs"]["content"]] == ["x", "y"]
+
+
+def test_tool_calls_are_put_together() -> None:
+    def call(index: int, name: str, arguments: str) -> Json:
+        function = {"name": name, "arguments": arguments}
+        return chat({"index": 0, "delta": {"tool_calls": [{"index": index, "function": function}]}})
+
+    message = joined(call(0, "f", '{"a"'), call(1, "g", "{}"), call(0, "", ":1}"))["choices"][0]
+    assert [each["function"] for each in message["message"]["tool_calls"]] == [
+        {"name": "f", "arguments": '{"a":1}'},
+        {"name": "g", "arguments": "{}"},
+    ]
+
+
+def test_a_whole_reply_passes_as_it_is() -> None:
+    choice = {"index": 0, "text": "a", "logprobs": None, "prompt_logprobs": [None, {"7": -1.0}]}
+    reply = {"object": "text_completion", "choices": [choice], "usage": {"total_tokens": 3}}
+    assert joined(reply) == reply
+
+
+def test_only_open_choices_are_marked_unfinished() -> None:
+    tally = Tally(Request("", "chat/completions", {"model": "m"}), choice_count=3)
+    assert [c["message"]["content"] for c in joined(tally.ending())["choices"]] == [""] * 3
+    tally.note(first := chat({"index": 1, "delta": {"content": "a"}, "finish_reason": "stop"}))
+    reply = joined(first, tally.ending())
+    assert [choice["finish_reason"] for choice in reply["choices"]] == ["abort", "stop", "abort"]
+    assert reply["id"] == "a"
