@@ -4,6 +4,10 @@ import asyncio
 import contextlib
 import os
 import random
+import select
+import socket
+import ssl
+import struct
 import threading
 from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
@@ -19,6 +23,7 @@ from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.pipeline import Pipeline
 from weightrelay.io.remote import send_bytes
 from weightrelay.io.server import read_body
+from weightrelay.io.stream import Stream
 from weightrelay.io.transport import listening
 
 BODY = random.Random(1).randbytes(20_000_000)  # more than the kernel's buffers hold
@@ -156,3 +161,16 @@ def test_a_cancelled_request_leaves_no_thread_and_no_descriptor(tmp_path: Path) 
         await until(lambda: held() <= before)
 
     against_a_store(tmp_path, scenario)
+
+
+def test_a_node_that_leaves_before_the_handshake_is_only_a_lost_connection() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        plain = socket.create_connection(listener.getsockname())
+        with listener.accept()[0] as far:  # An orderly end, and then a reset.
+            far.shutdown(socket.SHUT_WR)
+            far.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", True, 0))
+    poll = select.poll()
+    poll.register(plain, select.POLLERR)
+    assert poll.poll(30_000)
+    with pytest.raises(ConnectionError):
+        Stream(plain, ssl.create_default_context(), "anyone")

@@ -30,17 +30,16 @@ class Stream:
     """One `await` at a time. After one that fails or is cancelled, it must be closed."""
 
     def __init__(self, plain: socket.socket, tls: ssl.SSLContext | None, host_name: str) -> None:
-        self._owned = contextlib.ExitStack()
-        self._socket = self._owned.enter_context(plain)
-        plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
-        plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
-        if tls:
-            self._socket = self._owned.enter_context(
-                tls.wrap_socket(plain, server_hostname=host_name, do_handshake_on_connect=False)
-            )
-        self._read_into = self._owned.enter_context(in_bulk(self._socket))
-        self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
-        self._owned.callback(os.close, self._bell)
+        with contextlib.ExitStack() as owned:
+            self._socket = owned.enter_context(plain)
+            plain.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
+            plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _RESET_ON_CLOSE)
+            if tls:
+                self._socket = owned.enter_context(_wrap(plain, tls, host_name))
+            self._read_into = owned.enter_context(in_bulk(self._socket))
+            self._bell = os.eventfd(0, os.EFD_NONBLOCK | os.EFD_CLOEXEC)
+            owned.callback(os.close, self._bell)
+            self._owned = owned.pop_all()
         self._thread = ThreadPoolExecutor(1, "stream")
         self._unsent = deque[memoryview]()
         self._is_closed = False
@@ -129,3 +128,13 @@ class Stream:
         poll.register(self._bell, select.POLLIN)
         if self._bell in dict(poll.poll()):
             os.eventfd_read(self._bell)
+
+
+def _wrap(plain: socket.socket, tls: ssl.SSLContext, host_name: str) -> ssl.SSLSocket:
+    """`ssl` takes a socket whose other end has left for one that is yet to connect, and gives it
+    no session. Nothing has been authenticated by then, so anyone can bring that about."""
+    wrapped = tls.wrap_socket(plain, server_hostname=host_name, do_handshake_on_connect=False)
+    if vars(wrapped)["_sslobj"] is None:
+        wrapped.close()
+        raise ConnectionResetError("the connection was lost")
+    return wrapped
