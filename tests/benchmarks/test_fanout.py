@@ -39,7 +39,7 @@ def test_relays_alone_take_as_long_as_their_nics_need_for_a_copy_each() -> None:
 
 @pytest.mark.parametrize("stage", ["encode_s", "apply_s"])
 def test_streaming_takes_little_longer_than_its_slowest_stage(stage: str) -> None:
-    job = replace(small_job(10), pieces=17, encode_s=20.0, apply_s=20.0, costs=FREE)
+    job = replace(small_job(10), encode_s=20.0, apply_s=20.0, costs=FREE)
     job = replace(job, encode_s=40.0) if stage == "encode_s" else replace(job, apply_s=40.0)
     assert 40 < simulate(job, DESIGNS["striped trees"]).time_to_fleet_s < 44
 

@@ -192,8 +192,8 @@ BROKEN = {
         [
             Patch(
                 "worker/builder.py",
-                "take, width=_WIDTH)\n",
-                "take, width=_WIDTH);"
+                ".items, take, width=_WIDTH)\n",
+                ".items, take, width=_WIDTH);"
                 " self._buffers.swap(await self._swarm.manifest(draft.attempt))\n",
             )
         ],

@@ -262,6 +262,19 @@ def test_a_reconnected_worker_is_due_in_90_s(at: float, broken: set[str]) -> Non
     assert story.broken() == broken
 
 
+def test_the_last_store_may_wait_for_a_second_after_most_of_etcd_has_restarted() -> None:
+    """Guarantee 5. The excuse for etcd's outage lasts until the worker is back, and no longer."""
+    story = Story()
+    story.fault(110, 160, publishing_may_fail=True)  # two stores
+    story.fault(112, 114, unconnected=["w"], cut_off=["w"])  # two members
+    story.answer(115, 1)
+    story.refuse(159)
+    story.answer(161, 1)
+    assert story.broken() == set()
+    story.refuse(162)
+    assert story.broken() == {"available"}
+
+
 def test_an_excuse_ends_once_the_worker_has_had_news() -> None:
     story = Story()
     story.fault(110, 112, unconnected=["w"])
@@ -406,3 +419,9 @@ def test_a_minimum_version_is_kept(min_version: int, broken: set[str]) -> None:
     story = Story(2)
     story.answer(150, 1, via="gateway", min_version=min_version)
     assert story.broken() == broken
+
+
+def test_every_broken_system_can_still_be_made(tmp_path: Path) -> None:
+    """`make test-checker` is seldom run, and its patches go stale as the code moves on."""
+    for number, broken in enumerate(broken_systems.BROKEN.values()):
+        broken_systems.patched_copy(tmp_path / str(number), broken.patches)

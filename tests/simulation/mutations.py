@@ -72,6 +72,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      '"compare": [unchanged]', '"compare": []'),
     ("a read is aged from its answer", "roles", "worker/heads.py",
      "Read.of(state, asked_at_s,", "Read.of(state, now_s(),"),
+    ("news counts as a fresh read", "roles", "worker/heads.py",
+     "or_later(state), -math.inf", "or_later(state), asked_at_s"),
     ("a pinned buffer is written", "roles", "worker/buffers.py",
      "            pin.revoked.set()\n", ""),
     ("commits are not spaced", "roles", "publisher/session.py",
