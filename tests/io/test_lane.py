@@ -137,6 +137,19 @@ def test_it_carries_on_after_every_store_has_failed(
     asyncio.run(scenario())
 
 
+def test_a_piece_that_is_asked_for_too_early_is_not_asked_of_every_store(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        name = PieceName(Attempt(1, 1, 1), 0)
+        async with two_stores(tmp_path) as stores:
+            stores.faults = {0: lack, 1: lack}
+            with pytest.raises(Missing):
+                async with stores.lane.turn(name, 1000) as turn:
+                    await stores.lane.cross(turn, name, lambda _: None, is_early=True)
+            assert stores.connections.total() == 1
+
+    asyncio.run(scenario())
+
+
 def test_a_lane_that_gives_way_stops_in_mid_piece_and_finishes_later(tmp_path: Path) -> None:
     async def scenario() -> None:
         async def send_as_a_delta_begins(request: Any) -> web.StreamResponse:

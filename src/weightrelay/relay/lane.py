@@ -9,7 +9,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from dataclasses import dataclass, field
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
-from weightrelay.errors import Corrupt, WeightRelayError
+from weightrelay.errors import Corrupt, Missing, WeightRelayError
 from weightrelay.io.client import Client, summarize
 from weightrelay.io.pipeline import Pipeline
 from weightrelay.io.remote import limit_of, path_of
@@ -102,14 +102,21 @@ class Lane:
             turn.end()
             self._room.announce()
 
-    async def cross(self, turn: Turn, item: Item, take: Callable[[bytearray], None]) -> int:
-        """Returns the item's size. If the turn's store fails, the others are asked at once."""
+    async def cross(
+        self, turn: Turn, item: Item, take: Callable[[bytearray], None], *, is_early: bool = False
+    ) -> int:
+        """Returns the item's size. If the turn's store fails, the others are asked at once.
+
+        To lack an item that `is_early` is no failure, and that store has asked the others itself.
+        """
         errors: list[WeightRelayError] = []
         asked: list[str] = []
         while True:
             try:
                 return await self._get(turn, item, take)
             except WeightRelayError as error:
+                if is_early and isinstance(error, Missing):
+                    raise
                 errors.append(error)
             finally:
                 turn.end()

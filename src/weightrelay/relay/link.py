@@ -70,8 +70,12 @@ class _Account:
 
 
 class Link:
-    def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
+    def __init__(
+        self, cluster: Cluster, node: RegionNode, client: Client, is_due: Callable[[Item], bool]
+    ) -> None:
+        """`is_due` says whether the stores should have an item by now."""
         self._client = client
+        self._is_due = is_due
         self._address = node.address
         self._relays = [relay.address for relay in cluster.relays_of(node.region)]
         self._yield_s = cluster.settings.cutoff_s
@@ -174,7 +178,8 @@ class Link:
             LINK_BYTES.labels("keyframe" if folded else "version").inc(len(data))
             take(data)
 
-        await self._metered(self._lanes[folded].cross(turn, item, count_and_take))
+        lane, is_early = self._lanes[folded], not self._is_due(item)
+        await self._metered(lane.cross(turn, item, count_and_take, is_early=is_early))
 
     async def _metered(self, crossing: Awaitable[int]) -> None:
         if not self._open_crossings:

@@ -36,7 +36,7 @@ class Relay:
         self._heads = Heads(cluster, node, client)
         self._drafts = Drafts(self._heads)
         self._usher = Usher(settings)
-        self._link = Link(cluster, node, client)
+        self._link = Link(cluster, node, client, self._drafts.is_due)
         self._depot = Depot(
             Archive(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
