@@ -155,3 +155,23 @@ in the first three runs and 1.4 in the last, which alone is 7 requests and about
 - **24 new workers in an empty region** had not served after 115 s. Each hop stored a piece of 1.1 MB
   before it forwarded it, and the relay fed two rows. With pieces a quarter the size and one row, 40 took
   84 s to about 100 s, with deltas arriving all the while. The limit is 90.
+
+## The second whole run
+
+`make bench-fleet PROFILE=fleet900`, seed 3865587632, at 1ebfa27: 28 deltas, with 45 workers killed and
+replaced at each of 24, so that 744 to 810 were serving while that went on. Other light work shared four
+of the cores.
+
+| | First run | Now | Limit |
+|---|---|---|---|
+| Exact | all | all; 632,181 rollouts, none wrong | |
+| Time-to-fleet, median and worst | 16.5 s, 31.0 s | **10.9 s, 20.8 s** | 30 |
+| `link_bytes_ratio`, a sent keyframe apart | 1.12 to 1.44 | 1.091 to **1.118**; 11 of 24 are over | 1.1 |
+| A relay's copies, likewise | 4.3 median, 16 worst | at most 3.5, but **5.9** in one version, just as a fold was due | 4 |
+| Requests over a link | 62 | 19 | flat |
+| 1,080 joins, median and worst | 58 s, 93 s | 53 s, **148 s** | 90 |
+
+The 49 joins that took over 90 s were all in one region and in the first four minutes of churn, and the
+eight that I looked at had all started on the same relay. Probably most workers had failed over to the
+other one during version 1, and stayed. New workers came to both, so half of them shared a few donors.
+A joiner now moves to a relay that has a donor for it. **That has not been run with 900.**

@@ -96,6 +96,17 @@ def test_joiners_draw_evenly_on_current_workers_while_there_are_enough(
     assert all(name.startswith("c") and copies == 1 for name, copies in donors.items())
 
 
+def test_a_relay_with_few_current_workers_looks_worse_to_a_joiner_than_one_with_many() -> None:
+    """Workers stay with a relay that they have failed over to, and new ones come to both."""
+    crowded = seated(current=8, joiners=20)["j19:1"]
+    ample = seated(current=8, joiners=8)["j7:1"]
+    other = Seating()
+    for n in range(280):
+        other.attend(f"c{n}:1", 0.0, current=True)
+    assert Seating().outlook().prospects < crowded.prospects < other.outlook().prospects
+    assert ample.prospects == other.outlook().prospects
+
+
 def test_a_new_row_changes_the_spares_of_only_the_rows_beside_it() -> None:
     before, after = seated(30 * STRIPES, 0), seated(31 * STRIPES, 0)
     assert sum(after[worker] != guide for worker, guide in before.items()) <= 2 * STRIPES

@@ -51,6 +51,12 @@ class Guide(msgspec.Struct, frozen=True, array_like=True):
     feeders: Annotated[list[_Feeders], msgspec.Meta(max_length=16)] = []
     # It is a joiner, and above it sit workers that can give it the head out of their buffers.
     seeded: bool = False
+    roomy: bool = False  # And there is one of those for every joiner.
+
+    @property
+    def prospects(self) -> tuple[bool, bool]:
+        """A joiner is better off with the relay where this is greater."""
+        return self.seeded, self.roomy
 
     def feeders_of(self, stripe: int) -> list[str]:
         return self.feeders[stripe] if stripe < len(self.feeders) else []
@@ -139,6 +145,11 @@ class Seating:
             self._current.remove(worker)
             self._joiners.remove(worker)
 
+    def outlook(self) -> Guide:
+        """For a joiner that thinks of coming here."""
+        donors = len(self._current.seats) // STRIPES * STRIPES
+        return Guide(seeded=self.has_current, roomy=len(self._joiners.seats) < donors)
+
     def guide(self, worker: str) -> Guide:
         bench = self._joiners if worker in self._joiners.seats else self._current
         if (seat := bench.seats.get(worker)) is None:
@@ -148,7 +159,8 @@ class Seating:
             # Joiners seldom want the same piece at once, so they share only if they have to.
             donors = _Row(self._current, ~seat % full_rows)  # The last have least to do.
             rows = [donors, *self._beside(donors, seat)]
-            return Guide([[row.bringer(s) for row in rows] for s in range(STRIPES)], seeded=True)
+            feeders = [[row.bringer(stripe) for row in rows] for stripe in range(STRIPES)]
+            return Guide(feeders, seeded=True, roomy=True)
         row = _Row(bench, seat // STRIPES)
         above = self._above(row)
         # Spares are as near to the relay as the feeder, and so don't depend on it.

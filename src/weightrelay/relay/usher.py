@@ -24,7 +24,7 @@ class Usher:
     def seat(self, query: HeadQuery, head_version: int) -> Guide:
         self._seating.unseat_absent(now_s() - self._absent_s)
         if query.address is None:
-            return Guide(seeded=self._seating.has_current)
+            return self._seating.outlook()
         current = is_current(query.active_version, head_version)
         self._seating.attend(query.address, now_s(), current=current)
         return self._seating.guide(query.address)

@@ -90,13 +90,14 @@ class Heads:
         await self.changes.until(lambda: self.read and self.read.asked_at_s > after_s, timeout_s)
 
     async def find_seed(self) -> None:
-        """A joiner moves to another relay, if that one has current workers and its own has none."""
-        if self.guide.seeded:
+        """A joiner moves to another relay, if that one has current workers and its own is short."""
+        if self.guide.roomy:
             return
         for relay in self._relays.addresses[1:]:
             query = HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent=True)
             with contextlib.suppress(WeightRelayError):
-                if (await self._ask(relay, query, _SEED_TIMEOUT_S)).guide.seeded:
+                other = (await self._ask(relay, query, _SEED_TIMEOUT_S)).guide
+                if other.prospects > self.guide.prospects:
                     self._relays.prefer(relay)
                     await self._read(urgent=True)
                     return
