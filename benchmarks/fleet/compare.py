@@ -149,6 +149,8 @@ def summary(result: Figures) -> list[str]:
     if projected := alone.get("at_140_gb"):
         line = "projected to 140 GB, {threads} threads: encode {encode_s:.1f} apply {apply_s:.1f}"
         lines.append(line.format(**projected))
+    if crowded_s := alone.get("encode_beside_workers_s"):
+        lines.append(f"encode takes {crowded_s:.2f} s while this machine's workers apply")
     if needs := result.get("hardware_for_5_s"):
         lines.append(
             "140 GB in 5 s needs {trainer_threads} threads to encode and {worker_threads} on each "

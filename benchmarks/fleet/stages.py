@@ -24,6 +24,7 @@ from benchmarks.fleet.weights import SharedWeights, tensors_of
 from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.io.client import rotated
 from weightrelay.io.rebuild import make_chunks
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
@@ -46,24 +47,29 @@ class Team(NamedTuple):
 
     encode: Collection[int]
     apply: Collection[int]
+    # Each of these applies a delta meanwhile, as the workers on this machine do during a publish.
+    beside: Sequence[Collection[int]] = ()
 
 
 def measure(conditions: Conditions) -> Figures:
     cores = conditions.cores.of_host
-    worker = next(host.name for host in conditions.hosts if host.role == "worker")
-    teams = [Team(cores["trainer"], cores[worker])]
+    workers = [cores[host.name] for host in conditions.hosts if host.role == "worker"]
+    teams = [Team(cores["trainer"], workers[0])]
     if not conditions.profile.links_scale:
-        teams.append(Team(*[conditions.all_cores[:PROJECTED_THREADS]] * 2))
+        many = conditions.all_cores[:PROJECTED_THREADS]
+        teams += [Team(many, many), Team(cores["trainer"], workers[0], beside=workers)]
     with borrowing(conditions.all_cores):
-        (rows, *projected), deltas = _time_codec(conditions, teams)
+        (rows, *others), deltas = _time_codec(conditions, teams)
     with _links(conditions) as links:
         for row, delta in zip(rows, deltas, strict=True):
             row["link_s"] = min(links.cross(delta) for _ in range(LINK_TRIES))
     figures: Figures = {f"{stage}_s": median(row[f"{stage}_s"] for row in rows) for stage in STAGES}
     figures["slowest"] = max(STAGES, key=lambda stage: figures[f"{stage}_s"])
-    figures["threads"] = {stage: len(cpus) for stage, cpus in teams[0]._asdict().items()}
-    if projected:
-        figures["at_140_gb"] = _project(conditions, projected[0], len(teams[1].encode))
+    figures["threads"] = {"encode": len(teams[0].encode), "apply": len(teams[0].apply)}
+    if others:
+        projected, crowded = others
+        figures["at_140_gb"] = _project(conditions, projected, len(teams[1].encode))
+        figures["encode_beside_workers_s"] = median(row["encode_s"] for row in crowded)
     return figures | {"versions": rows}
 
 
@@ -91,8 +97,13 @@ def _time_codec(
             if weights.layout != layout:
                 raise Skipped("the layout changes between versions")
             applier.swap()
+            pieces: list[bytes] = []
             for team, encoder, rows in zip(teams, encoders, tables, strict=True):
-                pieces, encode_s = _timed(team.encode, encoder.encode, spans)
+                with ThreadPoolExecutor(len(team.beside) or 1) as pool:
+                    for turn, cpus in enumerate(team.beside):  # apart, so as to share no cache
+                        first = turn * len(pieces) // len(team.beside)
+                        pool.submit(_timed, cpus, applier.apply, rotated(pieces, first))
+                    pieces, encode_s = _timed(team.encode, encoder.encode, spans)
                 hashes, apply_s = _timed(team.apply, applier.apply, pieces)
                 if hash_weights(layout, b"".join(hashes)) != expected:
                     raise Corrupt("the codec, timed alone, gave wrong bits")
