@@ -13,23 +13,28 @@ from weightrelay.io.tasks import Changes
 from weightrelay.weights.layout import Layout
 
 _ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03
-_CODING_COST = 1.5  # times a span: a keyframe's coding is in memory twice for a moment
+# The room set aside for coding a span, as a share of it, follows what the last few took. If a delta
+# were allowed a keyframe's, there would be room for fewer spans than there are threads.
+_KEYFRAME_COST, _DELTA_COST = 1.5, 0.1
+_COST_FADE = 0.9
+_COPIES = 2  # A coding is in memory twice for a moment.
 
 
 class Outbox:
-    def __init__(self, layout: Layout, pieces: Mapping[int, list[range]]) -> None:
+    def __init__(self, layout: Layout, pieces: Mapping[int, list[range]], *, delta: bool) -> None:
         """`pieces` gives this rank's spans of each, which are to be coded in that order."""
         self._layout, self._spans = layout, pieces
         sizes_bytes = [sum(map(layout.span_bytes, spans)) for spans in pieces.values()]
         # With less than the largest piece, one that is half coded might never be finished.
         self._room_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
+        self._cost = _DELTA_COST if delta else _KEYFRAME_COST
         self._coded = defaultdict[int, dict[int, list[bytes]]](dict)
         self._line = asyncio.Lock()
         self._changes = Changes()
 
     @contextlib.asynccontextmanager
     async def room_to_code(self, span: range) -> AsyncIterator[None]:
-        size_bytes = int(_CODING_COST * self._layout.span_bytes(span))
+        size_bytes = int(self._cost * self._layout.span_bytes(span))
         async with self._line:
             await self._changes.until(lambda: size_bytes <= self._room_bytes)
             self._room_bytes -= size_bytes
@@ -37,7 +42,10 @@ class Outbox:
         self._free(size_bytes)
 
     def put(self, index: int, span: range, coded: list[bytes]) -> None:
-        self._room_bytes -= sum(map(len, coded))
+        size_bytes = sum(map(len, coded))
+        cost = _COPIES * size_bytes / max(1, self._layout.span_bytes(span))
+        self._cost = min(max(cost, _COST_FADE * self._cost), _KEYFRAME_COST)
+        self._room_bytes -= size_bytes
         self._coded[index][span.start] = coded
         self._changes.announce()
 

@@ -62,7 +62,7 @@ class Share:
     async def upload(self, attempt: Attempt, tensors: Tensors) -> Report:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
-        outbox, report = Outbox(self._layout, self._spans), Report({}, {}, 0)
+        outbox, report = Outbox(self._layout, self._spans, delta=self._is_delta), Report({}, {}, 0)
 
         async def dispatch(task: Task) -> None:
             async with outbox.take(task.index) as codings:
