@@ -1,11 +1,14 @@
 """Tiny models with random weights, as Hugging Face folders."""
 
+import shutil
+from collections.abc import Callable
 from pathlib import Path
 from typing import Any
 
 import tokenizers
 import torch
 import transformers
+from safetensors.torch import load_file, save_file
 
 VOCABULARY = 300  # Not a multiple of 64, so an engine that pads it must.
 MAX_LENGTH = 2048
@@ -51,6 +54,13 @@ def save(model: Any, folder: Path) -> Path:
     tokenizer.add_tokens([f"<{number}>" for number in range(EOS + 1, VOCABULARY)])
     tokenizer.save_pretrained(folder)
     model.save_pretrained(folder)
+    return folder
+
+
+def edited(source: Path, folder: Path, edit: Callable[[dict[str, Any]], object]) -> Path:
+    tensors = load_file(source / "model.safetensors")
+    edit(tensors)
+    save_file(tensors, shutil.copytree(source, folder) / "model.safetensors", {"format": "pt"})
     return folder
 
 

@@ -11,13 +11,18 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import openai
 import pytest
 import torch
 import transformers
-from safetensors.torch import load_file, save_file
+from safetensors.torch import load_file
 
+import weightrelay
+from tests.cluster.kit import openai_options
+from tests.conftest import Launch
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
-from tests.engines.models import EOS, MAX_LENGTH, VOCABULARY, greedy, save, tiny_model
+from tests.engines.models import EOS, MAX_LENGTH, VOCABULARY, edited, greedy, save, tiny_model
+from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.transformers import make_engine
 from weightrelay.worker.engine import Json, Load, Setup
@@ -33,13 +38,6 @@ def subject_of(
 ) -> Subject:
     setup = Setup("worker", MODEL, {"threads": 1} | options, first)
     return Subject(lambda: make_engine(setup), (first, second), greedy, incomplete=incomplete)
-
-
-def edited(source: Path, folder: Path, edit: Callable[[dict[str, Any]], object]) -> Path:
-    tensors = load_file(source / "model.safetensors")
-    edit(tensors)
-    save_file(tensors, shutil.copytree(source, folder) / "model.safetensors", {"format": "pt"})
-    return folder
 
 
 class TestTransformers(Contract):
@@ -207,7 +205,7 @@ def test_requests_join_and_leave_a_running_batch(
     assert max(widths) == 4
 
 
-def test_the_loop_runs_while_the_model_does_and_a_load_waits_for_it(
+def test_the_loop_runs_while_the_model_does_and_a_request_outlasts_its_step(
     start: Start, model: Path
 ) -> None:
     driver, entered, leave = start(), threading.Event(), threading.Event()
@@ -223,12 +221,13 @@ def test_the_loop_runs_while_the_model_does_and_a_load_waits_for_it(
         asking = asyncio.ensure_future(driver.collect(driver.request(load)))
         await asyncio.to_thread(entered.wait, 60)
         asking.cancel()
-        await asyncio.wait([asking])
-        loading = asyncio.ensure_future(driver.engine.load(following))
-        await asyncio.wait([loading], timeout=0.3)
-        assert not loading.done() and all(lies_in(load, p) for p in model_in(driver).parameters())
+        await asyncio.wait([asking], timeout=0.3)
+        assert not asking.done(), "the worker would now let go of the buffer"
         leave.set()
-        await loading
+        await asyncio.wait([asking])
+        entered.clear()
+        await driver.engine.load(following)
+        assert not entered.is_set()
 
     driver.run(swap_in_mid_step())
     driver.assert_serves(following, model)
@@ -325,3 +324,29 @@ def test_what_it_cannot_do_is_rejected(start: Start, model: Path, options: Json)
     load = (driver := start()).load(model)
     with pytest.raises(Rejected):
         driver.ask(load, **options)
+
+
+@pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+def test_a_new_host_serves_from_its_worker_alone(launch: Launch, model: Path) -> None:
+    local = launch(engine=EngineSettings("transformers", options={"threads": 1}))
+    client = openai.OpenAI(**openai_options(local, "us-worker-1"), max_retries=20)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for seed in range(3):
+            trained = tiny_model(seed, "llama", tie_word_embeddings=True).float()
+            version = publisher.publish(trained, files=model)
+            extra = {"min_weights_version": version.number, "return_token_ids": True}
+            reply: Any = client.chat.completions.create(
+                model=MODEL,
+                messages=[{"role": "user", "content": [{"type": "text", "text": "hi"}]}],
+                max_tokens=6,
+                n=3,
+                logprobs=True,
+                extra_body=extra,
+            )
+            assert (reply.weights_hash, len(reply.choices)) == (version.hash, 3)
+            for choice in reply.choices:
+                made = choice.token_ids
+                logits = trained(torch.tensor([reply.prompt_token_ids + made])).logits
+                expected = logits[0, -len(made) - 1 : -1].log_softmax(-1)[range(len(made)), made]
+                found = [token.logprob for token in choice.logprobs.content]
+                assert found == pytest.approx(expected.tolist(), abs=1e-3)

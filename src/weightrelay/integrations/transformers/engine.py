@@ -1,7 +1,7 @@
 """The event loop's side. It imports neither torch nor transformers, which take seconds.
 
-One thread does all that touches the model, a step at a time, so a load that has had its turn on
-that thread knows that nothing reads the old buffer any more.
+One thread does all that touches the model, a step at a time. A request ends only once it is in no
+step, so when the last has ended nothing reads the buffer, and the worker may let go of its pin.
 """
 
 import asyncio
@@ -59,8 +59,8 @@ class TransformersEngine:
         self._waiting.extend(reply.prompts)
         if self._runner is None or self._runner.done():
             self._runner = asyncio.create_task(self._run(policy.new_batch()))
+        unfinished = len(reply.prompts) * asked.n
         try:
-            unfinished = len(reply.prompts) * asked.n
             while unfinished:
                 if isinstance(chunk := await inbox.get(), Unavailable):
                     raise chunk
@@ -70,6 +70,8 @@ class TransformersEngine:
         finally:
             reply.is_wanted = False
             del self._inboxes[reply]
+            if unfinished and self._token:  # The step that it is in still reads the buffer.
+                await in_thread(self._thread, lambda: None)
 
     def _policy_for(self, request: Request) -> "Policy":
         if self.policy is None or request.token != self._token:

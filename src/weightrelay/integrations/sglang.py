@@ -1,0 +1,199 @@
+"""SGLang as an engine: a server that runs on the worker's host, driven by its documented routes.
+
+A load's token becomes the server's `weight_version`, which streamed chunks don't carry. So the
+server is asked for it once a reply's first chunk has come. That is proof, and not a poll: one
+process alone was ever given the token, before the request was sent. If it still answers afterwards,
+then it is the one that took the request, and the rest comes over the same connection.
+"""
+
+import asyncio
+import contextlib
+import json
+from collections.abc import AsyncGenerator
+from itertools import starmap, zip_longest
+from pathlib import Path
+
+import aiohttp
+import msgspec
+
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations.streams import (
+    blame,
+    broken_as_unavailable,
+    complaint,
+    read_chunks,
+    streamed,
+)
+from weightrelay.io.tasks import cancel, in_thread
+from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.worker.engine import Json, Load, Request, Route, Setup
+
+_NAME = "SGLang"
+_ANSWER_S = 10.0
+_IDLE_WAIT_S = 30
+_KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
+# Each would let tokens depend on other weights, or on what another version left behind.
+_FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
+# For these the chat route does more than apply a template.
+_CHAT_ONLY = ("tools", "response_format")
+
+
+class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    model_dir: str  # the folder that the server is started on
+    url: str = "http://127.0.0.1:30000"  # of the server itself, and not of a router
+    api_key_file: str | None = None
+
+
+class SglangEngine:
+    maps_buffer = False
+
+    def __init__(self, setup: Setup) -> None:
+        options = setup.options_as(Options)
+        self._model_dir = Path(options.model_dir)
+        self._session = aiohttp.ClientSession(
+            options.url,
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
+            headers=_authorization(options.api_key_file),
+            timeout=aiohttp.ClientTimeout(),
+        )
+        self._token: str | None = None  # A failed update leaves the server its old one.
+        self._update: asyncio.Task[None] | None = None
+
+    async def load(self, load: Load) -> None:
+        self._token = None
+        # SGLang can't be told to stop an update, and two at once could finish in either order.
+        if self._update is not None:
+            await asyncio.wait([self._update])
+        await in_thread(None, _check_fit, load, self._model_dir)
+        self._update = asyncio.create_task(self._replace_weights(load))
+        await asyncio.shield(self._update)
+        self._token = load.token
+
+    async def holds(self, token: str) -> bool:
+        with contextlib.suppress(Unavailable), broken_as_unavailable(_NAME):
+            async with asyncio.timeout(_ANSWER_S), self._session.get("/model_info") as reply:
+                held = (await reply.json()).get("weight_version")
+                return bool(held == token == self._token)
+        return False
+
+    async def close(self) -> None:
+        await cancel([self._update] if self._update else [])
+        await self._session.close()
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        if request.token != self._token:
+            raise Unavailable("SGLang does not hold that version")
+        if used := [option for option in _FORBIDDEN if request.body.get(option) is not None]:
+            raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
+        if request.route == "chat/completions" and request.body.get("return_token_ids"):
+            chunks = self._chat_by_ids(request.body)
+        else:
+            chunks = self._stream(request.route, request.body)
+        async with contextlib.aclosing(chunks):
+            first = await anext(chunks, None)
+            if first is None or not await self.holds(request.token):
+                raise Unavailable("SGLang has been restarted, and has lost that version")
+            yield first
+            async for chunk in chunks:
+                yield chunk
+
+    async def _replace_weights(self, load: Load) -> None:
+        update = {
+            "model_path": str(load.folder.absolute()),
+            "load_format": "safetensors",  # even if it was started on dummy weights
+            "weight_version": load.token,
+            "flush_cache": True,
+        }
+        try:
+            # It goes on with a closed request for a while, and can't flush until that has ended.
+            await self._post("/abort_request", {"abort_all": True})
+            await self._post(f"/flush_cache?timeout={_IDLE_WAIT_S}", {})
+            await self._post("/update_weights_from_disk", update)
+        except Rejected as error:
+            raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
+
+    async def _post(self, route: str, body: Json) -> bytes:
+        with broken_as_unavailable(_NAME):
+            async with self._session.post(route, json=body) as reply:
+                if reply.status != 200:
+                    raise blame(_NAME, reply.status, await complaint(reply))
+                return await reply.read()
+
+    async def _stream(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
+        with broken_as_unavailable(_NAME):
+            async with self._session.post(f"/v1/{route}", json=streamed(body)) as reply:
+                if reply.status != 200:
+                    raise blame(_NAME, reply.status, await complaint(reply))
+                async for chunk in read_chunks(_NAME, reply):
+                    yield chunk
+
+    async def _chat_by_ids(self, chat: Json) -> AsyncGenerator[Json, None]:
+        """SGLang streams token ids for completions alone, so the chat is run as one."""
+        max_tokens = chat.get("max_completion_tokens") or chat.get("max_tokens")
+        if max_tokens is None or any(chat.get(option) for option in _CHAT_ONLY):
+            raise Rejected(
+                f"a chat with return_token_ids needs max_tokens, and no {' or '.join(_CHAT_ONLY)}"
+            )
+        prompt = json.loads(await self._post("/v1/tokenize", chat))["tokens"]
+        logprobs = (chat.get("top_logprobs") or 0) if chat.get("logprobs") else None
+        body = chat | {"prompt": prompt, "max_tokens": max_tokens, "logprobs": logprobs}
+        async with contextlib.aclosing(self._stream("completions", body)) as chunks:
+            async for chunk in chunks:
+                yield _as_chat(chunk)
+
+
+make_engine = SglangEngine
+
+
+def _as_chat(chunk: Json) -> Json:
+    for choice in chunk["choices"]:
+        choice["delta"] = {"content": choice.pop("text")}
+        if prompt_ids := choice.pop("prompt_token_ids", None):  # in each choice's first chunk
+            chunk["prompt_token_ids"], choice["delta"]["role"] = prompt_ids, "assistant"
+        if found := choice.get("logprobs"):
+            choice["logprobs"] = {"content": _chat_logprobs(found)}
+    return chunk | {"object": "chat.completion.chunk"}
+
+
+def _chat_logprobs(found: Json) -> list[Json]:
+    def entry(token: str, logprob: float) -> Json:
+        return {"token": token, "logprob": logprob, "bytes": list(token.encode())}
+
+    rows = zip_longest(found["tokens"], found["token_logprobs"], found.get("top_logprobs") or ())
+    return [
+        entry(token, logprob) | {"top_logprobs": list(starmap(entry, (top or {}).items()))}
+        for token, logprob, top in rows
+    ]
+
+
+def _check_fit(load: Load, model_dir: Path) -> None:
+    """SGLang keeps the old bits of a tensor that it isn't given, and never reads a file again."""
+    for file in load.folder.iterdir():
+        own = model_dir / file.name
+        if file.name != WEIGHTS_FILE and not (
+            own.is_file() and own.read_bytes() == file.read_bytes()
+        ):
+            raise BadConfig(
+                f"version {load.version} has another {file.name} than {model_dir}: stop SGLang,"
+                " replace that folder by `weightrelay export --folder`, and start it again"
+            )
+    with TensorFiles(model_dir) as started_on:
+        wanted = {(tensor.name, tensor.shape) for tensor in started_on.layout.tensors}
+    if json.loads((model_dir / "config.json").read_bytes()).get("tie_word_embeddings"):
+        wanted = {(name, shape) for name, shape in wanted if name != "lm_head.weight"}
+    given = {(tensor.name, tensor.shape) for tensor in load.layout.tensors}
+    for problem, odd in (("lacks", wanted - given), ("has a stray", given - wanted)):
+        if odd:
+            name, shape = min(odd)
+            raise BadWeights(
+                f"version {load.version} {problem} {name} of shape {shape}: publish the tensors"
+                f" that {model_dir} has"
+            )
+
+
+def _authorization(key_file: str | None) -> dict[str, str]:
+    try:
+        return {"Authorization": f"Bearer {Path(key_file).read_text().strip()}"} if key_file else {}
+    except OSError as error:
+        raise BadConfig(f"can't read {key_file}: {error.strerror}; check api_key_file") from None

@@ -1,0 +1,52 @@
+"""Reading an OpenAI-compatible server's replies."""
+
+import contextlib
+from collections.abc import AsyncGenerator, Iterator
+
+import aiohttp
+import msgspec
+
+from weightrelay.errors import Rejected, Unavailable
+from weightrelay.worker.engine import Json
+
+
+def streamed(body: Json) -> Json:
+    options = body.get("stream_options")
+    options = options if isinstance(options, dict) else {}
+    return body | {"stream": True, "stream_options": options | {"include_usage": True}}
+
+
+async def read_chunks(server: str, reply: aiohttp.ClientResponse) -> AsyncGenerator[Json, None]:
+    rest = b""
+    async for data in reply.content.iter_any():
+        *events, rest = (rest + data).split(b"\n\n")
+        for event in events:
+            if event == b"data: [DONE]":
+                await reply.content.read()  # so that the connection is kept
+                return
+            if event.startswith(b"data: "):
+                chunk = msgspec.json.decode(event.removeprefix(b"data: "))
+                if error := chunk.get("error"):
+                    raise blame(server, error.get("code"), error.get("message"))
+                yield chunk
+    raise Unavailable(f"{server}'s reply broke off")
+
+
+async def complaint(reply: aiohttp.ClientResponse) -> str:
+    text = await reply.text()
+    with contextlib.suppress(msgspec.DecodeError, KeyError, TypeError, AttributeError):
+        said = msgspec.json.decode(text)
+        text = str(said.get("error", said)["message"])
+    return " ".join(text.split())[:500]
+
+
+def blame(server: str, status: int, message: str) -> Rejected | Unavailable:
+    return Rejected(message) if status in (400, 404, 422) else Unavailable(f"{server}: {message}")
+
+
+@contextlib.contextmanager
+def broken_as_unavailable(server: str) -> Iterator[None]:
+    try:
+        yield
+    except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+        raise Unavailable(f"{server} is not answering: {error!r}") from None

@@ -1,0 +1,60 @@
+"""A real SGLang server on a CPU, with torch's operations in place of its own kernels."""
+
+import contextlib
+import os
+import signal
+import socket
+import subprocess
+import sys
+import urllib.request
+from pathlib import Path
+
+from tests.waiting import wait_until
+
+API_KEY = "a-key"
+_ARGUMENTS = (
+    *("--device", "cpu", "--attention-backend", "torch_native", "--sampling-backend", "pytorch"),
+    *("--max-total-tokens", "16384", "--disable-overlap-schedule", "--api-key", API_KEY),
+)
+
+
+class Server:
+    def __init__(self, model_dir: Path, log_path: Path, *arguments: str, threads: int = 1) -> None:
+        with socket.create_server(("127.0.0.1", 0)) as listener:
+            port = listener.getsockname()[1]
+        self.url, self._log_path = f"http://127.0.0.1:{port}", log_path
+        self._arguments = ("--model-path", str(model_dir), "--port", str(port), *arguments)
+        self._environment = os.environ | {
+            "OMP_NUM_THREADS": str(threads),
+            "PYTHONPATH": os.pathsep.join([f"{sys.prefix}/sglang", str(Path(__file__).parents[2])]),
+        }
+        self._process: subprocess.Popen[bytes] | None = None
+
+    def start(self) -> None:
+        """Without waiting."""
+        command = [
+            sys.executable,
+            "-m",
+            "tests.engines.sglang_launch",
+            *_ARGUMENTS,
+            *self._arguments,
+        ]
+        with self._log_path.open("ab") as log:
+            self._process = subprocess.Popen(
+                command, stdout=log, stderr=log, env=self._environment, process_group=0
+            )
+
+    def wait(self) -> None:
+        wait_until(self._is_up, "SGLang to start", 900)
+
+    def kill(self) -> None:
+        if self._process is not None:
+            os.killpg(self._process.pid, signal.SIGKILL)
+            self._process.wait()
+            self._process = None
+
+    def _is_up(self) -> bool:
+        assert self._process and self._process.poll() is None, self._log_path.read_text()[-3000:]
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"{self.url}/health", timeout=60):
+            return True
+        return False

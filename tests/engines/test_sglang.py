@@ -1,0 +1,120 @@
+"""The SGLang engine, against the real server."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import torch
+import transformers
+
+from tests.engines.contract import (
+    MODEL,
+    TOKENS,
+    Contract,
+    Driver,
+    Subject,
+    choices,
+    ids,
+    prompt_ids,
+)
+from tests.engines.models import edited, greedy, save, tiny_model
+from tests.engines.sglang_server import API_KEY, Server
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations.sglang import make_engine
+from weightrelay.worker.engine import Setup
+
+HELLO = [{"role": "user", "content": "hello"}]
+
+
+@pytest.fixture(scope="module")
+def root(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    """Three versions. The server starts on the first, which no test expects to be served."""
+    root = tmp_path_factory.mktemp("sglang")
+    for seed in range(3):
+        save(tiny_model(seed, tie_word_embeddings=True).float(), root / str(seed))
+    (root / "key").write_text(API_KEY)
+    return root
+
+
+@pytest.fixture(scope="module")
+def server(root: Path) -> Iterator[Server]:
+    server = Server(root / "0", root / "log", "--dtype", "float32")
+    server.start()
+    try:
+        server.wait()
+        yield server
+    finally:
+        server.kill()
+
+
+class TestSglang(Contract):
+    @pytest.fixture(scope="class")
+    @classmethod
+    def subject(cls, root: Path, server: Server) -> Subject:
+        options = {"url": server.url, "model_dir": f"{root}/0", "api_key_file": f"{root}/key"}
+        name = "model.layers.1.self_attn.k_proj.weight"
+
+        def restart(_: object) -> None:
+            """The worst case: by the next request it is back, with other weights."""
+            server.kill()
+            server.start()
+            server.wait()
+
+        return Subject(
+            lambda: make_engine(Setup("worker", MODEL, options, root)),
+            (root / "1", root / "2"),
+            greedy,
+            incomplete=edited(root / "1", root / "less", lambda tensors: tensors.pop(name)),
+            kill=restart,
+        )
+
+    def test_logprobs_are_a_fresh_models_after_each_swap(self, driver: Driver) -> None:
+        chat = [{"role": "user", "content": "long enough to be cached. " * 12}]
+        for version in driver.subject.versions:
+            load = driver.load(version)
+            chunks = driver.ask(load, "chat/completions", messages=chat, logprobs=True)
+            prompt, made = prompt_ids(chunks), ids(chunks)
+            fresh = transformers.AutoModelForCausalLM.from_pretrained(version)
+            rows = fresh(torch.tensor([prompt + made])).logits[0, len(prompt) - 1 : -1]
+            expected = rows.log_softmax(-1)[range(len(made)), made].tolist()
+            found = [t["logprob"] for c in choices(chunks) for t in c["logprobs"]["content"]]
+            assert found == pytest.approx(expected, abs=1e-3)
+
+    def test_a_chat_is_the_same_with_token_ids_and_without(self, driver: Driver) -> None:
+        load, answers = driver.load(driver.subject.versions[0]), []
+        for wanted in (True, False):
+            asked = {"messages": HELLO, "logprobs": True, "top_logprobs": 1}
+            chunks = driver.ask(load, "chat/completions", return_token_ids=wanted, **asked)
+            text = "".join(choice["delta"].get("content") or "" for choice in choices(chunks))
+            tokens = [t for c in choices(chunks) for t in (c["logprobs"] or {}).get("content", ())]
+            tops = [round(token["top_logprobs"][0]["logprob"], 2) for token in tokens]
+            answers.append((text, tops, chunks[-1]["usage"]["prompt_tokens"]))
+        (text, tops, count), (own_text, own_tops, own_count) = answers
+        assert (text, len(tops), count) == (own_text, TOKENS, own_count)
+        # Its own chat stream drops the logprobs of a token that is only part of a character.
+        assert own_tops and own_tops == [top for top in tops if top in own_tops]
+
+    def test_what_sglang_would_ignore_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
+        version = driver.subject.versions[0]
+        head = {"lm_head.weight": torch.zeros(300, 256)}
+        with pytest.raises(BadWeights, match="lm_head"):
+            driver.load(edited(version, tmp_path / "untied", lambda tensors: tensors.update(head)))
+        changed = shutil.copytree(version, tmp_path / "changed")
+        (changed / "chat_template.jinja").write_text("{{ messages[0].content }}")
+        with pytest.raises(BadConfig, match="chat_template"):
+            driver.load(changed)
+
+    def test_an_update_that_sglang_refuses_holds_nothing(self, driver: Driver) -> None:
+        first, second = driver.subject.versions
+        held, broken = driver.load(first), driver.offer(second)
+        broken.path.unlink()
+        with pytest.raises(Unavailable, match="did not load"):
+            driver.run(driver.engine.load(broken))
+        for load in (held, broken):
+            driver.assert_refuses(load)
+        driver.assert_serves(driver.load(second), second)
+
+    def test_an_adapter_cannot_be_slipped_in(self, driver: Driver) -> None:
+        with pytest.raises(Rejected, match="lora_path"):
+            driver.ask(driver.load(driver.subject.versions[0]), lora_path="other")
