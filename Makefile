@@ -15,13 +15,14 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo test test-checker test-engines engines simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout setup etcd peers
+.PHONY: help demo test test-checker test-engines test-verl engines simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout setup etcd peers
 
 help:
 	@echo 'make demo          a small cluster behind slow links, with faults, in about a minute'
 	@echo 'make test          the tests; ARGS goes to pytest'
 	@echo 'make test-checker  shows that the history checker catches systems broken on purpose'
 	@echo 'make test-engines  real vLLM, SGLang, transformers and trainers, on the CPU (installs 3.5 GB)'
+	@echo 'make test-verl     the checkpoint engine, under verl and Ray'
 	@echo 'make simulate      seeded fault schedules on virtual time; ARGS=--help lists the options'
 	@echo 'make faults        every kind of fault, on real processes under load; SEED=n, ARGS=--help'
 	@echo 'make lint          ruff, strict mypy and import-linter'
@@ -44,6 +45,10 @@ test-checker: setup
 test-engines: engines
 	PATH="$$PATH:$(CURDIR)/$(BIN)" HF_HUB_OFFLINE=1 $(ENGINES)/bin/python -m pytest --timeout 1800 \
 		-n $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) --dist loadfile $(or $(ARGS),tests/engines)
+
+test-verl: engines $(ENGINES)/verl/.installed
+	PATH="$$PATH:$(CURDIR)/$(BIN)" PYTHONPATH=$(CURDIR):$(CURDIR)/$(ENGINES)/verl \
+		$(ENGINES)/bin/python -m pytest tests/verl $(ARGS)
 
 simulate: $(VENV)/.installed-dev
 	$(BIN)/python -m tests.simulation $(ARGS)
@@ -126,4 +131,12 @@ $(ENGINES)/sglang/.installed: requirements-sglang.txt | $(ENGINES)/.installed
 	@rm -rf $(@D)
 	@$(ENGINES)/bin/python -m pip install -qq --disable-pip-version-check --no-deps \
 		--requirement $< --target $(@D)
+	@touch $@
+
+# Apart, since vLLM behaves differently beside Ray. verl's own `tests` package would hide ours.
+$(ENGINES)/verl/.installed: requirements-verl.txt | $(ENGINES)/.installed
+	@rm -rf $(@D)
+	@$(ENGINES)/bin/python -m pip install -qq --disable-pip-version-check --no-deps \
+		--requirement $< --target $(@D)
+	@rm -rf $(@D)/tests
 	@touch $@

@@ -80,3 +80,12 @@ def test_the_trainers_tensors_are_let_go_of(launch: Launch) -> None:
         gc.collect()
         assert watched() is None
         assert future.result().number == 1
+
+
+def test_a_reader_sees_the_step_and_labels(launch: Launch) -> None:
+    local, labels = launch(), {"note": "a long\nstory " * 2000}
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish({"w": np.ones(3)}, step=7, labels=labels)
+    local.wait_for_version(1)
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        assert weights.labels == labels | {"step": "7"}

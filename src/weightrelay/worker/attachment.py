@@ -30,6 +30,7 @@ class Weights:
     def __init__(self, grant: Grant, path: Path, tensors: Tensors, link: socket.socket) -> None:
         self.version = grant.version
         self.hash = grant.hash
+        self.labels = grant.labels  # as they were published, with the step as "step"
         self.path = path  # a safetensors file that any engine can map
         self.tensors = tensors  # read-only views of that file
         self.folder = path.with_suffix("")  # it again, with the small files, as Hugging Face has it
@@ -109,8 +110,10 @@ def _map_tensors(path: Path) -> Tensors:
 
 def _read_line(link: socket.socket) -> bytes:
     """Leaves the next line in the socket, where `revoked` looks for it."""
-    peeked = link.recv(8192, socket.MSG_PEEK)
-    return link.recv(peeked.find(b"\n") + 1)
+    line = b""
+    while not line.endswith(b"\n") and (peeked := link.recv(8192, socket.MSG_PEEK)):
+        line += link.recv(peeked.find(b"\n") + 1 or len(peeked))
+    return line
 
 
 def _left_in_time(link: socket.socket) -> bool:

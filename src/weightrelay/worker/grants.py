@@ -23,6 +23,7 @@ class Grant(msgspec.Struct, frozen=True):
     hash: str = ""
     file: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]+\.safetensors)?\Z")] = ""
     refusal: str | None = None
+    labels: dict[str, str] = {}
 
 
 @contextlib.contextmanager

@@ -34,7 +34,8 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
 
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    writer.write(msgspec.json.encode(Grant(pin.version, pin.hash, pin.buffer.path.name)) + b"\n")
+    grant = Grant(pin.version, pin.hash, pin.buffer.path.name, labels=pin.manifest.labels)
+    writer.write(msgspec.json.encode(grant) + b"\n")
     # Told from inside the revocation, so the reader can know before the first byte is written.
     pin.on_revoked = lambda: writer.write(REVOKED)
     endings = [asyncio.ensure_future(reader.read(1)), asyncio.ensure_future(pin.revoked.wait())]

@@ -23,11 +23,11 @@ def state_of(weights: Any) -> tuple[Mapping[str, object], set[str]]:
         state, buffers = _of_module(weights)
     elif isinstance(weights, Mapping) and _is_torch_state(weights):
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
-        state, buffers = _renamed(weights, {""} if is_parallel else set()), set()
+        state, buffers = _untied(_renamed(weights, {""} if is_parallel else set())), set()
     else:
         return weights, set()
     with torch.no_grad():
-        tensors = {name: _own(name, value) for name, value in _untied(state).items()}
+        tensors = {name: _own(name, value) for name, value in state.items()}
     wait_for_devices(_torch_tensors(state))
     return {name: it for name, it in tensors.items() if it is not None}, buffers
 
@@ -56,7 +56,19 @@ def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
         state, buffers = merged(state, buffers, layers)
     # Of tied names the first is kept, and transformers says which ones `save_pretrained` drops.
     aliases = getattr(layers[""], "all_tied_weights_keys", None) or ()
-    return dict(sorted(state.items(), key=lambda item: item[0] in aliases)), buffers
+    state = _untied(dict(sorted(state.items(), key=lambda item: item[0] in aliases)))
+    model = getattr(layers[""], "get_base_model", lambda: layers[""])()
+    if _is_from_transformers(model):
+        from weightrelay.publisher.torch.checkpoint import as_saved
+
+        return as_saved(model, state, buffers)
+    return state, buffers
+
+
+def _is_from_transformers(model: Any) -> bool:
+    if "transformers.core_model_loading" not in sys.modules:  # Before 5.0, it converted nothing.
+        return False
+    return isinstance(model, sys.modules["transformers"].PreTrainedModel)
 
 
 def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:

@@ -1,0 +1,132 @@
+"""Publishes from Hugging Face's Trainer, and so from TRL's trainers. See docs/publishing.md."""
+
+import copy
+import tempfile
+from collections.abc import Mapping
+from concurrent.futures import Future
+from pathlib import Path
+from typing import Any
+
+import torch
+from transformers import PreTrainedModel, TrainerCallback
+
+from weightrelay.errors import BadConfig, Unavailable, Uncertain
+from weightrelay.io.tasks import logger
+from weightrelay.publisher import Publisher, Ranks, Version
+from weightrelay.publisher.files import SmallFiles, read_files
+from weightrelay.publisher.group import ALONE
+
+
+class PublishCallback(TrainerCallback):  # type: ignore[misc]
+    """Publishes the weights that training starts from, those of every step, and the last ones.
+
+    Training waits while the weights are coded, and not while they are stored and committed. A
+    failure is raised from `train` a step later, unless it may pass and `max_failures` allows it.
+    """
+
+    def __init__(
+        self,
+        config: str | Path,
+        *,
+        every: int = 1,
+        skip_if_busy: bool = False,
+        max_failures: int = 0,
+        dtype: Any = torch.bfloat16,
+        files: SmallFiles | None = None,
+        threads: int | None = None,
+    ) -> None:
+        if every < 1:
+            raise BadConfig(f"can't publish every {every} steps: give 1 or more")
+        self.version: Version | None = None  # the last that is known to be published
+        self._config, self._threads = config, threads
+        self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
+        self._dtype, self._given_files = dtype, files
+        self._publisher: Publisher | None = None
+        self._options: dict[str, Any] = {}  # of every publish
+        self._pending: Future[Version] | None = None
+        self._step: int | None = None  # of the last publish, unless it failed
+        self._failures = 0  # in a row
+
+    def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
+        self.close()  # An earlier `train` may have raised.
+        plain = next((it for it in model.modules() if isinstance(it, PreTrainedModel)), None)
+        files = self._given_files
+        if files is None and plain is not None and state.is_world_process_zero:
+            files = _files_of(plain, of.get("processing_class"), self._dtype)
+        self._options = {"files": files, "dtype": _dtypes_of(plain, self._dtype)}
+        ranks = Ranks.from_env() if args.world_size > 1 else ALONE
+        self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
+        self._submit(model, state.global_step)
+
+    def on_step_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
+        if self._pending and self._pending.done():
+            self._settle(self._max_failures)
+        if state.global_step % self._every or (self._skip_if_busy and self._is_busy(args)):
+            return
+        self._settle(self._max_failures)
+        self._submit(model, state.global_step)
+
+    def on_train_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
+        self._settle(self._max_failures)
+        has_gone_back = args.load_best_model_at_end and state.best_global_step != state.global_step
+        if has_gone_back and state.best_global_step is not None:
+            self._submit(model, state.best_global_step)
+        elif self._step != state.global_step:
+            self._submit(model, state.global_step)
+        self._settle(max_failures=0)  # No later version will make up for this one.
+        self.close()
+
+    def close(self) -> None:
+        """Waits for the version on its way. Needed only if `train` raised for another reason."""
+        if self._publisher:
+            self._publisher.close()
+        self._publisher, self._pending, self._failures = None, None, 0
+
+    def _submit(self, model: Any, step: int) -> None:
+        assert self._publisher is not None
+        self._pending, self._step = self._publisher.submit(model, step=step, **self._options), step
+
+    def _settle(self, max_failures: int) -> None:
+        if (pending := self._pending) is None:
+            return
+        error, self._pending = pending.exception(), None
+        if error is None:
+            self.version, self._failures = pending.result(), 0
+            logger.info("step %d is version %d", self._step, self.version.number)
+            return
+        self._step, self._failures = None, self._failures + 1
+        if self._failures > max_failures or not isinstance(error, Unavailable | Uncertain):
+            self.close()
+            raise error
+
+    def _is_busy(self, args: Any) -> bool:
+        """On any rank, since all must skip the same steps."""
+        if args.world_size == 1:
+            return self._pending is not None
+        busy = torch.tensor([int(self._pending is not None)], device=args.device)
+        torch.distributed.all_reduce(busy)
+        return bool(busy.item())
+
+
+def _dtypes_of(model: Any, dtype: Any) -> Any:
+    """Some models name the layers that must stay in FP32."""
+    if isinstance(dtype, Mapping):
+        return dtype
+    kept = getattr(model, "_keep_in_fp32_modules_strict", None) or ()
+    return {f"*{name}*": None for name in kept} | {"*": dtype}
+
+
+def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:
+    """As `save_pretrained` would write them, but for serving the published weights."""
+    config = copy.deepcopy(model.config)
+    config.architectures = [type(model).__name__.removeprefix("FSDP")]
+    dtype = (dtype.get("*") if isinstance(dtype, Mapping) else dtype) or model.dtype
+    for part in filter(None, [config, *(getattr(config, key) for key in config.sub_configs)]):
+        part.dtype = str(dtype).removeprefix("torch.")
+        if hasattr(part, "use_cache"):
+            part.use_cache = True  # The Trainer turns it off.
+    with tempfile.TemporaryDirectory() as folder:
+        for saved in (config, getattr(model, "generation_config", None), tokenizer):
+            if saved is not None:
+                saved.save_pretrained(folder)
+        return read_files(folder)

@@ -1,0 +1,123 @@
+"""A checkpoint engine for verl, which registers itself as "weightrelay". See docs/publishing.md.
+
+The actors publish, and each rollout process reads from the weightrelay worker on its host. A
+random label ties the two together, since a step's number comes again after a restart.
+"""
+
+import asyncio
+import contextlib
+import secrets
+import socket
+from collections.abc import AsyncIterator, Iterable
+from typing import Any
+
+import numpy as np
+import torch
+from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
+
+from weightrelay.errors import PinRevoked, Stale, Unavailable
+from weightrelay.io.tasks import now_s
+from weightrelay.publisher import Publisher, Ranks, Rows
+from weightrelay.worker.attachment import Attachment, Weights, attach
+
+_LABEL = "verl_update"
+_POLL_S = 0.05
+
+Arguments = dict[str, list[Any]]  # of `init_process_group`, with a value for each process
+
+
+@CheckpointEngineRegistry.register("weightrelay")
+class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
+    support_publish_weights = True  # The trainer needn't wait for the links.
+
+    def __init__(
+        self,
+        bucket_size: int,
+        config: str,
+        worker: str = "{hostname}",
+        dtype: object = None,
+        timeout_s: float = 600.0,
+        is_master: bool = False,
+    ) -> None:
+        """verl gives `bucket_size` and `is_master`, which we have no use for."""
+        self._config, self._dtype, self._timeout_s = config, dtype, timeout_s
+        self._worker = worker.format(hostname=socket.gethostname())
+        self._publisher: Publisher | None = None
+        self._attachment: Attachment | None = None
+        self._update = ""
+
+    def prepare(self) -> dict[str, Any]:
+        return {}
+
+    @classmethod
+    def build_topology(
+        cls, actor_wg_world_size: int, rollout_world_size: int, metadata: list[dict[str, Any]]
+    ) -> tuple[Arguments, Arguments]:
+        update = secrets.token_hex(8)
+        return {"update": [update] * actor_wg_world_size}, {"update": [update] * rollout_world_size}
+
+    def init_process_group(self, update: str) -> None:
+        self._update = update
+
+    def finalize(self) -> None:
+        """The publisher stays open, because it holds the base of the next delta."""
+
+    async def send_weights(
+        self, weights: Iterable[tuple[str, Any]], global_steps: int | None = None
+    ) -> dict[str, float]:
+        ranks = Ranks.from_env()
+        if self._publisher is None:
+            self._publisher = await asyncio.to_thread(Publisher, self._config, ranks=ranks)
+        version = await asyncio.to_thread(
+            self._publisher.publish,
+            _own_share(weights, ranks),
+            step=global_steps,
+            labels={_LABEL: self._update},
+            dtype=self._dtype,
+        )
+        return {"weightrelay/version": version.number, "weightrelay/bytes": version.size_bytes}
+
+    async def receive_weights(
+        self, global_steps: int | None = None
+    ) -> AsyncIterator[tuple[str, Any]]:
+        device = (
+            torch.accelerator.current_accelerator() if torch.accelerator.is_available() else None
+        )
+        with contextlib.ExitStack() as pin:
+            weights = await self._await_update(self._update, pin)
+            for name, array in weights.tensors.items():
+                # A copy, as verl may keep it for longer than we keep the pin.
+                bits = torch.from_numpy(np.array(array.view(f"i{array.itemsize}")))
+                yield name, bits.view(getattr(torch, array.dtype.name)).to(device)
+
+    async def _await_update(self, update: str, pin: contextlib.ExitStack) -> Weights:
+        self._attachment = self._attachment or attach(self._config, self._worker)
+        deadline_s = now_s() + self._timeout_s
+        while True:
+            try:
+                weights = await asyncio.to_thread(pin.enter_context, self._attachment.pin())
+                if weights.labels.get(_LABEL) == update:
+                    return weights
+                reason = f"{self._worker} is still at version {weights.version}"
+            except Stale as refusal:
+                reason = str(refusal)
+            with contextlib.suppress(PinRevoked):  # Nothing was read.
+                pin.close()
+            if now_s() > deadline_s:
+                raise Unavailable(f"the update has not come in {self._timeout_s:g} s: {reason}")
+            await asyncio.sleep(_POLL_S)
+
+
+def _own_share(weights: Iterable[tuple[str, Any]], ranks: Ranks) -> dict[str, Any]:
+    """verl gathers each tensor on every rank, and drops it for the next. One rank keeps a copy."""
+    share: dict[str, Any] = {}
+    loads_bytes = [0] * ranks.count
+    for name, tensor in weights:
+        keeper = loads_bytes.index(min(loads_bytes))
+        loads_bytes[keeper] += tensor.nbytes
+        if keeper == ranks.rank or not tensor.dim():
+            share[name] = tensor.detach().to("cpu", copy=True)
+        else:  # So that it is an error if its keeper never had it.
+            no_rows = torch.empty((0, *tensor.shape[1:]), dtype=tensor.dtype, device="cpu")
+            share[name] = Rows(no_rows, start=0, total=len(tensor))
+    return share

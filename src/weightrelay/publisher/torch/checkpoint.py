@@ -1,0 +1,61 @@
+"""A transformers model's tensors under the names of its checkpoint, which are what engines load.
+
+In memory, transformers renames some and fuses others, such as the experts of a layer. We let it
+undo that on tensors without values, and take the same views of the real ones.
+"""
+
+import math
+from typing import Any
+
+import torch
+from transformers.core_model_loading import revert_weight_conversion
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.tensors import Rows
+from weightrelay.publisher.torch.shards import is_sharded, own_part
+
+
+class _NoCopies(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
+    def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if function in (torch.Tensor.contiguous, torch.Tensor.clone):
+            return args[0]
+        return function(*args, **(kwargs or {}))
+
+
+def as_saved(
+    model: Any, state: dict[str, Any], buffers: set[str]
+) -> tuple[dict[str, Any], set[str]]:
+    """Takes and returns the model's tensors and its buffers' names."""
+    shapes = {name: getattr(it, "shape", ()) for name, it in state.items()}
+    blanks = {name: torch.empty(shape, device="meta") for name, shape in shapes.items()}
+    names = {blank.untyped_storage(): name for name, blank in blanks.items()}
+    with _NoCopies():
+        views = revert_weight_conversion(model, dict(blanks))
+    if any(view.untyped_storage() not in names for view in views.values()):
+        return revert_weight_conversion(model, state), buffers  # It computes some, so it must copy.
+
+    origins = {name: names[view.untyped_storage()] for name, view in views.items()}
+    saved = {}
+    for name, origin in origins.items():
+        view, fused = views[name], state[origin]
+        saved[name] = fused if view is blanks[origin] else _same_view(origin, fused, view)
+    return saved, {name for name, origin in origins.items() if origin in buffers}
+
+
+def _same_view(name: str, fused: Any, view: Any) -> Any:
+    """None if it lies on other ranks."""
+    if not torch.is_tensor(fused):
+        raise BadWeights(f"can't both merge LoRA into {name!r} and split it: merge it first")
+    local, offset = fused.detach(), view.storage_offset()
+    if is_sharded(local):
+        row_size = math.prod(local.shape[1:])
+        reach = sum((size - 1) * step for size, step in zip(view.shape, view.stride(), strict=True))
+        is_in_one_row = offset % row_size + reach < row_size  # as one expert is
+        local = own_part(name, local) if is_in_one_row else local.full_tensor()
+        if isinstance(local, Rows):
+            offset -= local.start * row_size
+            local = local.array if 0 <= offset < local.array.numel() else None
+    if local is None:
+        return None
+    local = local.contiguous()
+    return local.as_strided(view.shape, view.stride(), local.storage_offset() + offset)

@@ -1,0 +1,162 @@
+"""The real Trainer and TRL, against a real cluster."""
+
+import copy
+import json
+import subprocess
+import sys
+from collections.abc import Callable
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import datasets
+import pytest
+import torch
+import transformers
+import trl
+from safetensors.torch import load_file
+
+import weightrelay
+from tests.cluster.kit import QUICK, pieces_stuck
+from tests.conftest import Launch
+from tests.engines import training
+from tests.engines.training import make_trainer, tiny_experts, tiny_model, with_lora
+from tests.publisher.reading import Bits, bits_of, published
+from weightrelay.config import Settings
+from weightrelay.errors import BadWeights
+from weightrelay.integrations.callback import PublishCallback
+from weightrelay.local.launcher import LocalCluster
+
+
+class AtSteps(transformers.TrainerCallback):  # type: ignore[misc]
+    def __init__(self, actions: dict[int, Callable[[], object]]) -> None:
+        self._actions = actions
+
+    def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        self._actions.get(state.global_step, lambda: None)()
+
+
+def saved(model: Any, folder: Path) -> Bits:
+    """The BF16 checkpoint that transformers itself makes."""
+    copy.deepcopy(model).bfloat16().save_pretrained(folder / "saved")
+    return bits_of(load_file(folder / "saved/model.safetensors"))
+
+
+def served(local: LocalCluster, callback: PublishCallback) -> tuple[int, str, Bits]:
+    assert callback.version is not None
+    local.wait_for_version(callback.version.number)
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        return weights.version, weights.labels["step"], bits_of(load_file(weights.path))
+
+
+def test_a_worker_alone_has_all_of_the_trained_model(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), tiny_model()
+    callback = PublishCallback(local.config_path, every=2)
+    make_trainer(model, tmp_path, [callback], max_steps=5, gradient_checkpointing=True).train()
+    assert served(local, callback) == (4, "5", saved(model, tmp_path))  # steps 0, 2, 4 and 5
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        config = json.loads(weights.files["config.json"])
+        loaded = transformers.AutoModelForCausalLM.from_pretrained(weights.folder)
+        assert bits_of(loaded.state_dict()) == bits_of(model.bfloat16().state_dict())
+        assert transformers.AutoTokenizer.from_pretrained(weights.folder).encode("w3") == [5]
+    assert (config["architectures"], config["use_cache"]) == (["LlamaForCausalLM"], True)
+
+
+@pytest.mark.parametrize("lora", [False, True], ids=["full", "lora"])
+def test_grpo_publishes_every_step(launch: Launch, tmp_path: Path, lora: bool) -> None:
+    local, model = launch(), with_lora(tiny_model()) if lora else tiny_model()
+    callback, before = PublishCallback(local.config_path), published(model, "bfloat16")
+    options = {"num_generations": 4, "max_completion_length": 6, "bf16": False}
+    trl.GRPOTrainer(
+        model,
+        reward_funcs=lambda completions, **_: [float(it.count("7")) for it in completions],
+        args=trl.GRPOConfig(**training.arguments(tmp_path, **options)),
+        train_dataset=datasets.Dataset.from_dict({"prompt": ["w1 w2", "w3"] * 4}),
+        processing_class=training.tiny_tokenizer(),
+        callbacks=[callback],
+    ).train()
+    expected = saved(model.merge_and_unload() if lora else model, tmp_path)
+    assert served(local, callback) == (4, "3", expected)
+    assert expected != before
+
+
+def test_training_goes_on_while_a_version_is_stored(launch: Launch, tmp_path: Path) -> None:
+    local, model, stuck = launch(), tiny_model(), ExitStack()
+    callback = PublishCallback(local.config_path, skip_if_busy=True)
+
+    def free_the_stores() -> None:
+        assert callback.version is None
+        stuck.close()
+
+    stuck.enter_context(pieces_stuck(local))
+    make_trainer(model, tmp_path, [callback, AtSteps({3: free_the_stores})]).train()
+    assert served(local, callback) == (2, "3", saved(model, tmp_path))
+
+
+def test_a_failure_stops_training_unless_it_is_allowed(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(settings=Settings(cutoff_s=3.0, publish_timeout_s=4.0)), tiny_model()
+    with pieces_stuck(local):
+        for allowed, last_step in [(0, 1), (1, 2), (9, 3)]:  # The last version must not fail.
+            callback = PublishCallback(local.config_path, max_failures=allowed)
+            trainer = make_trainer(model, tmp_path, [callback])
+            with pytest.raises(weightrelay.Unavailable):
+                trainer.train()
+            assert trainer.state.global_step == last_step
+
+
+def test_a_second_trainer_stops_the_first_whatever_is_allowed(
+    launch: Launch, tmp_path: Path
+) -> None:
+    config = launch(settings=QUICK).config_path
+    usurper = AtSteps({1: lambda: weightrelay.Publisher(config).close()})
+    callbacks = [PublishCallback(config, max_failures=9), usurper]
+    trainer = make_trainer(tiny_model(), tmp_path, callbacks, max_steps=9)
+    with pytest.raises(weightrelay.Fenced):
+        trainer.train()
+    assert trainer.state.global_step <= 3
+
+
+def test_the_best_model_is_published_last_if_it_is_loaded(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), tiny_model()
+    callback = PublishCallback(local.config_path, every=3)
+    options = {"eval_strategy": "steps", "eval_steps": 1, "save_strategy": "steps", "save_steps": 1}
+    # The highest loss counts as best, which is that of the first step.
+    options |= {"load_best_model_at_end": True, "greater_is_better": True}
+    make_trainer(model, tmp_path, [callback], **options).train()
+    assert served(local, callback) == (3, "1", saved(model, tmp_path))
+
+
+def test_torchrun_ranks_give_the_hashes_of_one_process(launch: Launch, tmp_path: Path) -> None:
+    config = launch(settings=QUICK).config_path
+    torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=2"]
+    command = [*torchrun, "--local-addr=127.0.0.1", training.__file__, str(config), str(tmp_path)]
+    subprocess.run(command, check=True)
+    trained = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "trained")
+    with weightrelay.Publisher(config) as publisher:
+        models = trained, tiny_experts(), with_lora(tiny_model())
+        hashes = [publisher.publish(model, dtype="bfloat16").hash for model in models]
+    assert [(tmp_path / f"hashes.{rank}").read_text().split() for rank in (0, 1)] == [hashes] * 2
+
+
+def test_fused_experts_are_published_as_their_checkpoint_has_them(tmp_path: Path) -> None:
+    model = tiny_experts()
+    expected = saved(model, tmp_path)
+    assert expected.keys() - model.state_dict().keys()
+    with torch.profiler.profile(profile_memory=True) as profile:
+        assert published(model, "bfloat16") == expected
+    assert sum(max(event.cpu_memory_usage, 0) for event in profile.events()) < 10_000
+
+
+def test_lora_is_merged_without_touching_the_model(tmp_path: Path) -> None:
+    model = with_lora(tiny_model(attention_bias=True), modules_to_save=["norm"], lora_alpha=24)
+    model.model.model.norm.modules_to_save.default.weight.data += 1
+    before = bits_of(model.state_dict())
+    merged = published(model, "bfloat16")
+    assert bits_of(model.state_dict()) == before
+    assert merged == saved(model.merge_and_unload(), tmp_path)
+
+
+@pytest.mark.parametrize("options", [{"use_dora": True}, {"target_modules": ["embed_tokens"]}])
+def test_other_adapters_are_refused(options: dict[str, Any]) -> None:
+    with pytest.raises(BadWeights, match="merge_and_unload"):
+        published(with_lora(tiny_model(), **options))

@@ -1,0 +1,86 @@
+"""Tiny models and data for real trainers. Under torchrun, it trains with the callback."""
+
+import sys
+from pathlib import Path
+from typing import Any
+
+import datasets
+import peft
+import tokenizers
+import torch
+import transformers
+from torch.distributed.fsdp import fully_shard
+
+import weightrelay
+from weightrelay.integrations.callback import PublishCallback
+
+WORDS = ["<pad>", "<eos>", *(f"w{n}" for n in range(99))]
+_SIZES = {"hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 2}
+
+
+def tiny_model(kind: str = "llama", **options: Any) -> Any:
+    torch.manual_seed(0)
+    options = {"num_attention_heads": 4, "num_key_value_heads": 2, **_SIZES, **options}
+    config = transformers.AutoConfig.for_model(
+        kind, vocab_size=len(WORDS), tie_word_embeddings=True, eos_token_id=1, **options
+    )
+    return transformers.AutoModelForCausalLM.from_config(config)
+
+
+def tiny_experts() -> Any:
+    return tiny_model("mixtral", num_local_experts=3)
+
+
+def with_lora(model: Any, **options: Any) -> Any:
+    options = {"target_modules": "all-linear", "init_lora_weights": False, **options}
+    model = peft.get_peft_model(model, peft.LoraConfig(task_type="CAUSAL_LM", **options))
+    for factor in (it for name, it in model.named_parameters() if "lora_" in name):
+        factor.data.mul_(256).round_().div_(256)  # Their products are then exact in any order.
+    return model
+
+
+def tiny_tokenizer() -> Any:
+    vocabulary = {word: index for index, word in enumerate(WORDS)}
+    words = tokenizers.Tokenizer(tokenizers.models.WordLevel(vocabulary, "<pad>"))
+    words.pre_tokenizer = tokenizers.pre_tokenizers.WhitespaceSplit()
+    return transformers.PreTrainedTokenizerFast(
+        tokenizer_object=words, pad_token="<pad>", eos_token="<eos>"
+    )
+
+
+def arguments(folder: Path, **options: Any) -> dict[str, Any]:
+    quiet = {"save_strategy": "no", "report_to": [], "disable_tqdm": True, "use_cpu": True}
+    return {"output_dir": str(folder), "max_steps": 3, "learning_rate": 1e-5, **quiet, **options}
+
+
+def make_trainer(model: Any, folder: Path, callbacks: list[Any], **options: Any) -> Any:
+    ids = torch.randint(len(WORDS), (64, 12), generator=torch.Generator().manual_seed(0)).tolist()
+    data = datasets.Dataset.from_dict({"input_ids": ids, "labels": ids})
+    return transformers.Trainer(
+        model,
+        transformers.TrainingArguments(**arguments(folder, **options)),
+        train_dataset=data,
+        eval_dataset=data,
+        processing_class=tiny_tokenizer(),
+        callbacks=callbacks,
+    )
+
+
+def _main(config: str, folder: Path) -> None:
+    callback = PublishCallback(config, skip_if_busy=True)
+    trainer = make_trainer(tiny_model(), folder, [callback], ddp_backend="gloo", max_steps=20)
+    trainer.train()
+    trainer.save_model(folder / "trained")
+    assert callback.version is not None
+    hashes = [callback.version.hash]
+
+    mesh = torch.distributed.device_mesh.init_device_mesh("cpu", (trainer.args.world_size,))
+    with weightrelay.Publisher(config, ranks=weightrelay.Ranks.from_env()) as publisher:
+        for model in (tiny_experts(), with_lora(tiny_model())):
+            hashes.append(publisher.publish(fully_shard(model, mesh=mesh), dtype="bfloat16").hash)
+    (folder / f"hashes.{trainer.args.process_index}").write_text(" ".join(hashes))
+    torch.distributed.destroy_process_group()
+
+
+if __name__ == "__main__":
+    _main(sys.argv[1], Path(sys.argv[2]))

@@ -1,0 +1,123 @@
+"""verl's own manager, worker groups and rollout workers on Ray, against a real cluster.
+
+Its training and inference engines need GPUs, so small stand-ins give and take the tensors.
+"""
+
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+import ray
+import torch
+from verl.checkpoint_engine import (
+    CheckpointEngineManager,
+    CheckpointEngineRegistry,
+    CheckpointEngineWorker,
+)
+from verl.single_controller.base import Worker
+from verl.single_controller.base.decorator import Dispatch, register
+from verl.single_controller.ray import RayClassWithInitArgs, RayResourcePool, RayWorkerGroup
+from verl.utils.import_utils import import_external_libs
+from verl.workers.config import CheckpointEngineConfig, RolloutConfig
+
+from tests.conftest import Launch
+from tests.publisher.reading import Bits, bits_of
+from weightrelay.local.launcher import LocalCluster
+
+
+def weights_of(seed: int) -> dict[str, Any]:
+    torch.manual_seed(0)
+    state = {f"layer.{n}": torch.randn(300 + n, 700).bfloat16() for n in range(5)}
+    state["layer.0"][seed] += 1
+    return state | {"bias": torch.randn(9), "count": torch.tensor(seed)}
+
+
+class Actor(Worker):  # type: ignore[misc]
+    """Calls the engine as verl's ActorRolloutRefWorker does."""
+
+    def __init__(self, config: Any) -> None:
+        super().__init__()
+        torch.distributed.init_process_group("gloo")
+        import_external_libs(config.custom_backend_module)
+        options = {"is_master": self.rank == 0, **config.engine_kwargs[config.backend]}
+        self.engine = CheckpointEngineRegistry.new(config.backend, bucket_size=1, **options)
+        self.updates = 0
+
+    @register(dispatch_mode=Dispatch.ONE_TO_ALL, blocking=False)  # type: ignore[untyped-decorator]
+    async def update_weights(self, global_steps: int, mode: str) -> Any:
+        def gathered() -> Iterator[tuple[str, Any]]:
+            for name, tensor in weights_of(self.updates).items():
+                yield name, tensor
+                tensor.zero_()  # Its memory goes to the next.
+
+        self.updates += 1
+        return await self.engine.send_weights(gathered(), global_steps=global_steps)
+
+    @register(dispatch_mode=Dispatch.DP_COMPUTE, blocking=False)  # type: ignore[untyped-decorator]
+    def execute_checkpoint_engine(self, method: str, *args: Any, **kwargs: Any) -> Any:
+        return getattr(self.engine, method)(*args, **kwargs)
+
+
+class Server:
+    async def update_weights(self, weights: Any, **_: Any) -> None:
+        self.held = {name: tensor async for name, tensor in weights}
+
+
+class Rollout(CheckpointEngineWorker):  # type: ignore[misc]
+    def __init__(self, config: Any) -> None:
+        super().__init__(RolloutConfig(name="vllm", checkpoint_engine=config), None, Server())
+
+    @register(dispatch_mode=Dispatch.ONE_TO_ALL)  # type: ignore[untyped-decorator]
+    def held(self) -> Bits:
+        return bits_of(self.server_adapter.held)
+
+
+class Replica:
+    def __init__(self, workers: list[Any]) -> None:
+        self.workers = workers
+
+    async def _nothing(self, **_: Any) -> None:
+        pass
+
+    abort_all_requests = release_kv_cache = resume_kv_cache = resume_generation = _nothing
+
+
+@pytest.fixture
+def local(launch: Launch, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[LocalCluster]:
+    monkeypatch.setenv("HOME", str(tmp_path))  # where Ray keeps a token
+    monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+    options = {"include_dashboard": False, "object_store_memory": 100 << 20}
+    # For 127.0.0.1, Ray would take the machine's outer address.
+    with ray.init("local", num_cpus=3, _node_ip_address="127.0.0.2", **options):
+        yield launch()
+
+
+def group(kind: type, count: int, config: Any) -> Any:
+    pool = RayResourcePool([count], use_gpu=False, max_colocate_count=1)
+    return RayWorkerGroup(pool, RayClassWithInitArgs(ray.remote(kind), config=config))
+
+
+def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
+    options = {"config": str(local.config_path), "worker": "us-worker-1", "timeout_s": 20}
+    config = CheckpointEngineConfig(
+        backend="weightrelay",
+        custom_backend_module="weightrelay.integrations.verl",
+        engine_kwargs={"weightrelay": options},
+    )
+    actors, rollouts = group(Actor, 2, config), group(Rollout, 1, config)
+    manager = CheckpointEngineManager(config, actors, [Replica(rollouts.workers)])
+    # A step comes twice when a trainer goes back to a checkpoint.
+    for update, step in enumerate([1, 2, 2], 1):
+        metrics = manager.update_weights(global_steps=step)
+        manager.wait_for_weight_update()
+        assert rollouts.held() == [bits_of(weights_of(update))]
+        assert metrics["weightrelay/version"] == update
+    assert metrics["weightrelay/bytes"] < 20_000
+
+    local.stop("us-worker-1")
+    manager.update_weights(global_steps=3)
+    with pytest.raises(Exception, match=r"has not come.*us-worker-1"):
+        manager.wait_for_weight_update()
+    manager.close()
