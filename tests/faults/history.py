@@ -132,6 +132,18 @@ class Rollout(Record, frozen=True):
     seen: tuple[str, ...] = ()  # the hashes of what a reader saw under its pin
     reason: str = ""
     min_version: int = 0  # as asked of a gateway
+    # From a real engine, which samples: a name for it, and the logprob of each token.
+    sample: str = ""
+    logprobs: tuple[float, ...] = ()
+
+
+class Scored(Record, frozen=True):
+    """The logprobs that these weights give a sample's tokens after its prompt, worked out apart
+    from the engine. Each sample needs one for the hash in its tag."""
+
+    sample: str
+    hash: str
+    logprobs: tuple[float, ...]
 
 
 class Status(Record, frozen=True):
@@ -203,6 +215,7 @@ AnyRecord = (
     | Publishing
     | Published
     | Rollout
+    | Scored
     | Status
     | Audit
     | LinkSample

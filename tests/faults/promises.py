@@ -2,11 +2,12 @@
 
 import math
 from bisect import bisect
+from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults.history import Audit, LinkSample, Opened, Rollout, Status
+from tests.faults.history import Audit, LinkSample, Opened, Rollout, Scored, Status
 from tests.faults.timeline import (
     ACTIVATION_S,
     CLOCK_RATE,
@@ -22,6 +23,8 @@ RELAY_COPIES = 4
 CONTROL_BYTES_PER_S = 5000
 # For the reply of a rollout that ended just within its limit to reach a busy client.
 REPLY_S = 2.0
+# Two programs that compute in 32 bits, in batches of any size, agree on a logprob within this.
+LOGPROB_TOLERANCE = 1e-3
 
 
 class Verdict(NamedTuple):
@@ -161,7 +164,7 @@ def tagged(t: Timeline) -> Verdicts:
 def exact(t: Timeline) -> Verdicts:
     """Every answer is what its tagged version gives, and every reader sees those very bits."""
     for answer in t.answers:
-        if not (calls := t.by_hash.get(answer.hash)):
+        if answer.sample or not (calls := t.by_hash.get(answer.hash)):
             continue
         if answer.via == "pin":
             kind, holds = "pins", all(seen == answer.hash for seen in answer.seen)
@@ -184,6 +187,36 @@ def _unscrubbed(t: Timeline, answer: Rollout) -> bool:
         and t.overlap(answer.at, answer.at, outage.fault.at, t.scrub_due(outage) + REPLY_S)
         for outage in t.outages
     )
+
+
+def sampled(t: Timeline) -> Verdicts:
+    """Every token of a real engine's sample has the logprob that its tagged version gives it."""
+    scores: dict[str, dict[str, tuple[float, ...]]] = defaultdict(dict)
+    for scored in t.history.of(Scored):
+        scores[scored.sample][scored.hash] = scored.logprobs
+    for answer in (answer for answer in t.answers if answer.sample):
+        rivals = dict(scores[answer.sample])
+        wrong = _sample_fault(answer, rivals.pop(answer.hash, None))
+        what = f"{answer.worker}'s sample {answer.sample} of version {answer.version}"
+        yield _hold("answers", answer.at, not wrong, f"{what} {wrong}")
+        # The check means something only where another version would have failed it.
+        if rivals and answer.tokens:
+            apart = all(_sample_fault(answer, logprobs) for logprobs in rivals.values())
+            yield Verdict("samples_told_from_neighbours" if apart else "samples_like_a_neighbour")
+
+
+def _sample_fault(answer: Rollout, right: tuple[float, ...] | None) -> str:
+    count = len(answer.tokens)
+    if right is None or len(right) != count:
+        return "was not scored"
+    if len(answer.logprobs) != count:
+        return f"has {count} tokens and {len(answer.logprobs)} logprobs"
+    if count > answer.max_tokens or (answer.finished and count < answer.max_tokens):
+        return f"has {count} tokens, where {answer.max_tokens} were asked for"
+    for index, (got, due) in enumerate(zip(answer.logprobs, right, strict=True)):
+        if not abs(got - due) <= LOGPROB_TOLERANCE:
+            return f"gives token {index} of {count} a logprob of {got:.4f}, not {due:.4f}"
+    return ""
 
 
 def forward(t: Timeline) -> Verdicts:
@@ -447,6 +480,7 @@ PROMISES: tuple[Callable[[Timeline], Verdicts], ...] = (
     publishable,
     tagged,
     exact,
+    sampled,
     forward,
     fresh,
     cut_off,

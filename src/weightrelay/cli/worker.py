@@ -14,7 +14,7 @@ _KINDS = {
     "sglang": "weightrelay.integrations.sglang:make_engine",
     "standin": "weightrelay.worker.standin_engine:StandinEngine",
     "transformers": "weightrelay.integrations.transformers:make_engine",
-    "vllm": "weightrelay.integrations.vllm:make_engine",
+    "vllm": "weightrelay.integrations.vllm.engine:VllmEngine",
 }
 
 

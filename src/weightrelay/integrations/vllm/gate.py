@@ -1,0 +1,91 @@
+"""Runs in vLLM's API server, as middleware before all its routes.
+
+It knows the token of the load that the server holds, and lets out no byte of a reply to a request
+that names another. A new server holds none. A load is one call, so it can't be left half done by a
+lost message, and vLLM's development routes stay off.
+"""
+
+import asyncio
+import json
+import logging
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+LOAD = "/weightrelay/load"
+HELD = "/weightrelay/held"
+TOKEN_HEADER = "x-weightrelay-load"
+# The load ran to its end and the server is sound, but the weights were not the model's.
+UNFIT = 422
+
+_GENERATING = ("/v1/completions", "/v1/chat/completions")
+
+Message = dict[str, Any]
+Receive = Callable[[], Awaitable[Message]]
+Send = Callable[[Message], Awaitable[None]]
+
+log = logging.getLogger(__name__)
+
+
+class Gate:
+    def __init__(self, app: Callable[[Message, Receive, Send], Awaitable[None]]) -> None:
+        self._app = app
+        self._token = ""
+        self._loading = asyncio.Lock()
+
+    async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
+        if scope["type"] == "lifespan" or scope["path"] == "/metrics":
+            await self._app(scope, receive, send)
+        elif scope["path"] in _GENERATING:
+            await self._generate(scope, receive, send)
+        elif scope["path"] == HELD:
+            await _reply(send, 503 if _engine(scope).errored else 200, self._token)
+        elif scope["path"] == LOAD:
+            order = json.loads(await _body(receive))
+            async with self._loading:
+                await _reply(send, *await self._load(_engine(scope), order["path"], order["token"]))
+        else:
+            await _reply(send, 404, "weightrelay does not serve this route")
+
+    async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
+        token = dict(scope["headers"]).get(TOKEN_HEADER.encode(), b"").decode()
+        if not token or token != self._token:
+            return await _reply(send, 409, "it does not hold the weights that were asked for")
+
+        async def send_while_held(message: Message) -> None:
+            # A request may still be with the tokenizer while a load comes and goes.
+            if token == self._token:
+                await send(message)
+
+        await self._app(scope, receive, send_while_held)
+
+    async def _load(self, engine: Any, path: str, token: str) -> tuple[int, str]:
+        self._token = ""
+        try:
+            # This ends every request, and drops the prefix cache, which is of the old weights.
+            await engine.pause_generation(mode="abort", clear_cache=True)
+            faults = await engine.collective_rpc("weightrelay_load", args=(path,))
+            if fault := next(filter(None, faults), None):
+                return UNFIT, fault
+            await engine.resume_generation()
+        except Exception as error:
+            log.exception("the load failed")
+            return 500, str(error)
+        self._token = token
+        return 200, ""
+
+
+def _engine(scope: Message) -> Any:
+    return scope["app"].state.engine_client
+
+
+async def _body(receive: Receive) -> bytes:
+    body, more = b"", True
+    while more:
+        message = await receive()
+        body, more = body + message.get("body", b""), message.get("more_body", False)
+    return body
+
+
+async def _reply(send: Send, status: int, text: str) -> None:
+    await send({"type": "http.response.start", "status": status, "headers": []})
+    await send({"type": "http.response.body", "body": text.encode()})

@@ -1,0 +1,92 @@
+"""Runs in each of vLLM's ranks, and copies that rank's share out of the worker's buffer.
+
+vLLM's own reload takes a checkpoint that lacks tensors without an error. So this follows the same
+steps, and looks at what each layer has been given before the last.
+"""
+
+from collections.abc import Iterator
+from typing import Any
+
+import torch
+from safetensors import safe_open
+from vllm.config import set_current_vllm_config
+from vllm.model_executor.layers.attention import is_deferred_attention_layer
+from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
+from vllm.model_executor.model_loader.reload import layerwise
+from vllm.model_executor.model_loader.reload.meta import SKIP_LOAD_TENSORS, get_numel_loaded
+from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
+
+SHOWN = 3
+
+# The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
+if torch.cpu._is_amx_tile_supported():
+    torch.cpu._init_amx()
+
+
+class Rank:
+    """Becomes a base of vLLM's Worker, whence the attributes and the long name."""
+
+    def weightrelay_load(self: Any, path: str) -> str:
+        """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
+        with safe_open(path, "pt") as file, set_current_vllm_config(self.vllm_config):
+            # Views of the mapping, which goes with the last of them.
+            tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
+            faults = _reload(self.get_model(), self.model_config, tensors)
+        self.synchronize_device()
+        more = f", and {len(faults) - SHOWN} more" if len(faults) > SHOWN else ""
+        return ", ".join(faults[:SHOWN]) + more
+
+
+def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]:
+    ties = _ties(model)
+    with torch.no_grad():
+        layerwise.initialize_layerwise_reload(model)
+        loaded = model.load_weights(iter(tensors.items()))
+        missing = [name for name in _unfilled(model, loaded) if name not in ties]
+        layerwise.finalize_layerwise_reload(model, model_config)
+        for name in ties:
+            _repack(model.get_submodule(name.rpartition(".")[0]))
+    return [f"{name} is missing, or a part of it" for name in missing] + [
+        f"{name} differs from {first}, to which the configuration ties it"
+        for name, first in ties.items()
+        if name in tensors and first in tensors and not torch.equal(tensors[name], tensors[first])
+    ]
+
+
+def _ties(model: Any) -> dict[str, str]:
+    """For each parameter with more than one name, from the later names to the first."""
+    firsts = {id(parameter): name for name, parameter in model.named_parameters()}
+    every = model.named_parameters(remove_duplicate=False)
+    return {name: firsts[id(each)] for name, each in every if name != firsts[id(each)]}
+
+
+def _repack(layer: Any) -> None:
+    """On a CPU a tied head computes from a packed copy, which vLLM renews only if it is loaded."""
+    if isinstance(layer, VocabParallelEmbedding):
+        layer.quant_method.process_weights_after_loading(layer)
+
+
+def _unfilled(model: Any, loaded: set[str] | None) -> Iterator[str]:
+    for prefix, layer in model.named_modules():
+        if is_deferred_attention_layer(layer):
+            continue  # It has only the scales of a quantized cache, which have defaults.
+        for name, parameter in layer.named_parameters(recurse=False):
+            full_name = f"{prefix}.{name}".removeprefix(".")
+            if name in SKIP_LOAD_TENSORS:  # These are written in place, and not counted.
+                if loaded is not None and full_name not in loaded:
+                    yield full_name
+            elif not _is_filled(layer, name, parameter):
+                yield full_name
+
+
+def _is_filled(layer: Any, name: str, parameter: Any) -> bool:
+    """Names would not tell: q, k and v, or a layer's experts, are each a part of one parameter."""
+    waiting = layerwise.get_layerwise_info(layer)
+    if not waiting.can_load():  # It had all its elements, and is done.
+        return True
+    parts = [arguments for part, arguments in waiting.loaded_weights if part == name]
+    if isinstance(layer, VocabParallelEmbedding):  # It is padded, and its loader checks the shape.
+        return bool(parts)
+    loader = layerwise._get_original_loader(parameter)
+    count = sum(get_numel_loaded(loader, arguments)[0] for arguments in parts)
+    return bool(count >= get_tensor_load_numel(parameter))

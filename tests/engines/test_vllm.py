@@ -1,0 +1,252 @@
+"""The vLLM engine, against the real server. Each class starts its own, so they run side by side."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any, ClassVar
+
+import pytest
+from safetensors.torch import load_file, save_file
+
+from tests.engines import vllm_kit as kit
+from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
+from tests.waiting import wait_until
+from weightrelay.errors import BadConfig, BadWeights, Unavailable
+from weightrelay.integrations.vllm.engine import VllmEngine
+from weightrelay.worker.engine import Json, Load, Setup
+
+K_PROJ = "model.layers.1.self_attn.k_proj.weight"
+EMBEDDING = "model.embed_tokens.weight"
+# Longer than two blocks of the prefix cache, which on a CPU have 128 tokens each.
+LONG_PROMPT = [5 + 7 * at % 290 for at in range(300)]
+QUESTION = {"temperature": 0, "max_tokens": 16, "ignore_eos": True, "return_token_ids": True, "logprobs": 5}
+
+Answer = tuple[list[int], list[float]]
+
+
+def edited(version: Path, edit: Callable[[dict[str, Any]], object]) -> Path:
+    folder = version.with_name(os.urandom(4).hex())
+    tensors = load_file(shutil.copytree(version, folder) / "model.safetensors")
+    edit(tensors := {name: tensor.clone() for name, tensor in tensors.items()})
+    save_file(tensors, folder / "model.safetensors")
+    return folder
+
+
+def without(version: Path, name: str) -> Path:
+    return edited(version, lambda tensors: tensors.pop(name))
+
+
+def subject_in(folder: Path, options: Json, **model: Any) -> Subject:
+    first, second = (kit.save(kit.tiny_model(seed, **model), folder / str(seed)) for seed in (1, 2))
+    return Subject(
+        lambda: VllmEngine(Setup("worker", MODEL, options, folder / "data")),
+        (first, second),
+        kit.greedy,
+        incomplete=without(second, K_PROJ),
+        kill=lambda _: kill("api"),
+    )
+
+
+@contextlib.contextmanager
+def driving(subject: Subject, folder: Path) -> Iterator[Driver]:
+    with asyncio.Runner() as runner:
+        driver = Driver(subject, runner, folder)
+        try:
+            yield driver
+        finally:
+            driver.run(driver.engine.close())
+
+
+def kill(part: str) -> None:
+    process = kit.processes_under(os.getpid())[part]
+    process.kill()
+    wait_until(lambda: kit.is_gone(process))
+
+
+def answer_of(chunks: list[Json]) -> Answer:
+    parts = [choice["logprobs"]["token_logprobs"] for choice in choices(chunks)]
+    return ids(chunks), [logprob for part in parts for logprob in part]
+
+
+def answer(driver: Driver, load: Load, prompt: list[int] = LONG_PROMPT) -> Answer:
+    return answer_of(driver.ask(load, prompt=prompt, **QUESTION))
+
+
+class TestContract(Contract):
+    @pytest.fixture(scope="class")
+    def subject(self, tmp_path_factory: pytest.TempPathFactory) -> Subject:
+        return subject_in(tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager"))
+
+
+class LikeAFreshServer:
+    """In 16 bits, and to the last digit."""
+
+    model: ClassVar[Json]
+    arguments: ClassVar[tuple[str, ...]] = ("--enforce-eager",)
+    needed: ClassVar[tuple[str, ...]] = (K_PROJ, EMBEDDING, "model.norm.weight")
+
+    @pytest.fixture(scope="class")
+    def folder(self, tmp_path_factory: pytest.TempPathFactory) -> Path:
+        return tmp_path_factory.mktemp("vllm")
+
+    @pytest.fixture(scope="class")
+    def driver(self, folder: Path) -> Iterator[Driver]:
+        subject = subject_in(folder, kit.options(*self.arguments, sabotage=folder), **self.model)
+        with driving(subject, folder) as driver:
+            yield driver
+
+    @pytest.fixture(scope="class")
+    def fresh(self, driver: Driver) -> dict[Path, Answer]:
+        answers = {}
+        for version in driver.subject.versions:
+            with kit.fresh_server(version, self.arguments) as client:
+                reply = client.post("/v1/completions", json=QUESTION | {"prompt": LONG_PROMPT})
+                answers[version] = answer_of([reply.raise_for_status().json()])
+        return answers
+
+    def test_after_each_swap_tokens_and_logprobs_are_a_fresh_servers(
+        self, driver: Driver, fresh: dict[Path, Answer]
+    ) -> None:
+        first, second = driver.subject.versions
+        assert fresh[first][0] != fresh[second][0]
+        for version in (first, second, first, first, second):
+            assert answer(driver, driver.load(version)) == fresh[version]
+
+    def test_they_would_not_be_without_the_cache_reset(
+        self, driver: Driver, fresh: dict[Path, Answer], folder: Path
+    ) -> None:
+        first, second = driver.subject.versions
+        short = LONG_PROMPT[:4]
+        right_for_short = answer(driver, driver.load(second), short)
+        load = driver.load(first)
+        answer(driver, load)
+        answer(driver, load, short)
+        (folder / "keep_cache").touch()
+        try:
+            load = driver.load(second)
+        finally:
+            (folder / "keep_cache").unlink()
+        assert answer(driver, load) not in fresh.values()
+        assert answer(driver, load, short) == right_for_short, "a short prompt hides it"
+
+    def test_a_missing_tensor_is_an_error_that_the_next_load_repairs(
+        self, driver: Driver, fresh: dict[Path, Answer]
+    ) -> None:
+        first, second = driver.subject.versions
+        for name in self.needed:
+            held, load = driver.load(first), driver.offer(without(second, name))
+            with pytest.raises(BadWeights, match="missing"):
+                driver.run(driver.engine.load(load))
+            driver.assert_refuses(held)
+            driver.assert_refuses(load)
+            assert answer(driver, driver.load(second)) == fresh[second]
+
+
+class TestTied(LikeAFreshServer):
+    model: ClassVar[Json] = {"tie_word_embeddings": True}
+    needed = (*LikeAFreshServer.needed, "model.layers.0.self_attn.v_proj.bias")
+
+    def test_a_head_of_its_own_must_equal_the_embedding(
+        self, driver: Driver, fresh: dict[Path, Answer]
+    ) -> None:
+        version = driver.subject.versions[0]
+        with pytest.raises(BadWeights, match=r"lm_head\.weight differs"):
+            driver.load(edited(version, lambda t: t.update({"lm_head.weight": -t[EMBEDDING]})))
+        same = edited(version, lambda t: t.update({"lm_head.weight": t[EMBEDDING].clone()}))
+        assert answer(driver, driver.load(same)) == fresh[version]
+
+
+class TestTensorParallel(LikeAFreshServer):
+    model: ClassVar[Json] = {"tie_word_embeddings": True}
+    arguments = ("--enforce-eager", "--tensor-parallel-size", "2")
+
+
+class TestUntiedExperts(LikeAFreshServer):
+    model: ClassVar[Json] = {
+        "kind": "qwen3_moe",
+        "tie_word_embeddings": False,
+        "num_experts": 4,
+        "num_experts_per_tok": 2,
+        "moe_intermediate_size": 128,
+    }
+    needed = ("lm_head.weight", "model.layers.1.mlp.experts.2.up_proj.weight")
+
+
+class TestCompiled(LikeAFreshServer):
+    model: ClassVar[Json] = {"tie_word_embeddings": True}
+    arguments = ()
+
+
+class TestFailures:
+    @pytest.fixture(scope="class")
+    def driver(self, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
+        folder = tmp_path_factory.mktemp("vllm")
+        options = kit.options("--dtype", "float32", "--enforce-eager")
+        with driving(subject_in(folder, options), folder) as driver:
+            yield driver
+
+    def test_a_start_outlasts_the_loads_that_gave_up_on_it(self, driver: Driver) -> None:
+        version = driver.subject.versions[0]
+        servers = set()
+        for _ in range(3):
+            with pytest.raises(TimeoutError):
+                driver.run(asyncio.wait_for(driver.engine.load(driver.offer(version)), 0.5))
+            servers.add(kit.processes_under(os.getpid())["api"])
+        driver.assert_serves(driver.load(version), version)
+        assert servers == {kit.processes_under(os.getpid())["api"]}
+
+    def test_it_listens_on_no_port_and_keeps_no_buffer_mapped(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        processes = kit.processes_under(os.getpid())
+        assert not [c for c in processes["api"].net_connections() if c.status == "LISTEN"]
+        assert str(load.path) not in Path(f"/proc/{processes['rank'].pid}/maps").read_text()
+
+    def test_prompt_logprobs_come_in_one_whole_reply(self, driver: Driver) -> None:
+        [reply] = driver.ask(driver.load(driver.subject.versions[0]), prompt_logprobs=1)
+        assert len(reply["choices"][0]["prompt_logprobs"]) == len(driver.subject.prompt)
+
+    def test_a_load_that_timed_out_cannot_finish_late(self, driver: Driver) -> None:
+        first, second = driver.subject.versions
+        held, late = driver.load(first), driver.offer(second)
+        processes = kit.processes_under(os.getpid())
+        processes["rank"].suspend()
+        with pytest.raises(TimeoutError):
+            driver.run(asyncio.wait_for(driver.engine.load(late), 3))
+        # Without another call to the engine, nothing is left that could read the buffer.
+        wait_until(lambda: all(map(kit.is_gone, processes.values())), "the server to die")
+        driver.assert_refuses(held)
+        driver.assert_refuses(late)
+        driver.assert_serves(driver.load(first), first)
+
+    def test_a_load_that_breaks_off_halfway_is_repaired_by_the_next(self, driver: Driver) -> None:
+        first, second = driver.subject.versions
+        held = driver.load(first)
+        misshapen = edited(second, lambda t: t.update({K_PROJ: t[K_PROJ][:, :8].contiguous()}))
+        with pytest.raises(Unavailable, match="failed to load"):
+            driver.load(misshapen)
+        driver.assert_refuses(held)
+        driver.assert_serves(driver.load(second), second)
+
+    def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
+        driver.load(driver.subject.versions[0])
+        # The shapes are the same, so the old server would take it.
+        version = kit.save(kit.tiny_model(1, rms_norm_eps=0.5), tmp_path)
+        prompt = driver.subject.prompt
+        assert kit.greedy(version, prompt, 8) != kit.greedy(driver.subject.versions[0], prompt, 8)
+        driver.assert_serves(driver.load(version), version)
+
+
+def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
+    subject = subject_in(tmp_path, kit.options())
+    (subject.versions[0] / "config.json").unlink()
+    with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="publish with files"):
+        driver.load(subject.versions[0])
+
+
+def test_a_server_that_cannot_start_says_why(tmp_path: Path) -> None:
+    subject = subject_in(tmp_path, kit.options("--no-such-option"))
+    with driving(subject, tmp_path) as driver, pytest.raises(Unavailable, match="no-such-option"):
+        driver.load(subject.versions[0])
