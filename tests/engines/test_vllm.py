@@ -14,7 +14,7 @@ from safetensors.torch import load_file, save_file
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
 from tests.waiting import wait_until
-from weightrelay.errors import BadConfig, BadWeights, Unavailable
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.worker.engine import Json, Load, Setup
 
@@ -207,6 +207,11 @@ class TestFailures:
     def test_prompt_logprobs_come_in_one_whole_reply(self, driver: Driver) -> None:
         [reply] = driver.ask(driver.load(driver.subject.versions[0]), prompt_logprobs=1)
         assert len(reply["choices"][0]["prompt_logprobs"]) == len(driver.subject.prompt)
+
+    def test_a_request_cannot_bring_a_cache_of_its_own(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        with pytest.raises(Rejected, match="kv_transfer_params"):
+            driver.ask(load, kv_transfer_params={"do_remote_prefill": True})
 
     def test_a_load_that_timed_out_cannot_finish_late(self, driver: Driver) -> None:
         first, second = driver.subject.versions

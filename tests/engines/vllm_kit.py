@@ -18,6 +18,7 @@ import transformers
 
 from tests.engines.contract import MODEL
 from tests.waiting import wait_until
+from weightrelay.local.launcher import LocalCluster
 from weightrelay.worker.engine import Json
 
 # Not a multiple of 64, so vLLM pads it.
@@ -142,3 +143,10 @@ def is_gone(process: Any) -> bool:
     with contextlib.suppress(psutil.NoSuchProcess):
         return bool(process.status() == psutil.STATUS_ZOMBIE)
     return True
+
+
+def gateway_client(local: LocalCluster, worker: str) -> httpx.Client:
+    tls, headers = local.rollout_credentials()
+    # A connection kept from before a fault could fail after it, through no fault of the worker.
+    limits = httpx.Limits(max_keepalive_connections=0)
+    return httpx.Client(base_url=local.url(worker), verify=tls, headers=headers, limits=limits, timeout=120)

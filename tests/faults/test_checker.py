@@ -1,5 +1,6 @@
 """The checker on made-up histories, on both sides of each bound."""
 
+import math
 import subprocess
 import sys
 from pathlib import Path
@@ -24,6 +25,7 @@ from tests.faults.history import (
     Recorder,
     Rollout,
     Run,
+    Scored,
     Status,
     read,
 )
@@ -85,6 +87,26 @@ def test_a_relay_sends_4_copies_at_most(copies: float, broken: set[str]) -> None
     story = Story(3)
     story.add(LinkSample("eu", 0, 0, {"r": 0}, at=150))
     story.add(LinkSample("eu", 2_000_000, 0, {"r": int(copies * 2_000_000)}, at=350))
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("changes", "scored_by", "broken"),
+    [
+        ({"logprobs": (-1.0005, -2.0)}, "2", set()),
+        ({"logprobs": (-1.0, -2.002)}, "2", {"sampled"}),
+        ({"logprobs": (-1.0, math.nan)}, "2", {"sampled"}),
+        ({"logprobs": (-1.0,)}, "2", {"sampled"}),
+        ({"logprobs": (-1.0, -2.0), "max_tokens": 3}, "2", {"sampled"}),
+        ({"logprobs": (-1.0, -2.0)}, "1", {"sampled"}),
+    ],
+)
+def test_a_sample_has_the_logprobs_of_its_tag(
+    changes: dict[str, Any], scored_by: str, broken: set[str]
+) -> None:
+    story = Story(2)
+    story.answer(210, 2, sample="s", **changes)
+    story.add(Scored("s", scored_by, (-1.0, -2.0), at=300))
     assert story.broken() == broken
 
 

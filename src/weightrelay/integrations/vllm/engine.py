@@ -12,10 +12,12 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadWeights, Rejected, Unavailable
-from weightrelay.integrations.vllm.gate import HELD, LOAD, TOKEN_HEADER, UNFIT
+from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.engine import Json, Load, Request, Setup
+
+_FOREIGN_STATE = ("kv_transfer_params", "ec_transfer_params")
 
 
 class VllmEngine:
@@ -42,6 +44,8 @@ class VllmEngine:
             raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        if foreign := [option for option in _FOREIGN_STATE if request.body.get(option)]:
+            raise Rejected(f"leave out {foreign[0]}: it may bring in a cache of other weights")
         if self._server is None or not self._server.running:
             raise Unavailable("vLLM is not running")
         body, headers = _streamed(request.body), {TOKEN_HEADER: request.token}
@@ -57,7 +61,7 @@ class VllmEngine:
                     yield chunk
 
     async def holds(self, token: str) -> bool:
-        return self._server is not None and await self._server.ask(HELD) == token
+        return self._server is not None and await self._server.held() == token
 
     async def close(self) -> None:
         if self._server is not None:

@@ -82,14 +82,14 @@ class Server:
         await asyncio.shield(self._starting)
 
     async def has_failed(self) -> bool:
-        return self._starting.done() and await self.ask(HELD) is None
+        return self._starting.done() and await self.held() is None
 
-    async def ask(self, route: str) -> str | None:
-        """None if it is dead, frozen or not up yet."""
+    async def held(self) -> str | None:
+        """The token of its load, or "" if it has none. None if it is dead, frozen or not up yet."""
         if not self.running:
             return None
         try:
-            async with asyncio.timeout(ANSWER_TIMEOUT_S), self.session.get(route) as reply:
+            async with asyncio.timeout(ANSWER_TIMEOUT_S), self.session.get(HELD) as reply:
                 return await reply.text() if reply.status == 200 else None
         except (aiohttp.ClientError, OSError):
             return None
@@ -118,7 +118,7 @@ class Server:
                     await _lock(log)
                     logged_bytes = log.seek(0, os.SEEK_END)
                     self._spawn(log)
-                while await self.ask(HELD) is None:
+                while await self.held() is None:
                     if not self.running:
                         cause = _first_error(self._log_path, logged_bytes)
                         raise Unavailable(f"vLLM died at its start: {cause} (see {self._log_path})")
