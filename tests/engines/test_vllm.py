@@ -22,7 +22,13 @@ K_PROJ = "model.layers.1.self_attn.k_proj.weight"
 EMBEDDING = "model.embed_tokens.weight"
 # Longer than two blocks of the prefix cache, which on a CPU have 128 tokens each.
 LONG_PROMPT = [5 + 7 * at % 290 for at in range(300)]
-QUESTION = {"temperature": 0, "max_tokens": 16, "ignore_eos": True, "return_token_ids": True, "logprobs": 5}
+QUESTION: Json = {
+    "temperature": 0,
+    "max_tokens": 16,
+    "ignore_eos": True,
+    "return_token_ids": True,
+    "logprobs": 5,
+}
 
 Answer = tuple[list[int], list[float]]
 
@@ -78,7 +84,9 @@ def answer(driver: Driver, load: Load, prompt: list[int] = LONG_PROMPT) -> Answe
 class TestContract(Contract):
     @pytest.fixture(scope="class")
     def subject(self, tmp_path_factory: pytest.TempPathFactory) -> Subject:
-        return subject_in(tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager"))
+        return subject_in(
+            tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager")
+        )
 
 
 class LikeAFreshServer:

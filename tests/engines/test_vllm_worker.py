@@ -20,7 +20,15 @@ from weightrelay.config import EngineSettings
 from weightrelay.integrations.vllm.gate import HELD, LOAD
 
 ENGINES_OWN_ROUTES = (
-    *(LOAD, HELD, "/pause", "/resume", "/update_weights", "/start_weight_update", "/collective_rpc"),
+    *(
+        LOAD,
+        HELD,
+        "/pause",
+        "/resume",
+        "/update_weights",
+        "/start_weight_update",
+        "/collective_rpc",
+    ),
     *("/reset_prefix_cache", "/sleep", "/v1/load_lora_adapter", f"/v1/completions/..%2F..{LOAD}"),
 )
 
@@ -44,7 +52,9 @@ class TestSwapsUnderLoad:
         history = outcome.history
         victim = next(r for r in history.of(Rollout) if r.version > 1 and len(r.tokens) >= 16)
         older = history.of(Publishing)[victim.version - 2].hash
-        [theirs] = (s.logprobs for s in history.of(Scored) if (s.sample, s.hash) == (victim.sample, older))
+        [theirs] = (
+            s.logprobs for s in history.of(Scored) if (s.sample, s.hash) == (victim.sample, older)
+        )
         forged = replace(victim, logprobs=victim.logprobs[:-2] + theirs[-2:])
         if forgery == "tag":
             forged = replace(victim, version=victim.version - 1, hash=older)
@@ -64,13 +74,24 @@ def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(
     local = launch(engine=EngineSettings("vllm", MODEL, options=options))
     first, second = (kit.save(kit.tiny_model(seed), tmp_path / str(seed)) for seed in (1, 2))
     prompt = list(range(290))
-    body = {"prompt": prompt, "temperature": 0, "max_tokens": 4, "ignore_eos": True, "return_token_ids": True}
+    body = {
+        "prompt": prompt,
+        "temperature": 0,
+        "max_tokens": 4,
+        "ignore_eos": True,
+        "return_token_ids": True,
+    }
 
-    with weightrelay.Publisher(local.config_path) as publisher, kit.gateway_client(local, WORKER) as http:
+    with (
+        weightrelay.Publisher(local.config_path) as publisher,
+        kit.gateway_client(local, WORKER) as http,
+    ):
 
         def publish(folder: Path, keep: Callable[[str], bool] = bool) -> int:
             tensors = load_file(folder / "model.safetensors")
-            return publisher.publish({n: t for n, t in tensors.items() if keep(n)}, files=folder).number
+            return publisher.publish(
+                {n: t for n, t in tensors.items() if keep(n)}, files=folder
+            ).number
 
         def assert_serves(version: int, folder: Path) -> None:
             local.wait_for_version(version, timeout_s=kit.START_TIMEOUT_S)

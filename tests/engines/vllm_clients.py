@@ -30,7 +30,9 @@ class Ask(NamedTuple):
         if self.route == "chat/completions":
             question = {"messages": [{"role": "user", "content": self.text}], "logprobs": True}
         sampling = {"temperature": 1, "max_tokens": self.max_tokens, "ignore_eos": True}
-        return question | sampling | {"model": MODEL, "stream": self.stream, "return_token_ids": True}
+        return (
+            question | sampling | {"model": MODEL, "stream": self.stream, "return_token_ids": True}
+        )
 
 
 def keep_asking(
@@ -52,7 +54,9 @@ def rollout(http: httpx.Client, worker: str, ask: Ask) -> Rollout:
             if reply.status_code != 200:
                 reason = f"{reply.status_code} {reply.read()[:300]!r}"
                 refused = reply.status_code == 503
-                return Rollout(start, worker, "http", "refused" if refused else "broken", reason=reason)
+                return Rollout(
+                    start, worker, "http", "refused" if refused else "broken", reason=reason
+                )
             for chunk in _events(reply) if ask.stream else [json.loads(reply.read())]:
                 chunks.append(chunk)
     except httpx.TransportError as error:

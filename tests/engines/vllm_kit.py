@@ -71,13 +71,15 @@ def tiny_model(seed: int, kind: str = "qwen2", **config: object) -> Any:
 def save(model: Any, folder: Path) -> Path:
     """A Hugging Face folder, with a tokenizer that has a token for each byte."""
     alphabet = sorted(tokenizers.pre_tokenizers.ByteLevel.alphabet())
-    bytewise = tokenizers.Tokenizer(tokenizers.models.BPE(dict(zip(alphabet, range(256), strict=True)), []))
+    bytewise = tokenizers.Tokenizer(
+        tokenizers.models.BPE(dict(zip(alphabet, range(256), strict=True)), [])
+    )
     bytewise.pre_tokenizer = tokenizers.pre_tokenizers.ByteLevel(add_prefix_space=False)
     bytewise.decoder = tokenizers.decoders.ByteLevel()
     tokenizer = transformers.PreTrainedTokenizerFast(
         tokenizer_object=bytewise,
         eos_token="<|endoftext|>",
-        chat_template="{% for m in messages %}{{ m.role }}: {{ m.content }}\n{% endfor %}assistant:",
+        chat_template="{% for m in messages %}{{ m.role }}: {{ m.content }}\n{% endfor %}me:",
     )
     tokenizer.add_tokens([f"<{number}>" for number in range(257, VOCABULARY)])
     tokenizer.save_pretrained(folder)
@@ -149,4 +151,6 @@ def gateway_client(local: LocalCluster, worker: str) -> httpx.Client:
     tls, headers = local.rollout_credentials()
     # A connection kept from before a fault could fail after it, through no fault of the worker.
     limits = httpx.Limits(max_keepalive_connections=0)
-    return httpx.Client(base_url=local.url(worker), verify=tls, headers=headers, limits=limits, timeout=120)
+    return httpx.Client(
+        base_url=local.url(worker), verify=tls, headers=headers, limits=limits, timeout=120
+    )

@@ -8,6 +8,7 @@ versions before and after. vLLM computes in 32 bits here, so that the two can ag
 
 import argparse
 import contextlib
+import functools
 import itertools
 import json
 import random
@@ -21,7 +22,6 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
 from typing import Any, NamedTuple
-
 
 import ml_dtypes
 import torch
@@ -64,7 +64,9 @@ class Trainer:
 
     def publish(self, publisher: weightrelay.Publisher) -> int:
         weights = {name: self._step(each.data) for name, each in self._model.named_parameters()}
-        arrays = {n: t.view(torch.int16).numpy().view(ml_dtypes.bfloat16) for n, t in weights.items()}
+        arrays = {
+            n: t.view(torch.int16).numpy().view(ml_dtypes.bfloat16) for n, t in weights.items()
+        }
         hash, attempt = reference.hash_of(reference.from_arrays(arrays)), new_id()
         size_bytes = sum(array.nbytes for array in arrays.values())
         self._recorder.write(Publishing(attempt, "trainer", hash, size_bytes, {}))
@@ -76,12 +78,14 @@ class Trainer:
 
     def _step(self, weight: Any) -> Any:
         chosen = torch.rand(weight.shape, generator=self._generator) < 0.05
-        return weight.add_(chosen * torch.randn(weight.shape, generator=self._generator) * 0.02).clone()
+        return weight.add_(
+            chosen * torch.randn(weight.shape, generator=self._generator) * 0.02
+        ).clone()
 
     def score(self, rollouts: list[Rollout]) -> None:
         model = transformers.AutoModelForCausalLM.from_pretrained(self._folder, dtype=torch.float32)
         tokenizer = transformers.AutoTokenizer.from_pretrained(self._folder)
-        near = defaultdict(list)
+        near: dict[int, list[Rollout]] = defaultdict(list)
         for rollout, step in itertools.product(rollouts, (-1, 0, 1)):
             near[rollout.version + step] += [rollout] if rollout.sample else []
         for version, (hash, weights) in self._versions.items():
@@ -105,10 +109,14 @@ def _logprobs(model: Any, tokenizer: Any, rollout: Rollout) -> tuple[float, ...]
 
 class Campaign:
     def __init__(
-        self, local: LocalCluster, publisher: weightrelay.Publisher, trainer: Trainer, recorder: Recorder
+        self,
+        local: LocalCluster,
+        publisher: weightrelay.Publisher,
+        trainer: Trainer,
+        recorder: Recorder,
     ) -> None:
         self._local = local
-        self._publish = lambda: trainer.publish(publisher)
+        self._publish = functools.partial(trainer.publish, publisher)
         self._recorder = recorder
         self.pauses_s: dict[int, float] = {}  # by version
 
@@ -207,7 +215,9 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
         trainer.score(history.read([path]).of(Rollout))
     loads_s = dict(re.findall(r"the engine has version (\d+), after ([\d.]+) s", log))
     pauses_s = campaign.pauses_s
-    return Outcome(history.read([path]), [*pauses_s.values()], [float(loads_s[str(v)]) for v in pauses_s])
+    return Outcome(
+        history.read([path]), [*pauses_s.values()], [float(loads_s[str(v)]) for v in pauses_s]
+    )
 
 
 def _describe(local: LocalCluster) -> history.Run:
@@ -222,7 +232,9 @@ def describe(outcome: Outcome, report: checker.Report) -> str:
     tokens, cut = sum(len(s.tokens) for s in samples), sum(not s.finished for s in samples)
     lines = [f"{len(samples)} samples of {tokens} tokens, {cut} of them cut short"]
     for name, times in (("pause", outcome.pauses_s), ("load", outcome.loads_s)):
-        lines.append(f"{name} at {len(times)} swaps: median {median(times):.2f} s, most {max(times):.2f} s")
+        lines.append(
+            f"{name} at {len(times)} swaps: median {median(times):.2f} s, most {max(times):.2f} s"
+        )
         lines.append("    " + " ".join(f"{time:.2f}" for time in times))
     return "\n".join([*lines, f"seconds to recover: {report.recovery_s}", checker.summary(report)])
 

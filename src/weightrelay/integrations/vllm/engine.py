@@ -68,7 +68,7 @@ class VllmEngine:
             await self._server.close()
 
     async def _server_for(self, files: dict[str, bytes]) -> Server:
-        """vLLM reads the configuration and the tokenizer only once, so new ones need a new server."""
+        """vLLM reads the configuration and the tokenizer only once: new ones need a new server."""
         if self._server is None or self._server.files != files or await self._server.has_failed():
             await self.close()
             self._server = Server(self._setup, self._options, files)

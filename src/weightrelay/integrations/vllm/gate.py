@@ -49,7 +49,8 @@ class Gate:
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         token = dict(scope["headers"]).get(TOKEN_HEADER.encode(), b"").decode()
         if not token or token != self._token:
-            return await _reply(send, 409, "it does not hold the weights that were asked for")
+            await _reply(send, 409, "it does not hold the weights that were asked for")
+            return
 
         async def send_while_held(message: Message) -> None:
             # A request may still be with the tokenizer while a load comes and goes.

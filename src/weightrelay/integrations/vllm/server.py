@@ -25,7 +25,7 @@ from weightrelay.worker.engine import Setup
 
 POLL_S = 0.1
 ANSWER_TIMEOUT_S = 10.0
-# Only the worker holds the other end of the standard input, which so closes however the worker ends.
+# Only the worker holds the other end of the standard input, so it closes however the worker ends.
 _GUARD = 'exec 3<&0 </dev/null; (read -r _ <&3; kill -KILL 0) & exec "$@" 3<&-'
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
@@ -58,7 +58,7 @@ class Server:
         self._folder = setup.data_dir / "vllm"
         self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._log_path = self._folder / "server.log"
-        # A socket's name may have only 107 bytes. The server inherits this, so it means the same there.
+        # A socket's name may have only 107 bytes. The server inherits this descriptor.
         self._folder_fd = os.open(self._folder, os.O_PATH)
         self._socket = f"/proc/self/fd/{self._folder_fd}/socket"
         self.session = aiohttp.ClientSession(
@@ -125,7 +125,9 @@ class Server:
                     await asyncio.sleep(POLL_S)
         except TimeoutError:
             self.kill()
-            raise Unavailable(f"vLLM is not up after start_timeout_s: see {self._log_path}") from None
+            raise Unavailable(
+                f"vLLM is not up after start_timeout_s: see {self._log_path}"
+            ) from None
 
     def _spawn(self, log: BinaryIO) -> None:
         (self._folder / "socket").unlink(missing_ok=True)
