@@ -11,6 +11,7 @@ from typing import Any, ClassVar
 import pytest
 from safetensors.torch import load_file, save_file
 
+from tests.engines import models
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
 from tests.waiting import wait_until
@@ -46,11 +47,13 @@ def without(version: Path, name: str) -> Path:
 
 
 def subject_in(folder: Path, options: Json, **model: Any) -> Subject:
-    first, second = (kit.save(kit.tiny_model(seed, **model), folder / str(seed)) for seed in (1, 2))
+    first, second = (
+        models.save(models.tiny_model(seed, **model), folder / str(seed)) for seed in (1, 2)
+    )
     return Subject(
         lambda: VllmEngine(Setup("worker", MODEL, options, folder / "data")),
         (first, second),
-        kit.greedy,
+        models.greedy,
         incomplete=without(second, K_PROJ),
         kill=lambda _: kill("api"),
     )
@@ -83,7 +86,8 @@ def answer(driver: Driver, load: Load, prompt: list[int] = LONG_PROMPT) -> Answe
 
 class TestContract(Contract):
     @pytest.fixture(scope="class")
-    def subject(self, tmp_path_factory: pytest.TempPathFactory) -> Subject:
+    @classmethod
+    def subject(cls, tmp_path_factory: pytest.TempPathFactory) -> Subject:
         return subject_in(
             tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager")
         )
@@ -97,20 +101,23 @@ class LikeAFreshServer:
     needed: ClassVar[tuple[str, ...]] = (K_PROJ, EMBEDDING, "model.norm.weight")
 
     @pytest.fixture(scope="class")
-    def folder(self, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    @classmethod
+    def folder(cls, tmp_path_factory: pytest.TempPathFactory) -> Path:
         return tmp_path_factory.mktemp("vllm")
 
     @pytest.fixture(scope="class")
-    def driver(self, folder: Path) -> Iterator[Driver]:
-        subject = subject_in(folder, kit.options(*self.arguments, sabotage=folder), **self.model)
+    @classmethod
+    def driver(cls, folder: Path) -> Iterator[Driver]:
+        subject = subject_in(folder, kit.options(*cls.arguments, sabotage=folder), **cls.model)
         with driving(subject, folder) as driver:
             yield driver
 
     @pytest.fixture(scope="class")
-    def fresh(self, driver: Driver) -> dict[Path, Answer]:
+    @classmethod
+    def fresh(cls, driver: Driver) -> dict[Path, Answer]:
         answers = {}
         for version in driver.subject.versions:
-            with kit.fresh_server(version, self.arguments) as client:
+            with kit.fresh_server(version, cls.arguments) as client:
                 reply = client.post("/v1/completions", json=QUESTION | {"prompt": LONG_PROMPT})
                 answers[version] = answer_of([reply.raise_for_status().json()])
         return answers
@@ -190,7 +197,8 @@ class TestCompiled(LikeAFreshServer):
 
 class TestFailures:
     @pytest.fixture(scope="class")
-    def driver(self, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
+    @classmethod
+    def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
         folder = tmp_path_factory.mktemp("vllm")
         options = kit.options("--dtype", "float32", "--enforce-eager")
         with driving(subject_in(folder, options), folder) as driver:
@@ -246,9 +254,11 @@ class TestFailures:
     def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
         driver.load(driver.subject.versions[0])
         # The shapes are the same, so the old server would take it.
-        version = kit.save(kit.tiny_model(1, rms_norm_eps=0.5), tmp_path)
+        version = models.save(models.tiny_model(1, rms_norm_eps=0.5), tmp_path)
         prompt = driver.subject.prompt
-        assert kit.greedy(version, prompt, 8) != kit.greedy(driver.subject.versions[0], prompt, 8)
+        assert models.greedy(version, prompt, 8) != models.greedy(
+            driver.subject.versions[0], prompt, 8
+        )
         driver.assert_serves(driver.load(version), version)
 
 

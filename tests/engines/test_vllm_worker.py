@@ -9,8 +9,8 @@ from safetensors.torch import load_file
 
 import weightrelay
 from tests.conftest import Launch
+from tests.engines import models, vllm_swaps
 from tests.engines import vllm_kit as kit
-from tests.engines import vllm_swaps
 from tests.engines.contract import MODEL
 from tests.engines.vllm_swaps import WORKER, Outcome
 from tests.faults.checker import check
@@ -35,7 +35,8 @@ ENGINES_OWN_ROUTES = (
 
 class TestSwapsUnderLoad:
     @pytest.fixture(scope="class")
-    def outcome(self, tmp_path_factory: pytest.TempPathFactory) -> Outcome:
+    @classmethod
+    def outcome(cls, tmp_path_factory: pytest.TempPathFactory) -> Outcome:
         return vllm_swaps.run(tmp_path_factory.mktemp("swaps"), swaps=50, kills=3, seed=1)
 
     def test_no_tag_is_wrong_and_no_sample_mixed(self, outcome: Outcome) -> None:
@@ -72,7 +73,7 @@ def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(
 ) -> None:
     options = kit.options("--dtype", "float32", "--enforce-eager")
     local = launch(engine=EngineSettings("vllm", MODEL, options=options))
-    first, second = (kit.save(kit.tiny_model(seed), tmp_path / str(seed)) for seed in (1, 2))
+    first, second = (models.save(models.tiny_model(seed), tmp_path / str(seed)) for seed in (1, 2))
     prompt = list(range(290))
     body = {
         "prompt": prompt,
@@ -97,7 +98,7 @@ def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(
             local.wait_for_version(version, timeout_s=kit.START_TIMEOUT_S)
             reply = http.post("/v1/completions", json=body).raise_for_status().json()
             assert reply["weights_version"] == version
-            assert reply["choices"][0]["token_ids"] == kit.greedy(folder, prompt, 4)
+            assert reply["choices"][0]["token_ids"] == models.greedy(folder, prompt, 4)
 
         assert_serves(publish(first), first)
         for route in ENGINES_OWN_ROUTES:

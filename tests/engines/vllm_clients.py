@@ -55,20 +55,20 @@ def rollout(http: httpx.Client, worker: str, ask: Ask) -> Rollout:
                 reason = f"{reply.status_code} {reply.read()[:300]!r}"
                 refused = reply.status_code == 503
                 return Rollout(
-                    start, worker, "http", "refused" if refused else "broken", reason=reason
+                    start, worker, "gateway", "refused" if refused else "broken", reason=reason
                 )
             for chunk in _events(reply) if ask.stream else [json.loads(reply.read())]:
                 chunks.append(chunk)
     except httpx.TransportError as error:
         if not chunks:  # Otherwise a client would keep what it has got, so that is checked.
-            return Rollout(start, worker, "http", "silent", reason=repr(error))
+            return Rollout(start, worker, "gateway", "silent", reason=repr(error))
     version, hash = int(reply.headers["X-Weights-Version"]), reply.headers["X-Weights-Hash"]
     tags = {(chunk.get("weights_version"), chunk.get("weights_hash")) for chunk in chunks}
     if tags != {(version, hash)}:
-        return Rollout(start, worker, "http", "broken", reason=f"{tags} under version {version}")
+        return Rollout(start, worker, "gateway", "broken", reason=f"{tags} under version {version}")
     choices = [choice for chunk in chunks for choice in chunk["choices"]]
     return Rollout(
-        *(start, worker, "http", "answered", admitted_by, version, hash),
+        *(start, worker, "gateway", "answered", admitted_by, version, hash),
         finished=choices[-1].get("finish_reason") == "length",
         prompt=json.dumps([ask.route, ask.text]),
         max_tokens=ask.max_tokens,

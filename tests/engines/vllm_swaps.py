@@ -28,6 +28,7 @@ import torch
 import transformers
 
 import weightrelay
+from tests.engines import models
 from tests.engines import vllm_clients as clients
 from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL
@@ -56,8 +57,8 @@ class Trainer:
     """Each step nudges one weight in twenty, and is kept for the scoring."""
 
     def __init__(self, folder: Path, seed: int, recorder: Recorder) -> None:
-        self._model = kit.tiny_model(seed, tie_word_embeddings=True)
-        self._folder = kit.save(self._model, folder)
+        self._model = models.tiny_model(seed, tie_word_embeddings=True)
+        self._folder = models.save(self._model, folder)
         self._generator = torch.Generator().manual_seed(seed)
         self._recorder = recorder
         self._versions: dict[int, tuple[str, dict[str, Any]]] = {}
@@ -222,9 +223,7 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
 
 def _describe(local: LocalCluster) -> history.Run:
     relays = {relay.name: relay.region for relay in local.cluster.relays}
-    # An engine has room for one version, so a rollout outlives its own only by the drain.
-    drain_s = SETTINGS.drain_s
-    return history.Run({WORKER: "eu"}, relays, SETTINGS.cutoff_s, drain_s, drain_s)
+    return history.Run({WORKER: "eu"}, relays, SETTINGS.cutoff_s, drain_s=SETTINGS.drain_s)
 
 
 def describe(outcome: Outcome, report: checker.Report) -> str:

@@ -9,7 +9,6 @@ from typing import Any
 
 import torch
 from safetensors import safe_open
-
 from vllm.config import set_current_vllm_config
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
