@@ -5,6 +5,7 @@ import contextlib
 import os
 import shutil
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, ClassVar
 
@@ -115,12 +116,16 @@ class LikeAFreshServer:
     @pytest.fixture(scope="class")
     @classmethod
     def fresh(cls, driver: Driver) -> dict[Path, Answer]:
-        answers = {}
-        for version in driver.subject.versions:
+        def ask(version: Path) -> Answer:
             with kit.fresh_server(version, cls.arguments) as client:
                 reply = client.post("/v1/completions", json=QUESTION | {"prompt": LONG_PROMPT})
-                answers[version] = answer_of([reply.raise_for_status().json()])
-        return answers
+                return answer_of([reply.raise_for_status().json()])
+
+        versions = driver.subject.versions
+        with ThreadPoolExecutor() as pool:
+            answers = pool.map(ask, versions)
+            driver.load(versions[0])  # So all three servers start at once.
+            return dict(zip(versions, answers, strict=True))
 
     def test_after_each_swap_tokens_and_logprobs_are_a_fresh_servers(
         self, driver: Driver, fresh: dict[Path, Answer]

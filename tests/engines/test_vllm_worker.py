@@ -60,12 +60,12 @@ class TestSwapsUnderLoad:
         if forgery == "tag":
             forged = replace(victim, version=victim.version - 1, hash=older)
         report = check(History([forged if r is victim else r for r in history.records]))
-        assert [v.promise for v in report.violations].count("sampled") == 1
+        assert [v.promise for v in report.violations].count("exact") == 1
 
 
 def test_the_check_catches_a_server_that_keeps_its_cache(tmp_path: Path) -> None:
     outcome = vllm_swaps.run(tmp_path, swaps=6, kills=0, seed=2, keep_cache=True)
-    assert "sampled" in {violation.promise for violation in check(outcome.history).violations}
+    assert "exact" in {violation.promise for violation in check(outcome.history).violations}
 
 
 def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(

@@ -38,7 +38,7 @@ from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 
-WORKER = "eu-worker-1"
+WORKER = "us-worker-1"
 CLIENTS = 8
 SETTINGS = Settings(cutoff_s=4.5, drain_s=0.5)
 # Which process dies, and whether in the middle of a load.
@@ -223,7 +223,7 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
 
 def _describe(local: LocalCluster) -> history.Run:
     relays = {relay.name: relay.region for relay in local.cluster.relays}
-    return history.Run({WORKER: "eu"}, relays, SETTINGS.cutoff_s, drain_s=SETTINGS.drain_s)
+    return history.Run({WORKER: "us"}, relays, SETTINGS.cutoff_s, drain_s=SETTINGS.drain_s)
 
 
 def describe(outcome: Outcome, report: checker.Report) -> str:

@@ -163,6 +163,7 @@ def tagged(t: Timeline) -> Verdicts:
 
 def exact(t: Timeline) -> Verdicts:
     """Every answer is what its tagged version gives, and every reader sees those very bits."""
+    yield from _sampled(t)
     for answer in t.answers:
         if answer.sample or not (calls := t.by_hash.get(answer.hash)):
             continue
@@ -189,7 +190,7 @@ def _unscrubbed(t: Timeline, answer: Rollout) -> bool:
     )
 
 
-def sampled(t: Timeline) -> Verdicts:
+def _sampled(t: Timeline) -> Verdicts:
     """Every token of a real engine's sample has the logprob that its tagged version gives it."""
     scores: dict[str, dict[str, tuple[float, ...]]] = defaultdict(dict)
     for scored in t.history.of(Scored):
@@ -480,7 +481,6 @@ PROMISES: tuple[Callable[[Timeline], Verdicts], ...] = (
     publishable,
     tagged,
     exact,
-    sampled,
     forward,
     fresh,
     cut_off,

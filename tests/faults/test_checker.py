@@ -94,11 +94,11 @@ def test_a_relay_sends_4_copies_at_most(copies: float, broken: set[str]) -> None
     ("changes", "scored_by", "broken"),
     [
         ({"logprobs": (-1.0005, -2.0)}, "2", set()),
-        ({"logprobs": (-1.0, -2.002)}, "2", {"sampled"}),
-        ({"logprobs": (-1.0, math.nan)}, "2", {"sampled"}),
-        ({"logprobs": (-1.0,)}, "2", {"sampled"}),
-        ({"logprobs": (-1.0, -2.0), "max_tokens": 3}, "2", {"sampled"}),
-        ({"logprobs": (-1.0, -2.0)}, "1", {"sampled"}),
+        ({"logprobs": (-1.0, -2.002)}, "2", {"exact"}),
+        ({"logprobs": (-1.0, math.nan)}, "2", {"exact"}),
+        ({"logprobs": (-1.0,)}, "2", {"exact"}),
+        ({"logprobs": (-1.0, -2.0), "max_tokens": 3}, "2", {"exact"}),
+        ({"logprobs": (-1.0, -2.0)}, "1", {"exact"}),
     ],
 )
 def test_a_sample_has_the_logprobs_of_its_tag(

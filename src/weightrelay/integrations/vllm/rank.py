@@ -11,10 +11,12 @@ import torch
 from safetensors import safe_open
 from vllm.config import set_current_vllm_config
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
+from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
 from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
 from vllm.model_executor.model_loader.reload import layerwise
 from vllm.model_executor.model_loader.reload.meta import SKIP_LOAD_TENSORS, get_numel_loaded
 from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
+from vllm.platforms import current_platform
 
 SHOWN = 3
 
@@ -40,6 +42,7 @@ class Rank:
 def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]:
     ties = _ties(model)
     with torch.no_grad():
+        _forget_expert_kernels(model)
         layerwise.initialize_layerwise_reload(model)
         loaded = model.load_weights(iter(tensors.items()))
         missing = [name for name in _unfilled(model, loaded) if name not in ties]
@@ -58,6 +61,14 @@ def _ties(model: Any) -> dict[str, str]:
     firsts = {id(parameter): name for name, parameter in model.named_parameters()}
     every = model.named_parameters(remove_duplicate=False)
     return {name: firsts[id(each)] for name, each in every if name != firsts[id(each)]}
+
+
+def _forget_expert_kernels(model: Any) -> None:
+    """On a CPU, vLLM packs the experts only as it makes their kernel, and reads them as packed."""
+    for layer in model.modules():
+        method = getattr(layer, "quant_method", None)
+        if current_platform.is_cpu() and isinstance(method, UnquantizedFusedMoEMethod):
+            method.moe_kernel = None
 
 
 def _repack(layer: Any) -> None:
