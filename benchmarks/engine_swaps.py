@@ -15,6 +15,7 @@ import statistics
 import sys
 import tempfile
 import time
+import warnings
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -49,7 +50,7 @@ def engine_options(kind: str, folder: Path) -> Iterator[dict[str, Any]]:
     if kind == "transformers":
         yield {}
         return
-    server = sglang_server.Server(folder / "model", folder / "log", threads=core_count())
+    server = sglang_server.Server(folder / "model", folder / "log")
     (folder / "key").write_text(sglang_server.API_KEY)
     server.start()
     try:
@@ -88,7 +89,7 @@ def measure_swaps(local: LocalCluster, client: openai.OpenAI, model: Any, files:
             pauses_ms.append(round(1000 * local.status(WORKER)["swap_pause_s"], 1))
     assert max(errors) < min(stale_errors) / 2, (errors, stale_errors)
     print(
-        f"pause in ms, with nothing to drain: median {statistics.median(pauses_ms)} of {pauses_ms}"
+        f"pause in ms, with nothing to drain: median {statistics.median(pauses_ms):.1f} of {pauses_ms}"
     )
     print(
         f"logprob error: at most {max(errors):.4f}; a version old, at least {min(stale_errors):.2f}"
@@ -119,6 +120,7 @@ def measure_speed(local: LocalCluster, client: openai.OpenAI, requests: int, n: 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kind", choices=["transformers", "sglang"])
+    warnings.filterwarnings("ignore", "deprecated")  # says the client of the completions route
     kind, seed = parser.parse_args().kind, secrets.randbits(32)
     os.environ["PATH"] += f"{os.pathsep}{Path(sys.prefix).with_name('.venv')}/bin"  # for etcd
     print(f"{kind}, on {core_count()} cores, seed {seed}")

@@ -19,13 +19,13 @@ _ARGUMENTS = (
 
 
 class Server:
-    def __init__(self, model_dir: Path, log_path: Path, *arguments: str, threads: int = 1) -> None:
+    def __init__(self, model_dir: Path, log_path: Path, *arguments: str) -> None:
         with socket.create_server(("127.0.0.1", 0)) as listener:
             port = listener.getsockname()[1]
         self.url, self._log_path = f"http://127.0.0.1:{port}", log_path
         self._arguments = ("--model-path", str(model_dir), "--port", str(port), *arguments)
         self._environment = os.environ | {
-            "OMP_NUM_THREADS": str(threads),
+            "OMP_NUM_THREADS": "1",
             "PYTHONPATH": os.pathsep.join([f"{sys.prefix}/sglang", str(Path(__file__).parents[2])]),
         }
         self._process: subprocess.Popen[bytes] | None = None

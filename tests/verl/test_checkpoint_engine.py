@@ -84,7 +84,9 @@ class Replica:
 
 
 @pytest.fixture
-def local(launch: Launch, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[LocalCluster]:
+def local(
+    launch: Launch, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> Iterator[LocalCluster]:
     monkeypatch.setenv("HOME", str(tmp_path))  # where Ray keeps a token
     monkeypatch.setenv("RAY_USAGE_STATS_ENABLED", "0")
     monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")

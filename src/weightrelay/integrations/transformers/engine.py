@@ -6,6 +6,7 @@ step, so when the last has ended nothing reads the buffer, and the worker may le
 
 import asyncio
 import importlib.util
+import os
 from collections import deque
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
@@ -28,6 +29,9 @@ class TransformersEngine:
     def __init__(self, setup: Setup) -> None:
         if not all(map(importlib.util.find_spec, ("torch", "transformers"))):
             raise BadConfig("this engine needs more: pip install 'weightrelay[transformers]'")
+        # Read when torch is imported. Threads that spin starve each other on cores that are shared,
+        # as these are with decoding and hashing.
+        os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
         self._model_name = setup.model
         self._options = setup.options_as(EngineOptions)
         self._thread = ThreadPoolExecutor(1, "engine")
