@@ -88,9 +88,7 @@ def measure_swaps(local: LocalCluster, client: openai.OpenAI, model: Any, files:
             errors.append(logprob_error(client, number, model))
             pauses_ms.append(round(1000 * local.status(WORKER)["swap_pause_s"], 1))
     assert max(errors) < min(stale_errors) / 2, (errors, stale_errors)
-    print(
-        f"pause in ms, with nothing to drain: median {statistics.median(pauses_ms):.1f} of {pauses_ms}"
-    )
+    print(f"pause in ms, undrained: median {statistics.median(pauses_ms):.1f} of {pauses_ms}")
     print(
         f"logprob error: at most {max(errors):.4f}; a version old, at least {min(stale_errors):.2f}"
     )
