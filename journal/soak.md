@@ -20,8 +20,8 @@ The last quarter may exceed the second by a tenth and a little. Only the workers
 
 - **Descriptors crept up in every role.** aiohttp reuses idle connections in turn, so none was ever idle
   long enough to expire, and each pool kept the most that it had ever needed at once. The last to be
-  used now comes first. A test shows that, but **the soak has not been run again**, so it is not shown
-  that this was the whole cause.
+  used now comes first. See below for
+  the runs after that.
 - **etcd's disk gains 1.3 KB a version.** It keeps an entry for each of the last 10,000 versions and
   1,000 revisions, and 500 versions reach neither bound.
 - The run also missed limits that aren't about growth: link bytes (1.24, with deltas of 0.6 MB), relay
@@ -30,3 +30,27 @@ The last quarter may exceed the second by a tenth and a little. Only the workers
 
 **A first try was given up.** With more workers in a region than cores, the harness set a quarter of the
 cores apart for everything else, which here put all the servers on one. It now does so only for a crowd.
+
+## Again, with that fix
+
+Twice at 1ebfa27, on four cores of the same machine.
+
+**Seed 25472150, 16 workers.** From about version 330 other work took those cores, versions took up to
+26 s, and 3% of rollouts were refused; none was wrong. Stores' memory and descriptors, and relays'
+descriptors, stepped up then and missed their limits. The harness called three versions inexact. It counted
+a refused pin as wrong bytes, so which it was can't be told; it now waits for an answer.
+
+**Seed 208207475, 8 workers in one region**, with the cores to itself. All 501 versions were exact, none of
+86,807 rollouts was refused, and every limit on growth held:
+
+| | Memory, MB | Disk, MB | Descriptors | Threads |
+|---|---|---|---|---|
+| trainer | 123, 123, 124, 124 | | 33, 33, 37, 36 | 9 throughout |
+| etcd | 34, 36, 38, 38 | 128.2, 128.3, 128.5, 128.7 | 39, 39, 40, 40 | 8 throughout |
+| store | 57, 61, 62, 64 | 91.8 to 91.9 | 48, 48, 52, 53 | 12, 14, 14, 14 |
+| relay | 56, 64, 62, 66 | 91.8 to 91.9 | 80, 93, 95, 93 | 11, 16, 16, 16 |
+| worker | 177 throughout | | 45, 48, 45, 45 | 13, 13, 11, 10 |
+
+A store's memory still rises by a few MB a quarter, less each time. The count of link bytes fails here
+too: the worst version shows 1.54, and the sent keyframes 0.88 of their size. With versions a second apart,
+a keyframe's bytes may be landing in versions that the harness takes for plain ones. That is not confirmed.
