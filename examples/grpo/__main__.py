@@ -8,7 +8,7 @@ import torch
 import typer
 
 import weightrelay
-from examples.grpo.cluster import client_of, local_cluster
+from examples.grpo.cluster import client_of, local_cluster, play_outage
 from examples.grpo.learner import Learner
 from examples.grpo.model import load_model, save_checkpoint
 from examples.grpo.report import Report
@@ -18,8 +18,8 @@ CHECKPOINTS = 3
 
 
 def main(
-    steps: int = 30,
-    learning_rate: float = 2e-5,
+    steps: int = 25,
+    learning_rate: float = 4e-5,
     groups: int = 4,
     max_lag: int = 2,
     regions: int = 3,
@@ -33,7 +33,7 @@ def main(
     shutil.rmtree(checkpoints, ignore_errors=True)  # An earlier run's would pass for this one's.
     model = load_model(files)
     learner = Learner(model, learning_rate)
-    outage = range(steps // 3, steps // 3 + max_lag + 2)
+    outage = range(steps // 3, steps // 3 + max_lag + 1)
 
     with (
         local_cluster(regions, threads=max(1, half // regions)) as cluster,
@@ -41,14 +41,10 @@ def main(
         Rollouts({region: client_of(cluster, region) for region in cluster.regions}) as rollouts,
     ):
         version = publisher.publish(model, step=0, dtype=torch.bfloat16, files=files)
-        report = Report(version, max_lag, outage)
+        report = Report(version, 2 * model.num_parameters(), max_lag, outage)
         for step in range(1, steps + 1):
-            if step == outage.start:
-                cluster.network.cut(cluster.regions[-1])
-            if step == outage.stop:
-                cluster.network.heal(cluster.regions[-1])
-
             fresh, dropped = rollouts.take(groups, oldest=version.number - max_lag)
+            play_outage(cluster, step, outage)
             learner.step(fresh)
             version = publisher.publish(model, step=step, dtype=torch.bfloat16, files=files)
 

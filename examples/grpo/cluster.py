@@ -2,6 +2,7 @@
 
 import shutil
 import tempfile
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -43,3 +44,12 @@ def client_of(cluster: LocalCluster, region: str) -> openai.OpenAI:
         api_key=headers["Authorization"].removeprefix("Bearer "),
         http_client=openai.DefaultHttpxClient(verify=trust or True, trust_env=False),
     )
+
+
+def play_outage(cluster: LocalCluster, step: int, outage: range) -> None:
+    """Cuts the farthest region off for those steps."""
+    if step == outage.start:
+        time.sleep(0.3)  # so that its worker is in the middle of a rollout
+        cluster.network.cut(cluster.regions[-1])
+    elif step == outage.stop:
+        cluster.network.heal(cluster.regions[-1])

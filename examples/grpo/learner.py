@@ -24,7 +24,9 @@ class Learner:
                 (self._loss(group) / len(groups)).backward()
         torch.nn.utils.clip_grad_norm_(self.model.parameters(), 1.0)
         self._optimizer.step()
-        self._optimizer.zero_grad()
+        self._optimizer.zero_grad(
+            set_to_none=False
+        )  # Momentum moves on, even with no new gradient.
 
     def _loss(self, group: Group) -> torch.Tensor:
         rewards = torch.tensor(group.rewards)[:, None]

@@ -15,8 +15,11 @@ MB = 1e6
 
 
 class Report:
-    def __init__(self, first: weightrelay.Version, max_lag: int, outage: range) -> None:
-        self._first = self._last = first
+    def __init__(
+        self, first: weightrelay.Version, model_bytes: int, max_lag: int, outage: range
+    ) -> None:
+        self._last = first
+        self._model_bytes = model_bytes
         self._max_lag = max_lag
         self._outage = outage
         self._started_at = time.monotonic()
@@ -56,7 +59,7 @@ class Report:
         print(
             f"\nA step changed {mean(self._column('changed')):.1%} of the weights on average, and"
             f" its delta took {size_bytes / MB:.1f} MB:"
-            f" 1/{self._first.raw_bytes / size_bytes:.0f} of the model.\n"
+            f" 1/{self._model_bytes / size_bytes:.0f} of the model.\n"
             f"Dropped as too old: {sum(not group['kept'] for group in self._groups)}"
             f" of {len(self._groups)} groups. See {out / 'run.png'}."
         )
@@ -70,7 +73,7 @@ class Report:
         reward.plot(self._column("step"), self._column("reward"), ".-")
         reward.set(title="Reward", ylim=(0, 1.03))
         size.bar(self._column("step"), [n / MB for n in self._column("size_bytes")])
-        size.set(title=f"MB for each version (the model is {self._first.raw_bytes / MB:.0f})")
+        size.set(title=f"MB for each version (of {self._model_bytes / MB:.0f})")
         self._draw_lags(lag)
         for axes in (reward, size, lag):
             axes.set(xlabel="step")

@@ -54,11 +54,12 @@ def roll_out(region: str, client: openai.OpenAI) -> Group:
 
 
 class Rollouts:
-    """Keeps one worker in each region busy, all the time that the trainer trains."""
+    """A worker in each region makes the next groups while the trainer trains on the last."""
 
     def __init__(self, clients: Mapping[str, openai.OpenAI]) -> None:
         self._clients = clients
-        self._arrived: queue.Queue[Group | Exception] = queue.Queue()
+        # It is short, because groups that are made too early only grow old.
+        self._arrived: queue.Queue[Group | Exception] = queue.Queue(maxsize=1)
         self._stopped = threading.Event()
 
     def __enter__(self) -> Self:

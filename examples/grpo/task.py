@@ -1,4 +1,4 @@
-"""What the model is to learn: to use three given words in a short reply."""
+"""What the model is to learn: to use three given words in one short sentence."""
 
 import random
 import re
@@ -6,6 +6,7 @@ import re
 from openai.types.chat import ChatCompletionMessageParam
 
 MAX_TOKENS = 16
+MIN_WORDS = 8
 WORDS = """
     apple baby ball beach bird boat book bread bridge cake car cat chair child city cloud doctor dog
     door farm fire fish flower forest friend garden hat hill horse house island king lake letter
@@ -26,6 +27,7 @@ def messages(words: list[str]) -> list[ChatCompletionMessageParam]:
 
 
 def reward(words: list[str], reply: str, finished: bool) -> float:
-    """The share of the words used, halved if the reply ran out of tokens."""
-    used = set(re.findall(r"[a-z]+", reply.lower())).intersection(words)
-    return len(used) / len(words) * (1.0 if finished else 0.5)
+    """The share of the words used: less for a bare list, and half if the tokens ran out."""
+    written = re.findall(r"[a-z]+", reply.lower())
+    used = len(set(written) & set(words)) / len(words)
+    return used * min(1.0, len(written) / MIN_WORDS) * (1.0 if finished else 0.5)

@@ -10,7 +10,7 @@ from typing import Any
 import pytest
 
 ROOT = Path(__file__).parents[2]
-STEPS = 6
+STEPS = 7
 MAX_LAG = 1
 
 
