@@ -154,6 +154,7 @@ def _errors(lab: Lab) -> None:
         (lambda: lab.ask(model="other"), 404, "missing"),
         (lambda: lab.ask(max_tokens=-1), 400, "rejected"),
         (lambda: lab.ask(stream=True, max_tokens=-1), 400, "rejected"),
+        (lambda: lab.ask(prompt="a" * (33 << 20)), 400, "rejected"),
         (lambda: lab.ask(n=10**9), 400, "rejected"),
         (lambda: lab.ask(min_weights_version="new"), 400, "rejected"),
     ]

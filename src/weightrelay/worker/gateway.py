@@ -77,8 +77,10 @@ class Gateway:
             raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
 
     async def _complete(self, route: Route, http: web.Request) -> web.StreamResponse:
-        with self._room_for(http):
-            body, asked = await _parse(http)
+        with self._room_for(http.content_length or _BODY_BYTES):
+            sent = await _read(http)
+        with self._room_for(len(sent)):
+            body, asked = _parse(sent)
             self._check_model(asked.model)
             choice_count = _count_choices(route, body, asked)
             with counted():
@@ -102,8 +104,8 @@ class Gateway:
             return reply.response
 
     @contextlib.contextmanager
-    def _room_for(self, http: web.Request) -> Iterator[None]:
-        size_bytes = min(http.content_length or _BODY_BYTES, _BODY_BYTES)
+    def _room_for(self, size_bytes: int) -> Iterator[None]:
+        size_bytes = min(size_bytes, _BODY_BYTES)
         is_full = self._request_count >= self._settings.max_requests
         if is_full or self._bodies_bytes + size_bytes > _ALL_BODIES_BYTES:
             raise Unavailable(f"{self._request_count} requests are here: try another worker")
@@ -209,12 +211,17 @@ def _headers(load: Load, content_type: str) -> dict[str, str]:
     }
 
 
-async def _parse(http: web.Request) -> tuple[Json, _Asked]:
+async def _read(http: web.Request) -> bytes:
     try:
-        body = msgspec.json.decode(await read_body(http, _BODY_BYTES), type=Json)
-        asked = msgspec.convert(body, _Asked)
+        return await read_body(http, _BODY_BYTES)
     except web.HTTPRequestEntityTooLarge:
         raise Rejected(f"send at most {_BODY_BYTES >> 20} MiB") from None
+
+
+def _parse(sent: bytes) -> tuple[Json, _Asked]:
+    try:
+        body = msgspec.json.decode(sent, type=Json)
+        asked = msgspec.convert(body, _Asked)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
     body.pop("min_weights_version", None)

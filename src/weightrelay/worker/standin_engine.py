@@ -12,6 +12,8 @@ from weightrelay.errors import Rejected, Unavailable
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.standin import generate
 
+_MOST_PROMPT_TOKENS = 1 << 18  # It works on the event loop.
+
 _Id = Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]
 _MaxTokens = Annotated[int, msgspec.Meta(ge=1, le=16_384)]
 
@@ -58,6 +60,8 @@ class StandinEngine:
         if load is None or load.token != request.token:
             raise Unavailable("the engine has lost its weights")
         is_chat, prompt_ids = isinstance(asked, _Chat), _prompt_ids(asked)
+        if len(prompt_ids) > _MOST_PROMPT_TOKENS:
+            raise Rejected(f"send a prompt of at most {_MOST_PROMPT_TOKENS} tokens")
         count, choices = asked.max_completion_tokens or asked.max_tokens or 16, asked.n or 1
         envelope: Json = {
             "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{secrets.token_hex(8)}",
