@@ -19,7 +19,7 @@ import msgspec
 from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
 from tests.faults.kinds import KINDS
-from tests.faults.machines import PRIVATE_MOUNTS, provided
+from tests.faults.machines import GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
 from tests.faults.rig import CROWD_VARIABLE
 
 _CORES_PER_CLUSTER = 2
@@ -35,6 +35,7 @@ def parse_arguments() -> argparse.Namespace:
     jobs = min(8, max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER))
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
     add("--crowds", action="store_true", help="give every cluster 14 workers under one relay")
+    add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
     add("--only", type=int, metavar="N", help="run just the cluster of this number")
     add("--minutes", type=float, help="strike no more faults after this long")
     add("--size", default="50MB", help="of the model")
@@ -115,6 +116,9 @@ def _orders(
 
 def main() -> int:
     options, began_s = parse_arguments(), time.monotonic()
+    if options.gateway:
+        os.environ[GATEWAY_VARIABLE] = "yes"
+        options.without.append("reader_killed_with_pin")
     skipped = {
         k: need for k in options.kinds if (need := KINDS[k].needs) not in (None, *provided())
     }
@@ -128,6 +132,7 @@ def main() -> int:
     command = (
         f"python -m tests.faults --seed {options.seed} --faults {faults} --jobs {options.jobs}"
         + " --crowds" * options.crowds
+        + " --gateway" * options.gateway
     )
     print(f"{command}\nEach cluster takes about 10 s a fault. Follow them in {folder}", flush=True)
     outcomes: list[Outcome] = []

@@ -15,7 +15,9 @@ import pytest
 import weightrelay
 from tests.faults import promises, stage
 from tests.faults.checker import Report, check, summary
+from tests.faults.engine import FRAIL
 from tests.faults.history import read
+from weightrelay.config import EngineSettings
 
 Story = Callable[[stage.Stage], None]
 
@@ -204,6 +206,52 @@ BROKEN = {
         "rollout was not of version",
         [Patch("worker/buffers.py", "return self.has(manifest, span) and min(", "return min(")],
     ),
+    "lets rollouts run on through a load": Broken(
+        stage.gateway_swaps,
+        promises.pinned,
+        "into the next",
+        [
+            Patch(
+                "worker/loader.py",
+                "        _cut(held)\n        if not await",
+                "        if not held and await",
+            )
+        ],
+    ),
+    "doesn't drain its engine": Broken(
+        stage.gateway_swaps,
+        promises.pinned,
+        "cut early",
+        [Patch("worker/loader.py", "self._trouble, self._drain_s)", "self._trouble, 0)")],
+    ),
+    "loads its engine only once": Broken(
+        stage.gateway_swaps,
+        promises.exact,
+        "gateway rollout was not of version",
+        [
+            Patch(
+                "worker/standin_engine.py",
+                "self._load = load\n",
+                "import dataclasses; self._load = dataclasses.replace("
+                "load, data=self._load.data if self._load else memoryview(bytes(load.data)))\n",
+            )
+        ],
+    ),
+    "ignores a minimum version": Broken(
+        stage.gateway_swaps,
+        promises.tagged,
+        "when asked for",
+        [
+            Patch("worker/gateway.py", "admit(_min_version(http, asked))", "admit(0)"),
+            before_swap(pause("__import__('random').random()")),
+        ],
+    ),
+    "gives up on a failed engine": Broken(
+        stage.engine_fails,
+        promises.converged,
+        "could not load",
+        [Patch("worker/loader.py", "self._is_replaced, retry_s)", "lambda: False)")],
+    ),
 }
 # What shows that each story took place.
 EVIDENCE: dict[Story, list[str]] = {
@@ -218,12 +266,16 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.crowd_under_one_relay: ["relay_stretches"],
     stage.draft_dies: ["calls_excused"],
     stage.base_rots: ["faults"],
+    stage.gateway_swaps: ["cuts", "minimum_versions"],
+    stage.engine_fails: ["faults", "cuts", "minimum_versions"],
 }
 STAGING: dict[Story, dict[str, Any]] = {
     # A burst needs time to get four versions out before the cutoff, even on a busy machine.
     stage.burst_while_cut: {"cutoff_s": 9.0},
     stage.crowd_under_one_relay: {"workers": 6},
     stage.base_rots: {"scrub_pause_s": 60.0},
+    stage.gateway_swaps: {"engine": EngineSettings("standin")},
+    stage.engine_fails: {"engine": EngineSettings(FRAIL, load_timeout_s=2.0)},
 }
 
 

@@ -101,12 +101,11 @@ class Campaign:
     def _start_load(self) -> list[str]:
         options = ("--seed", self._seed, "--long-s", LONG_ROLLOUT_S)
         workers = [f"--worker={name}" for name in FLEET.having("worker")[:_READERS]]
-        return [
-            self._rig.start_client(
-                "load", *options, "--rate", _ROLLOUTS_PER_WORKER_PER_S, lasting=True
-            ),
-            self._rig.start_client("reader", *options, *workers, lasting=True),
-        ]
+        rate = ("--rate", _ROLLOUTS_PER_WORKER_PER_S)
+        load = self._rig.start_client("load", *options, *rate, lasting=True)
+        if self._rig.local.cluster.engine:  # Readers may be ahead of an engine.
+            return [load]
+        return [load, self._rig.start_client("reader", *options, *workers, lasting=True)]
 
     def _strike(self, episode: Episode, standing: Damage) -> list[Strike]:
         """Returns those that took effect."""

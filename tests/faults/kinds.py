@@ -9,7 +9,7 @@ from typing import Literal
 
 from tests.faults import holds, liar
 from tests.faults.damage import Damage, Names
-from tests.faults.injectors import clocks, disks, network, peers, processes, streams
+from tests.faults.injectors import clocks, disks, engines, network, peers, processes, streams
 from tests.faults.injectors.network import Way
 from tests.faults.machines import Need
 from tests.faults.rig import FLEET, Rig
@@ -88,6 +88,12 @@ def paused_past_retention(rng: Random) -> Fault:
 def reader_killed(rng: Random) -> Fault:
     worker = _one(rng, "worker")
     return Fault([worker], Damage(), partial(processes.reader_killed, worker=worker))
+
+
+def engine_fault(how: str, rng: Random) -> Fault:
+    worker = _one(rng, "worker")
+    inject = partial(engines.engine_failing, worker=worker, how=how)
+    return Fault([worker], Damage(starved=Names([worker])), inject)
 
 
 def _lost(names: Iterable[str]) -> Damage:
@@ -308,4 +314,8 @@ KINDS: dict[str, Kind] = {
     "many_joiners": Kind(many_joiners, in_crowd=True),
     "slow_join": Kind(partial(slow_join, False), "root", alone=True, in_crowd=True),
     "donor_lost": Kind(partial(slow_join, True), "root", alone=True, in_crowd=True),
+    **{
+        f"engine_{how.replace('-', '_')}": Kind(partial(engine_fault, how), "gateway")
+        for how in ("restart", "freeze", "fail-load", "hang-load")
+    },
 }

@@ -12,8 +12,9 @@ from typing import Literal
 from weightrelay.local.namespaces import can_make_namespaces
 from weightrelay.local.network import Host, LinkBytes, Network, Placement
 
-Need = Literal["root", "libfaketime"]
+Need = Literal["root", "libfaketime", "gateway"]
 
+GATEWAY_VARIABLE = "FAULTS_GATEWAY"
 DISK_BYTES = 512 << 20
 PRIVATE_MOUNTS = ("unshare", "--mount", "--propagation=private")
 
@@ -21,6 +22,7 @@ PRIVATE_MOUNTS = ("unshare", "--mount", "--propagation=private")
 @functools.cache
 def provided() -> frozenset[Need]:
     found: dict[Need, object] = {"root": _may_mount_and_filter(), "libfaketime": _libfaketime()}
+    found["gateway"] = os.environ.get(GATEWAY_VARIABLE)
     return frozenset(need for need, there in found.items() if there)
 
 

@@ -13,9 +13,10 @@ from pathlib import Path
 
 from tests.faults import history
 from tests.faults.damage import Fleet
+from tests.faults.engine import FRAIL
 from tests.faults.history import Opened, Published, Publishing, now
 from tests.faults.machines import OwnClocks, own_disks, provided
-from weightrelay.config import Settings
+from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
@@ -41,6 +42,7 @@ SETTINGS = Settings(
     send_keyframe_every=30,
     scrub_pause_s=1.0,
 )
+ENGINE = EngineSettings(FRAIL, load_timeout_s=4.0)  # with --gateway
 TRAINER_PAUSE_S = 1.5
 LONG_ROLLOUT_S = 5.0
 PATIENCE_S = 90.0  # the longest that the guarantees allow for anything
@@ -115,7 +117,10 @@ class Rig:
         self._size = size
         self.network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S) if "root" in provided() else None
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
-        self.local = LocalCluster(folder, REGIONS, WORKERS_PER_REGION, SETTINGS, self.clocks)
+        engine = ENGINE if "gateway" in provided() else None
+        self.local = LocalCluster(
+            folder, REGIONS, WORKERS_PER_REGION, SETTINGS, self.clocks, engine=engine
+        )
         self.trainer = ""
         self.is_calm = True  # until the first fault
         self.must_live = set(self.local.names)

@@ -25,7 +25,7 @@ from tests.faults.history import (
 from tests.faults.rig import sent_bytes
 from tests.waiting import wait_until
 from weightrelay import WeightRelayError
-from weightrelay.config import Settings
+from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 
@@ -46,24 +46,31 @@ Process = subprocess.Popen[bytes]
 
 class Stage:
     def __init__(
-        self, folder: Path, stack: ExitStack, workers: int = len(WORKERS), **own_times: Any
+        self,
+        folder: Path,
+        stack: ExitStack,
+        workers: int = len(WORKERS),
+        engine: EngineSettings | None = None,
+        **own_times: Any,
     ) -> None:
         times = TIMES | own_times
         self._stack = stack
         self.history = folder / "history.jsonl"
         self.network = ShapedProxy(200e6)
-        local = LocalCluster(folder / "cluster", 1, workers, Settings(**times), self.network)
+        local = LocalCluster(
+            folder / "cluster", 1, workers, Settings(**times), self.network, engine=engine
+        )
         self.local = stack.enter_context(local)
         self.recorder = stack.enter_context(Recorder(self.history))
         relays = {relay.name: relay.region for relay in local.cluster.relays}
         everyone = {worker.name: worker.region for worker in local.cluster.workers}
         self.recorder.write(Run(everyone, relays, **times))
         self.watched_relays: list[str] = []
-        self._load = [
-            self._start("load", f"--rate={50 / workers}", "--long-s=8"),
-            self._start("reader", "--long-s=5", "--worker", *WORKERS),
-        ]
-        wait_until(lambda: len({r.via for r in read([self.history]).of(Rollout)}) == 2, "the load")
+        self._load = [self._start("load", f"--rate={50 / workers}", "--long-s=8")]
+        if engine is None:
+            self._load.append(self._start("reader", "--long-s=5", "--worker", *WORKERS))
+        ways = len(self._load)
+        wait_until(lambda: len({r.via for r in read([self.history]).of(Rollout)}) == ways, "load")
 
     @property
     def head(self) -> int:
@@ -215,6 +222,24 @@ def _stage_next(stage: Stage, trainer: Process) -> None:
     trainer.send_signal(signal.SIGUSR2)
     assert trainer.stdout and holds.HELD.encode() in trainer.stdout.readline()
     stage.run_for(TIMES["pin_limit_s"] + 2)
+
+
+def gateway_swaps(stage: Stage) -> None:
+    stage.publish(15)
+
+
+def engine_fails(stage: Stage) -> None:
+    trainer, folder = stage.trainer(), stage.local.data_dir(WORKERS[0])
+    for how in ("fail-load", "restart", "hang-load", "freeze"):
+        stage.wait_for_outcomes(4)
+        fault = stage.recorder.fault(how, WORKERS[:1], unconnected=WORKERS[:1])
+        (folder / how).touch()
+        stage.recorder.step(fault, "struck")
+        stage.wait_for_outcomes(6)
+        (folder / how).unlink(missing_ok=True)
+        stage.recorder.step(fault, "healed")
+    _stop(trainer)
+    stage.converge()
 
 
 def crowd_under_one_relay(stage: Stage) -> None:
