@@ -15,7 +15,7 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo example test test-checker test-engines test-verl engines simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout setup etcd peers
+.PHONY: help demo example test test-checker test-engines test-verl engines simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout bench-gateway setup etcd peers
 
 help:
 	@echo 'make demo          a small cluster behind slow links, with faults, in about a minute'
@@ -31,6 +31,7 @@ help:
 	@echo 'make bench-codec   sizes and speeds of the codec and its peers; ARGS=--help lists the options'
 	@echo 'make bench-fleet   time-to-fleet, with PROFILE=standin; ARGS=--help likewise'
 	@echo 'make bench-fanout  ways to spread a version, simulated; ARGS=--help lists the real runs too'
+	@echo 'make bench-gateway what the gateway adds to a request; ARGS=policies compares ways to swap'
 	@echo 'make bench-link    relays on fast, slow, limited and shared links (needs root); ARGS=--help'
 
 demo: $(VENV)/.installed etcd
@@ -80,6 +81,9 @@ bench-fanout: setup $(VENV)/.installed-peers
 
 bench-fleet: setup peers
 	$(BIN)/python -m benchmarks.fleet --profile $(PROFILE) $(ARGS)
+
+bench-gateway: setup
+	$(BIN)/python -m benchmarks.gateway $(or $(ARGS),latency)
 
 bench-link: setup
 	$(BIN)/python -m benchmarks.link $(ARGS)

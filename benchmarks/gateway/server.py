@@ -1,0 +1,89 @@
+"""The stand-in behind HTTP in a process of its own, as a real engine is, and the way to it."""
+
+import asyncio
+import contextlib
+import mmap
+import socket
+import sys
+import time
+from collections.abc import AsyncGenerator, AsyncIterator
+from pathlib import Path
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.worker.chunks import encode
+from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.standin_engine import StandinEngine
+
+
+class RemoteEngine:
+    maps_buffer = True
+
+    def __init__(self, setup: Setup) -> None:
+        connector = aiohttp.TCPConnector(limit=0)
+        self._session = aiohttp.ClientSession(setup.options["url"], connector=connector)
+
+    async def load(self, load: Load) -> None:
+        (await self._session.post("/load", data=str(load.path))).close()
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        body = encode(request.body | {"stream": True})
+        async with self._session.post(f"/v1/{request.route}", data=body) as reply:
+            async for line in reply.content:
+                if line.startswith(b"data: {"):
+                    yield msgspec.json.decode(line[6:])
+
+    async def holds(self, token: str) -> bool:
+        return True
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+async def _paced(chunks: AsyncIterator[Json], pace_s: float) -> AsyncIterator[Json]:
+    """An accelerator makes tokens at its own pace, whatever its server does with the last."""
+    due_s = time.monotonic()
+    async for chunk in chunks:
+        if pace_s and chunk["choices"]:
+            due_s += pace_s
+            await asyncio.sleep(due_s - time.monotonic())
+        yield chunk
+
+
+def serve(listener: socket.socket) -> None:
+    engine = StandinEngine(Setup("", "policy", {}, Path()))
+
+    async def load(http: web.Request) -> web.Response:
+        path = Path(await http.text())
+        with path.open("rb") as file, TensorFiles(path) as opened:
+            mapped = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
+        layout = opened.layout
+        await engine.load(Load("", 0, "", path, layout, mapped[-layout.size_bytes :], path.parent))
+        return web.Response()
+
+    async def complete(http: web.Request) -> web.StreamResponse:
+        body = msgspec.json.decode(await http.read())
+        chunks = _paced(engine.generate(Request("", "completions", body)), body.get("pace_s", 0))
+        if not body["stream"]:  # A real engine joins its tokens for next to nothing.
+            made = [choice async for chunk in chunks for choice in chunk["choices"]]
+            ids = [choice["token_ids"][0] for choice in made]
+            whole = made[0] | {"text": "".join(choice["text"] for choice in made), "token_ids": ids}
+            return web.Response(body=encode({"choices": [whole]}))
+        response = web.StreamResponse()
+        await response.prepare(http)
+        with contextlib.suppress(ConnectionError):
+            async for chunk in chunks:
+                await response.write(b"data: %b\n\n" % encode(chunk))
+            await response.write_eof(b"data: [DONE]\n\n")
+        return response
+
+    app = web.Application()
+    app.add_routes([web.post("/load", load), web.post("/v1/completions", complete)])
+    web.run_app(app, sock=listener, access_log=None, handler_cancellation=True, print=None)
+
+
+if __name__ == "__main__":
+    serve(socket.socket(fileno=int(sys.argv[1])))
