@@ -127,8 +127,12 @@ class Lane:
             turn = Turn(self._window, others[0], self._usual_bytes)
 
     def _best_first(self) -> list[_Connection]:
+        """Among those that have shown no rate, one that has been opened spares opening another."""
         suspect = {store: self._client.is_suspect(store) for store in self._stores}
-        return sorted(self._connections, key=lambda c: (suspect[c.store], -c.meter.bytes_per_s))
+        return sorted(
+            self._connections,
+            key=lambda c: (suspect[c.store], -c.meter.bytes_per_s, c.pipeline is None),
+        )
 
     def _width(self) -> int:
         wanted = 1 + int(self._window.carried_bytes / _BYTES_PER_CONNECTION)
