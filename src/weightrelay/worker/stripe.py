@@ -71,6 +71,7 @@ class Stripe(Generic[T]):
         self._waited_s = 0.0  # since the spares were last asked
         self._stalled_s = 0.0  # since the last delivery
         self._declined_at_s = math.inf  # when a relay first had what hasn't come, and kept it
+        self.insisted_at_s = -math.inf  # after waiting that out in full
         self._changes = Changes()
 
     async def fetch(self, want: Want[T]) -> T:
@@ -118,6 +119,12 @@ class Stripe(Generic[T]):
         own = self.late_peers
         others = set().union(*(stripe.late_peers for stripe in self._stripes)) - own
         return len(own) == 1 and len(others) > 1
+
+    def _is_let_down(self, want: Want[T]) -> bool:
+        """A worker waits before it insists, but not for each item: it needs a manifest before its
+        pieces and one version before the next, so the waits would add up to more than 30 s."""
+        insisted_at_s = max(stripe.insisted_at_s for stripe in self._stripes)
+        return not want.bulk and now_s() - insisted_at_s < fanout.CHOSEN_S
 
     # Whom to ask.
 
@@ -206,7 +213,8 @@ class Stripe(Generic[T]):
         spare = await self._first_to_offer(want, [s for s in spares if s not in relays], errors)
         # A spare that lacks it too shows that the trouble, if any, is for those above to mend.
         is_above = any(isinstance(error, Missing) for error in errors)
-        if want.bulk or not is_above or self._stalled_s >= fanout.STALLED_S:
+        is_stalled = self._stalled_s >= fanout.STALLED_S or self._is_let_down(want)
+        if want.bulk or not is_above or is_stalled:
             # A keyframe rightly takes long to get down the rows, so silent spares must show it.
             may_insist = not want.bulk or (len(errors) > 1 and not is_above)
             for relay in relays:
@@ -225,8 +233,12 @@ class Stripe(Generic[T]):
             return relay
         if not (may_insist and isinstance(errors[0], Declined)):
             return None
+        want.hopeful_at_s = now_s()  # To give up first would start the build, and the wait, anew.
         self._declined_at_s = min(self._declined_at_s, now_s())
-        return relay if now_s() - self._declined_at_s > fanout.INSIST_S else None
+        if now_s() - self._declined_at_s > fanout.INSIST_S:
+            self.insisted_at_s = now_s()
+            return relay
+        return relay if self._is_let_down(want) else None
 
     async def _first_to_offer(
         self, want: Want[T], spares: list[str], errors: list[WeightRelayError]
