@@ -21,7 +21,7 @@ from prometheus_client import Counter
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, RegionNode
-from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.errors import Missing, Unavailable, WeightRelayError
 from weightrelay.io.client import Client, rotated
 from weightrelay.io.remote import get_item
 from weightrelay.io.tasks import Budget, cancel, logger, now_s
@@ -158,13 +158,31 @@ class Link:
     ) -> bool:
         folded = _is_folded(item)
         claim_bytes = max(size_bytes, _SIBLING_BYTES // _SIBLING_REQUESTS)
+
+        async def ask(sibling: str) -> None:
+            request = get_item(self._client, sibling, item, take, held=held)
+            await self._accounts[sibling, folded].await_delivery(request, size_bytes)
+
         for sibling in siblings:
             async with self._sibling_budgets[folded, held].claim(claim_bytes):
-                if self._trusts(sibling, item):
-                    with contextlib.suppress(WeightRelayError):
-                        request = get_item(self._client, sibling, item, take, held=held)
-                        await self._accounts[sibling, folded].await_delivery(request, size_bytes)
-                        return True
+                if self._trusts(sibling, item) and await self._gets(ask, sibling, item, held=held):
+                    return True
+        return False
+
+    async def _gets(
+        self, ask: Callable[[str], Awaitable[None]], sibling: str, item: Item, *, held: bool
+    ) -> bool:
+        """A sibling that asked a store too early will cross later, so this relay must not. It asks
+        once more if the item is due by now, and otherwise lacks it too."""
+        for _ in range(1 if held else 2):
+            try:
+                await ask(sibling)
+                return True
+            except Missing:
+                if not (held or self._is_due(item)):
+                    raise
+            except WeightRelayError:
+                break
         return False
 
     def _trusts(self, sibling: str, item: Item) -> bool:
