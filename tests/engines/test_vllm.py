@@ -267,6 +267,19 @@ class TestFailures:
         driver.assert_serves(driver.load(version), version)
 
 
+@pytest.mark.parametrize("part", ["core", "rank"])
+def test_a_server_that_hangs_behind_its_api_is_replaced(tmp_path: Path, part: str) -> None:
+    options = kit.options("--dtype", "float32", "--enforce-eager") | {"step_timeout_s": 3}
+    subject = subject_in(tmp_path, options)
+    with driving(subject, tmp_path) as driver:
+        load = driver.load(version := subject.versions[0])
+        kit.processes_under(os.getpid())[part].suspend()
+        with pytest.raises(TimeoutError):
+            driver.run(asyncio.wait_for(driver.collect(driver.request(load)), 3))
+        wait_until(lambda: not driver.run(driver.engine.holds(load.token)), "it to be given up")
+        driver.assert_serves(driver.load(version), version)
+
+
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options())
     (subject.versions[0] / "config.json").unlink()

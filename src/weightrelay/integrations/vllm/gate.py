@@ -8,12 +8,15 @@ lost message, and vLLM's development routes stay off.
 import asyncio
 import json
 import logging
+import os
+import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
 LOAD = "/weightrelay/load"
 HELD = "/weightrelay/held"
 TOKEN_HEADER = "x-weightrelay-load"
+STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
 
@@ -31,6 +34,8 @@ class Gate:
         self._app = app
         self._token = ""
         self._loading = asyncio.Lock()
+        self._ping: asyncio.Task[object] | None = None
+        self._pinged_at_s = 0.0
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan" or scope["path"] == "/metrics":
@@ -38,13 +43,22 @@ class Gate:
         elif scope["path"] in _GENERATING:
             await self._generate(scope, receive, send)
         elif scope["path"] == HELD:
-            await _reply(send, 503 if _engine(scope).errored else 200, self._token)
+            await _reply(send, 200 if self._is_alive(_engine(scope)) else 503, self._token)
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
             async with self._loading:
                 await _reply(send, *await self._load(_engine(scope), order["path"], order["token"]))
         else:
             await _reply(send, 404, "weightrelay does not serve this route")
+
+    def _is_alive(self, engine: Any) -> bool:
+        """This process goes on answering while a device hangs. The core answers between steps."""
+        if engine.errored:
+            return False
+        if self._ping is None or self._ping.done():
+            self._ping = asyncio.create_task(engine.is_paused())
+            self._pinged_at_s = time.monotonic()
+        return time.monotonic() - self._pinged_at_s < float(os.environ[STEP_TIMEOUT])
 
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         token = dict(scope["headers"]).get(TOKEN_HEADER.encode(), b"").decode()

@@ -20,7 +20,7 @@ import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.integrations.vllm.gate import HELD
+from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
 from weightrelay.worker.engine import Setup
 
 POLL_S = 0.1
@@ -43,6 +43,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Where the configuration and the tokenizer are, for versions that don't carry them.
     model_dir: str | None = None
     start_timeout_s: Seconds = 1800.0
+    # After this a step is taken to hang. One that compiles a kernel is slow, and is no fault.
+    step_timeout_s: Seconds = 60.0
 
 
 class Server:
@@ -140,12 +142,13 @@ class Server:
             *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),
             *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
         ]
+        ours = _ENVIRONMENT | {STEP_TIMEOUT: str(self._options.step_timeout_s)}
         self._process = subprocess.Popen(
             ["sh", "-c", _GUARD, "vllm", *command],
             stdin=subprocess.PIPE,
             stdout=log,
             stderr=log,
-            env=os.environ | _ENVIRONMENT | self._options.environment,
+            env=os.environ | ours | self._options.environment,
             pass_fds=[self._folder_fd],
             process_group=0,
         )
