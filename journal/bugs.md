@@ -239,3 +239,15 @@ Still open, all by reading:
   Its first question takes none, and went on waiting after a hurried read had overtaken it. It is now asked anew.
 - **Black holes cost 46 s when a keyframe was due** (`hostile` seed 264, likewise). Their victims queued for the
   other relay's idle moments. One whose spares are all silent now insists on a keyframe's piece too.
+
+## By attacking the gateway and its engines
+
+- **A vLLM that hung behind its API was reported ready for good** (SIGSTOP to its core, or to a rank: after
+  30 s `/status` said `serving`, and a request had timed out). Only the API process was asked, and a hung
+  device leaves that answering. The gate now pings the core, which answers between steps, and the server is
+  replaced once one takes `step_timeout_s`. That is 60 s, as a step that compiles a kernel is slow.
+- **One request could cut everyone's rollouts on the transformers engine.** With `top_p = 1e-300` no token
+  was left, and the error failed the whole batch. The likeliest token now always stays.
+- Nothing came of these: 43 other odd requests to each of vLLM and transformers; every cast between
+  the four floats, on eight kinds of view, against torch; 19 architectures, tied and not, against
+  `save_pretrained`; and 5 of 12 workers hung in a load for 10 versions, which delayed no other.

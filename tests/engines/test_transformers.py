@@ -246,6 +246,14 @@ def test_weights_that_give_no_numbers_fail_the_request(
     driver.assert_serves(driver.load(model), model)
 
 
+def test_options_that_leave_no_token_do_not_fail_the_batch(start: Start, model: Path) -> None:
+    driver = start()
+    load = driver.load(model)
+    assert ids(driver.ask(load, temperature=1, top_p=1e-300)) == ids(driver.ask(load))
+    every = list(range(VOCABULARY))
+    assert ids(driver.ask(load, temperature=0.5, min_tokens=2, stop_token_ids=every))
+
+
 @pytest.mark.parametrize(
     "options", [{}, {"temperature": 0.5}, {"top_k": 3}, {"top_p": 0.3}, {"min_p": 0.3}], ids=str
 )

@@ -18,7 +18,9 @@ def sample(logits: torch.Tensor, choice: Choice) -> tuple[Token, list[Token]]:
     if asked.temperature < _GREEDY_BELOW:
         picked = int(scores.argmax())
     else:
-        reached = _truncate((scores / asked.temperature).softmax(-1), asked).double().cumsum(0)
+        # Less the greatest, which then can't overflow, even if `min_tokens` has barred every token.
+        chances = ((scores - scores.max()) / asked.temperature).softmax(-1)
+        reached = _truncate(chances, asked).double().cumsum(0)
         draw = choice.random.random() * float(reached[-1])
         picked = int(torch.searchsorted(reached, draw, right=True))
     if math.isnan(logprobs[0]):
@@ -53,5 +55,6 @@ def _truncate(chances: torch.Tensor, asked: Asked) -> torch.Tensor:
         chances[chances < chances.topk(asked.top_k).values[-1]] = 0
     if asked.top_p < 1:
         ranked, order = chances.sort(descending=True)
-        chances[order[ranked.cumsum(0) - ranked >= asked.top_p * ranked.sum()]] = 0
+        is_beyond = ranked.cumsum(0) - ranked >= asked.top_p * ranked.sum()
+        chances[order[1:][is_beyond[1:]]] = 0  # The likeliest stays, however small `top_p` is.
     return chances
