@@ -81,6 +81,21 @@ A publish took 3.1 s against the codec's 0.9 s, the busiest rank took twice the 
 the idlest, and on average each held 250 MB besides its base. Giving an edge chunk to the less busy rank,
 rather than the one with most of it, would even that out for more traffic: not tried.
 
+A profile later showed that the cost was mostly requests, some 2,200 a publish, one for each edge. So
+edges now go several to a letter. With `--size 600MB`, at a load of 40 to 110, two runs each, and the
+processor time of the busiest rank added to the benchmark:
+
+| One letter from every other rank holds | Processor time | Publish | Peak, over the model's size |
+|---|---|---|---|
+| one edge each | 1.7, 1.8 s | 3.1, 2.0 s | 1.72, 1.76 |
+| 2 MiB together | 1.1, 1.4 s | 2.0, 1.6 s | 2.12, 2.14 |
+| **8 MiB together** | 0.9, 0.9 s | 1.5, 1.0 s | 2.12, 2.25 |
+
+That halves the work, for some 70 MB more on each rank. Much of that is garbage that awaits Python's
+collector, and it stopped growing by the fourth of 12 publishes. The bytes still cross, so this remains
+no quicker than one process (0.9 s). Lending edges as deltas would mend that: not tried. The figures
+below are from before this change.
+
 ## On separate machines
 
 `python -m benchmarks.machines shard`, at ed9587d, on ten virtual machines (AMD EPYC), with TLS: four

@@ -1,9 +1,8 @@
 """One rank's part of a publish: the base of its own chunks, and their coding and storing."""
 
 from collections import defaultdict
-from collections.abc import Awaitable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
@@ -15,10 +14,11 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.publisher.base import Base
+from weightrelay.publisher.edges import Edges
 from weightrelay.publisher.group import Group
 from weightrelay.publisher.letters import Codings, Ready, Recall, Report
 from weightrelay.publisher.outbox import Outbox
-from weightrelay.publisher.ownership import Assignment, Edge, Task
+from weightrelay.publisher.ownership import Assignment, Task
 from weightrelay.publisher.tensors import Readable, Tensors
 from weightrelay.weights.layout import Chunk, Layout
 
@@ -36,7 +36,6 @@ class Share:
         self._assignment = Assignment(b"", [], [])
         self._layout = Layout([])
         self._spans: dict[int, list[range]] = {}  # that it codes, by piece
-        self._edges: dict[int, list[Edge]] = {}  # by chunk
         # The attempt whose bits the base is, in every chunk. None unless that is known.
         self._holds: Attempt | None = None
         self._is_delta = False
@@ -100,19 +99,20 @@ class Share:
     async def _code(self, tensors: Tensors, outbox: Outbox, report: Report) -> None:
         """Threads share the spans of one piece, so that pieces are finished one after another."""
         is_second_try = tensors.released.is_set()  # The base is the only copy left.
+        edges = Edges(self._group, self._layout, self._assignment.edges, tensors)
 
         async def code(job: tuple[int, range]) -> None:
             index, span = job
             chunks = self._layout.chunks[span.start : span.stop]
             async with outbox.room_to_code(span):
-                source = self._base if is_second_try else await self._borrow(chunks, tensors)
+                source = self._base if is_second_try else await edges.borrow(chunks)
                 coded, made, changed = await in_thread(self._pool, self._advance, source, chunks)
                 outbox.put(index, span, coded)
             report.hashes[span.start] = b"".join(made)
             report.changed_bytes += round(changed * self._layout.span_bytes(span))
 
         jobs = ((index, span) for index, spans in self._spans.items() for span in spans)
-        loans = [] if is_second_try else self._loans(tensors)
+        loans = [] if is_second_try else edges.loans()
         await together(each(jobs, code, width=2 * self._threads + 1), *loans)
         tensors.release()
 
@@ -134,9 +134,6 @@ class Share:
             task.index: [s for run in task.runs for s in plan_spans(self._layout, slice(*run))]
             for task in assignment.tasks
         }
-        self._edges = defaultdict(list)
-        for edge in assignment.edges:
-            self._edges[edge.chunk].append(edge)
         self._base.keep_only({chunk.key: None for chunk in self._chunks()})
         self._assignment = assignment
 
@@ -173,47 +170,3 @@ class Share:
         for chunk in filter(self._base.lacks, shared):
             groups[step.piece_of(chunk.index)].append(chunk)
         return list(groups.values())
-
-    # Edges.
-
-    def _loans(self, tensors: Tensors) -> list[Awaitable[None]]:
-        async def lend(edge: Edge) -> None:
-            bits = bytes(await self._read_edge(edge, tensors))
-            await self._group.send(edge.owner, bits, f"edge-{edge.chunk}")
-
-        by_owner = defaultdict[int, list[Edge]](list)
-        for edges in self._edges.values():
-            if edges[0].owner != self._group.rank:
-                by_owner[edges[0].owner] += edges
-        return [each(edges, lend, width=1) for edges in by_owner.values()]
-
-    async def _borrow(self, chunks: Sequence[Chunk], tensors: Tensors) -> Readable:
-        joined: dict[int, memoryview] = {}
-        for chunk in chunks:
-            if chunk.index in self._edges:
-                joined[chunk.index] = memoryview(bytearray(chunk.size_bytes))
-                for edge in self._edges[chunk.index]:
-                    out = joined[chunk.index][edge.offset_bytes :][: edge.size_bytes]
-                    if edge.lender == self._group.rank:
-                        out[:] = await self._read_edge(edge, tensors)
-                    else:
-                        out[:] = await self._group.receive(edge.lender, f"edge-{edge.chunk}")
-        return _WithEdges(tensors, joined) if joined else tensors
-
-    async def _read_edge(self, edge: Edge, tensors: Tensors) -> memoryview:
-        chunk = self._layout.chunks[edge.chunk]
-        offset_bytes = chunk.offset_bytes + edge.offset_bytes
-        part = replace(chunk, offset_bytes=offset_bytes, size_bytes=edge.size_bytes)
-        if (bits := tensors.view(part)) is None:
-            bits = memoryview(bytearray(part.size_bytes))
-            await in_thread(None, tensors.read, part, bits)
-        return bits
-
-
-class _WithEdges:
-    def __init__(self, own: Readable, joined: dict[int, memoryview]) -> None:
-        self._own, self._joined = own, joined
-        self.read = own.read
-
-    def view(self, chunk: Chunk) -> memoryview | None:
-        return self._joined.get(chunk.index) or self._own.view(chunk)
