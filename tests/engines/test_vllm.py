@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import shutil
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -74,6 +75,10 @@ def kill(part: str) -> None:
     process = kit.processes_under(os.getpid())[part]
     process.kill()
     wait_until(lambda: kit.is_gone(process))
+
+
+def maps_of(process: Any) -> str:
+    return Path(f"/proc/{process.pid}/maps").read_text()
 
 
 def answer_of(chunks: list[Json]) -> Answer:
@@ -223,7 +228,7 @@ class TestFailures:
         load = driver.load(driver.subject.versions[0])
         processes = kit.processes_under(os.getpid())
         assert not [c for c in processes["api"].net_connections() if c.status == "LISTEN"]
-        assert str(load.path) not in Path(f"/proc/{processes['rank'].pid}/maps").read_text()
+        assert str(load.path) not in maps_of(processes["rank"])
 
     def test_prompt_logprobs_come_in_one_whole_reply(self, driver: Driver) -> None:
         [reply] = driver.ask(driver.load(driver.subject.versions[0]), prompt_logprobs=1)
@@ -238,11 +243,14 @@ class TestFailures:
         first, second = driver.subject.versions
         held, late = driver.load(first), driver.offer(second)
         processes = kit.processes_under(os.getpid())
+        queues = set(re.findall(r"/dev/shm/psm_\w+", maps_of(processes["rank"])))
         processes["rank"].suspend()
         with pytest.raises(TimeoutError):
             driver.run(asyncio.wait_for(driver.engine.load(late), 3))
         # Without another call to the engine, nothing is left that could read the buffer.
         wait_until(lambda: all(map(kit.is_gone, processes.values())), "the server to die")
+        assert queues
+        wait_until(lambda: not any(map(os.path.exists, queues)), "its shared memory to be removed")
         driver.assert_refuses(held)
         driver.assert_refuses(late)
         driver.assert_serves(driver.load(first), first)

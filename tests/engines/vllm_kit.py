@@ -64,6 +64,9 @@ def fresh_server(folder: Path, arguments: Sequence[str]) -> Iterator[httpx.Clien
             yield client
         finally:
             client.close()
+            server.terminate()  # so that it removes its shared memory
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                server.wait(30)
             with contextlib.suppress(ProcessLookupError):
                 os.killpg(server.pid, signal.SIGKILL)
             server.wait()

@@ -21,14 +21,14 @@ import msgspec
 from weightrelay.config import Seconds
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
+from weightrelay.io.tasks import logger
 from weightrelay.worker.engine import Setup
 
 POLL_S = 0.1
 ANSWER_TIMEOUT_S = 10.0
-# Only the worker holds the other end of the standard input, so it closes however the worker ends.
-_GUARD = 'exec 3<&0 </dev/null; (read -r _ <&3; kill -KILL 0) & exec "$@" 3<&-'
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
+    "VLLM_API_KEY": "",  # The gateway checks the clients' keys.
     # Longer than aiohttp keeps an idle connection, so that vLLM never closes one as it is reused.
     "VLLM_HTTP_TIMEOUT_KEEP_ALIVE": "120",
 }
@@ -99,6 +99,7 @@ class Server:
     def kill(self) -> None:
         if self._process is not None and not self._killed:
             with contextlib.suppress(ProcessLookupError):
+                os.kill(self._process.pid, signal.SIGKILL)  # It may not have made its group yet.
                 os.killpg(self._process.pid, signal.SIGKILL)
         self._killed = True
 
@@ -132,9 +133,10 @@ class Server:
             ) from None
 
     def _spawn(self, log: BinaryIO) -> None:
+        logger.info("starting vLLM, which logs to %s", self._log_path)
         (self._folder / "socket").unlink(missing_ok=True)
         command = [
-            *(self._options.python, "-m", "vllm.entrypoints.launchers.api_server.entry"),
+            *(self._options.python, "-m", "weightrelay.integrations.vllm.launch"),
             "--disable-uvicorn-access-log",
             *self._options.arguments,
             *("--model", self._model_dir(), "--served-model-name", self._setup.model),
@@ -144,13 +146,12 @@ class Server:
         ]
         ours = _ENVIRONMENT | {STEP_TIMEOUT: str(self._options.step_timeout_s)}
         self._process = subprocess.Popen(
-            ["sh", "-c", _GUARD, "vllm", *command],
+            command,
             stdin=subprocess.PIPE,
             stdout=log,
             stderr=log,
             env=os.environ | ours | self._options.environment,
             pass_fds=[self._folder_fd],
-            process_group=0,
         )
 
     def _model_dir(self) -> str:
