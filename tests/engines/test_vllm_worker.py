@@ -43,10 +43,10 @@ class TestSwapsUnderLoad:
         report = check(outcome.history)
         print(vllm_swaps.describe(outcome, report))
         assert (report.violations, report.vacuous) == ([], [])
-        samples = [rollout for rollout in outcome.history.of(Rollout) if rollout.sample]
+        samples = [rollout for rollout in outcome.history.of(Rollout) if rollout.tokens]
         assert len({sample.version for sample in samples}) >= 50
-        assert any(sample.tokens and not sample.finished for sample in samples)
-        assert report.counts["samples_told_from_neighbours"] > 0.9 * len(samples)
+        assert any(not sample.finished for sample in samples)
+        assert report.counts["samples_told_from_neighbours"] > 0.99 * len(samples)
 
     @pytest.mark.parametrize("forgery", ["tag", "last tokens"])
     def test_the_check_catches_one_forged_sample(self, outcome: Outcome, forgery: str) -> None:

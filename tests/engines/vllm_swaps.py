@@ -214,7 +214,8 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
                 audit.audit(local.config_path, recorder)
             log = local.log_path(WORKER).read_text()
         trainer.score(history.read([path]).of(Rollout))
-    loads_s = dict(re.findall(r"the engine has version (\d+), after ([\d.]+) s", log))
+    # The first load of each version: a later one follows a kill.
+    loads_s = dict(reversed(re.findall(r"the engine has version (\d+), after ([\d.]+) s", log)))
     pauses_s = campaign.pauses_s
     return Outcome(
         history.read([path]), [*pauses_s.values()], [float(loads_s[str(v)]) for v in pauses_s]
