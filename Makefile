@@ -49,7 +49,7 @@ test-checker: setup
 # A server or a trainer keeps several cores busy. A class's or a file's tests share theirs.
 test-engines: engines
 	PATH="$$PATH:$(CURDIR)/$(BIN)" HF_HUB_OFFLINE=1 $(ENGINES)/bin/python -m pytest --timeout 1800 \
-		-n $$(( ($$(getconf _NPROCESSORS_ONLN) + 3) / 4 )) --dist loadscope $(or $(ARGS),tests/engines)
+		-n $$(( ($$(nproc) + 3) / 4 )) --dist loadscope $(or $(ARGS),tests/engines)
 
 test-verl: engines $(ENGINES)/verl/.installed
 	PATH="$$PATH:$(CURDIR)/$(BIN)" PYTHONPATH=$(CURDIR):$(CURDIR)/$(ENGINES)/verl \
