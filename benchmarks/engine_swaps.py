@@ -1,4 +1,4 @@
-"""The serving pause, memory and speed of the transformers and SGLang engines, in a real cluster.
+"""The serving pause, memory and speed of each engine, in a real cluster.
 
     make engines && .venv-engines/bin/python -m benchmarks.engine_swaps transformers
 
@@ -26,7 +26,7 @@ import torch
 
 import weightrelay
 from tests.cluster.kit import openai_options
-from tests.engines import sglang_server
+from tests.engines import sglang_server, vllm_kit
 from tests.engines.models import save, tiny_model
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.io.tasks import core_count
@@ -49,6 +49,11 @@ PROMPT = [5 + 7 * at % 90 for at in range(64)]
 def engine_options(kind: str, folder: Path) -> Iterator[dict[str, Any]]:
     if kind == "transformers":
         yield {}
+        return
+    if kind == "vllm":
+        threads = {"OMP_NUM_THREADS": str(max(core_count() - 1, 1))}
+        arguments = ["--enforce-eager", "--kv-cache-memory-bytes", "1G"]
+        yield {"arguments": arguments, "environment": vllm_kit.ENVIRONMENT | threads}
         return
     server = sglang_server.Server(folder / "model", folder / "log")
     (folder / "key").write_text(sglang_server.API_KEY)
@@ -117,8 +122,8 @@ def measure_speed(local: LocalCluster, client: openai.OpenAI, requests: int, n: 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("kind", choices=["transformers", "sglang"])
     warnings.filterwarnings("ignore", "deprecated")  # says the client of the completions route
+    parser.add_argument("kind", choices=["transformers", "sglang", "vllm"])
     kind, seed = parser.parse_args().kind, secrets.randbits(32)
     os.environ["PATH"] += f"{os.pathsep}{Path(sys.prefix).with_name('.venv')}/bin"  # for etcd
     print(f"{kind}, on {core_count()} cores, seed {seed}")
