@@ -48,6 +48,9 @@ class VllmEngine:
             raise
         if unfit:
             raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
+        if not server.is_warm:
+            await self._warm_up(load.token)
+            server.is_warm = True
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         if foreign := [option for option in _FOREIGN_STATE if request.body.get(option)]:
@@ -72,6 +75,13 @@ class VllmEngine:
     async def close(self) -> None:
         if self._server is not None:
             await self._server.close()
+
+    async def _warm_up(self, token: str) -> None:
+        """vLLM compiles its sampler on first use, for one sequence and again for several."""
+        for count in (1, 4):
+            body = {"prompt": [0], "max_tokens": 8, "ignore_eos": True, "logprobs": 1, "n": count}
+            async for _ in self.generate(Request(token, "completions", body)):
+                pass
 
     async def _server_for(self, files: dict[str, bytes]) -> Server:
         """vLLM reads the configuration and the tokenizer only once: new ones need a new server."""

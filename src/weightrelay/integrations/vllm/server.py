@@ -55,6 +55,7 @@ class Server:
                 " or set model_dir in [engine.options]"
             )
         self.files = files
+        self.is_warm = False
         self._setup = setup
         self._options = options
         self._folder = setup.data_dir / "vllm"
