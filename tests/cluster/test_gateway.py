@@ -4,8 +4,9 @@ import asyncio
 import json
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
+from urllib.request import Request, urlopen
 
 import openai
 import pytest
@@ -327,3 +328,15 @@ def test_clients_that_hang_up_or_never_read_hold_nothing(
         unread = lab.ask(stream=True, max_tokens=16_000, n=128)  # far more than sockets hold
         assert lab.assert_sound([lab.ask(min_weights_version=lab.publish())]) == 2
         assert list(unread)[-1].choices[0].finish_reason == "abort"
+
+
+def test_bodies_that_do_not_say_their_size_count_as_what_they_were(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    body = json.dumps({"prompt": "hi", "stream": True, **ENDLESS}).encode()
+    with running(tmp_path_factory, EngineSettings("standin")) as lab, ExitStack() as streams:
+        tls, headers = lab.local.rollout_credentials()
+        url = f"{lab.local.url(WORKER)}/v1/completions"
+        for _ in range(40):  # At the largest size, 32 would fill the gateway.
+            chunked = Request(url, iter([body]), headers)
+            assert streams.enter_context(urlopen(chunked, context=tls, timeout=60)).status == 200
