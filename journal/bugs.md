@@ -248,6 +248,10 @@ Still open, all by reading:
   replaced once one takes `step_timeout_s`. That is 60 s, as a step that compiles a kernel is slow.
 - **One request could cut everyone's rollouts on the transformers engine.** With `top_p = 1e-300` no token
   was left, and the error failed the whole batch. The likeliest token now always stays.
-- Nothing came of these: 43 other odd requests to each of vLLM and transformers; every cast between
+- **One request could kill SGLang**: a token id beyond the vocabulary in `prompt` or `stop_token_ids`, or
+  `logprobs = 500` of 300 tokens. A client's retries would have gone on to other workers. These are a 400 now.
+- Nothing came of 35 swaps a second apart on each real engine, under streams, hang-ups, two prompts with
+  `n = 2`, and segments: 450, 676 and 526 samples (transformers, vLLM, SGLang) had their tags' logprobs.
+- Nor of these: 43 other odd requests to each of vLLM and transformers; every cast between
   the four floats, on eight kinds of view, against torch; 19 architectures, tied and not, against
   `save_pretrained`; and 5 of 12 workers hung in a load for 10 versions, which delayed no other.

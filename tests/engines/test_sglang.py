@@ -22,7 +22,7 @@ from tests.engines.models import edited, greedy, save, tiny_model
 from tests.engines.sglang_server import API_KEY, Server
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import make_engine
-from weightrelay.worker.engine import Setup
+from weightrelay.worker.engine import Json, Setup
 
 HELLO = [{"role": "user", "content": "hello"}]
 
@@ -114,6 +114,14 @@ class TestSglang(Contract):
         for load in (held, broken):
             driver.assert_refuses(load)
         driver.assert_serves(driver.load(second), second)
+
+    def test_a_token_beyond_the_vocabulary_cannot_kill_it(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        wrong: list[Json] = [{"prompt": [300]}, {"prompt": [[1], [-1]]}, {"logprobs": 500}]
+        for options in (*wrong, {"stop_token_ids": [999], "min_tokens": 2}):
+            with pytest.raises(Rejected, match="300 tokens"):
+                driver.ask(load, **options)
+        driver.assert_serves(load, version)
 
     def test_an_adapter_cannot_be_slipped_in(self, driver: Driver) -> None:
         with pytest.raises(Rejected, match="lora_path"):

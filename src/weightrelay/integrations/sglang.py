@@ -9,6 +9,7 @@ then it is the one that took the request, and the rest comes over the same conne
 import asyncio
 import contextlib
 import json
+import math
 from collections.abc import AsyncGenerator
 from itertools import starmap, zip_longest
 from pathlib import Path
@@ -37,6 +38,8 @@ _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
 # For these the chat route does more than apply a template.
 _CHAT_ONLY = ("tools", "response_format")
+# SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
+_INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,6 +62,7 @@ class SglangEngine:
         )
         self._token: str | None = None  # A failed update leaves the server its old one.
         self._update: asyncio.Task[None] | None = None
+        self._vocabulary_size = math.inf
 
     async def load(self, load: Load) -> None:
         self._token = None
@@ -66,6 +70,7 @@ class SglangEngine:
         if self._update is not None:
             await asyncio.wait([self._update])
         await in_thread(None, _check_fit, load, self._model_dir)
+        self._vocabulary_size = await in_thread(None, _vocabulary_size, self._model_dir)
         self._update = asyncio.create_task(self._replace_weights(load))
         await asyncio.shield(self._update)
         self._token = load.token
@@ -86,6 +91,9 @@ class SglangEngine:
             raise Unavailable("SGLang does not hold that version")
         if used := [option for option in _FORBIDDEN if request.body.get(option) is not None]:
             raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
+        for option in _INDEXES:
+            if not _is_below(request.body.get(option), self._vocabulary_size):
+                raise Rejected(f"this model has {self._vocabulary_size} tokens: check {option}")
         if request.route == "chat/completions" and request.body.get("return_token_ids"):
             chunks = self._chat_by_ids(request.body)
         else:
@@ -190,6 +198,17 @@ def _check_fit(load: Load, model_dir: Path) -> None:
                 f"version {load.version} {problem} {name} of shape {shape}: publish the tensors"
                 f" that {model_dir} has"
             )
+
+
+def _vocabulary_size(model_dir: Path) -> float:
+    config = json.loads((model_dir / "config.json").read_bytes())
+    return (config.get("text_config") or config).get("vocab_size") or math.inf
+
+
+def _is_below(ids: object, limit: float) -> bool:
+    if isinstance(ids, list):
+        return all(_is_below(each, limit) for each in ids)
+    return not isinstance(ids, int | float) or 0 <= ids < limit
 
 
 def _authorization(key_file: str | None) -> dict[str, str]:
