@@ -250,6 +250,8 @@ Still open, all by reading:
   was left, and the error failed the whole batch. The likeliest token now always stays.
 - **One request could kill SGLang**: a token id beyond the vocabulary in `prompt` or `stop_token_ids`, or
   `logprobs = 500` of 300 tokens. A client's retries would have gone on to other workers. These are a 400 now.
+- **A streamed chat with `prompt_logprobs` came as one whole reply**, with a `message` where clients look
+  for a `delta`. It is now put in a chunk's shape.
 - Nothing came of 35 swaps a second apart on each real engine, under streams, hang-ups, two prompts with
   `n = 2`, and segments: 450, 676 and 526 samples (transformers, vLLM, SGLang) had their tags' logprobs.
 - Nor of these: 43 other odd requests to each of vLLM and transformers; every cast between

@@ -1,7 +1,7 @@
 import json
 from typing import Any
 
-from weightrelay.worker.chunks import Tally, as_reply, encode, join
+from weightrelay.worker.chunks import Tally, as_chunk, as_reply, encode, join
 from weightrelay.worker.engine import Json, Request
 
 
@@ -55,3 +55,10 @@ def test_only_open_choices_are_marked_unfinished() -> None:
     reply = joined(first, tally.ending())
     assert [choice["finish_reason"] for choice in reply["choices"]] == ["abort", "stop", "abort"]
     assert reply["id"] == "a"
+
+
+def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:
+    said = {"role": "assistant", "content": "hi"}
+    chunk = as_chunk({"object": "chat.completion", "choices": [{"index": 0, "message": said}]})
+    assert chunk == {"object": "chat.completion.chunk", "choices": [{"index": 0, "delta": said}]}
+    assert as_chunk(chunk) == chunk

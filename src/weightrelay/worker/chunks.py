@@ -107,6 +107,16 @@ def as_reply(whole: Json) -> Json:
     return reply
 
 
+def as_chunk(part: Json) -> Json:
+    """An engine may answer with one whole reply, which a client that streams could not read."""
+    if part.get("object") != "chat.completion":
+        return part
+    choices = [dict(choice) for choice in part["choices"]]
+    for choice in choices:
+        choice["delta"] = choice.pop("message")
+    return part | {"object": "chat.completion.chunk", "choices": choices}
+
+
 def _listed(items: dict[int, Json]) -> list[Json]:
     return [items[index] for index in sorted(items)]
 

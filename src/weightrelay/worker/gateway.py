@@ -19,7 +19,7 @@ from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRela
 from weightrelay.io.client import STATUS_OF
 from weightrelay.io.server import openai_error, read_body
 from weightrelay.worker.admission import counted
-from weightrelay.worker.chunks import Tally, as_reply, encode, join
+from weightrelay.worker.chunks import Tally, as_chunk, as_reply, encode, join
 from weightrelay.worker.engine import Engine, Json, Load, Request, Route
 from weightrelay.worker.loader import Loader, Turn, describe
 
@@ -184,7 +184,7 @@ class _Stream:
         if chunk["choices"] or self._wants_usage:
             if not self.response.prepared:
                 await self.response.prepare(self._http)
-            await self.response.write(_event(chunk | self._tag))
+            await self.response.write(_event(as_chunk(chunk) | self._tag))
 
     async def end(self, failure: WeightRelayError | None) -> None:
         if failure:
