@@ -170,3 +170,27 @@ smaller and later still, and had it read more at a time. That changed nothing be
 without a keyframe, and I took it out. The likely cause is the kernel's `sched_autogroup`: it shares a core
 between login sessions, and a whole cluster is one, so a relay got about a tenth of its core. With the busy
 loop in a login session of its own, version 1 had not arrived after 95 s, where it had taken 14.
+
+## After the news
+
+`make bench-fleet ARGS="--compare stages,xor_zstd"` at 1ebfa27, in turn with eight deltas of fae7039, on a
+32-core EPYC that ran nothing else. Each new run has 25 deltas, with a keyframe sent during seven or eight.
+All exact. The host kept the cores waiting during the second pair.
+
+| | | | | Target |
+|---|---|---|---|---|
+| Before: median, s | 3.85 | 4.39 | 3.81 | |
+| After: median, s | 3.59 | 4.03 | 3.52 | 4.5 |
+| After: worst, s | **8.11** | **13.66** | **5.40** | 1.5 times the median |
+| Times faster than XOR + zstd | 2.77 | **2.46** | 2.77 | 2.5 |
+| Times the slowest stage | **1.49** | **1.71** | **1.48** | 1.3 |
+| The most memory of a store / a relay, MB | 191 / 179 | 150 / 195 | 170 / 191 | 500 |
+
+The fleet now serves about 0.2 s after `publish` returns, so what is over 1.3 times is in the trainer: 3.3 s
+of CPU, where encoding alone takes 2.4. Its loop is 0.35 of that. The rest is probably the coder running
+beside nine workers on one machine's memory; with one region of three, on the Xeon, the ratio was 1.3.
+
+**The worst versions are a miss.** Each run had one or two slow ones, and the others were within 1.3 times
+the median. In the first two runs `publish` itself took 7 and 9.6 s. In the first and third they came at
+versions 24 and 25, when three stores and six relays fold 1.9 GB each onto the one disk that the stores fsync
+to. That is a guess, and the old runs were too short to reach a fold.
