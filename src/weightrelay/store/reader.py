@@ -13,7 +13,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.etcd import Log
 from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import first_of, now_s
+from weightrelay.io.tasks import SingleFlight, first_of, now_s
 from weightrelay.io.tethers import Tethers
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.freshness import Vigil, read_period_s
@@ -34,6 +34,7 @@ class Reader:
         self._tethers = tethers
         self._period_s = min(1.0, read_period_s(settings.cutoff_s))
         self._vigil = Vigil(settings.cutoff_s)
+        self._mending = SingleFlight[int, LogState]()
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
 
@@ -47,11 +48,8 @@ class Reader:
         """A read that workers may rely on. It doesn't wait for the disk."""
         state = await self._read()
         if (breaks := self._vigil.unmended_breaks) is not None:
-            state = await first_of(
-                self._stores.agree_on_log(_SECOND_TIMEOUT_S),
-                self._read_across(self._vigil.broken_at_s),
-            )
-            self._vigil.mend(breaks)
+            # Once for all who ask. Breaks come when a store is short of CPU, and this costs some.
+            state = state.or_later(await self._mending.join(breaks, lambda: self._mend(breaks)))
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._witness.seen)
 
@@ -62,6 +60,13 @@ class Reader:
     def check_ready(self) -> None:
         if now_s() - self._read_at_s > _READY_S:
             raise Unavailable(self._trouble)
+
+    async def _mend(self, breaks: int) -> LogState:
+        state = await first_of(
+            self._stores.agree_on_log(_SECOND_TIMEOUT_S), self._read_across(self._vigil.broken_at_s)
+        )
+        self._vigil.mend(breaks)
+        return state
 
     async def _read_across(self, broken_at_s: float) -> LogState:
         await asyncio.sleep(_SECOND_HEAD_START_S)
