@@ -257,3 +257,25 @@ Still open, all by reading:
 - Nor of these: 43 other odd requests to each of vLLM and transformers; every cast between
   the four floats, on eight kinds of view, against torch; 19 architectures, tied and not, against
   `save_pretrained`; and 5 of 12 workers hung in a load for 10 versions, which delayed no other.
+
+## By a third reader
+
+- **Anyone who could answer a connection could crash the caller** (by reading, then a script of five lines).
+  After an orderly end and then a reset, `ssl` wraps a socket and gives it no session, and `io/records.py`
+  took `None` for one: a segmentation fault in a worker, relay or trainer, before any certificate was shown.
+  It is now a lost connection (`tests/io/test_pipeline.py`).
+- **A piece crossed a link twice with no fault** (`make test-checker`, on crowded cores: 3.85 MB for 3.39).
+  A relay that asked a store too early told its sibling that the piece was missing. The sibling queued to
+  cross for it, and meanwhile the first asked again. That order is inferred from the files' times. The sibling
+  now waits until the piece is due, and asks once more (`tests/relay/test_link.py`).
+- **A relay opened a connection to every store** (`test_a_relay_crosses_its_link_on_few_connections`: over its
+  limit in 8 of 20 runs, ten at a time on five cores). A request that was too early went round all three. It now
+  ends at the first, which left 4 of 20 under a heavier load. In those a lane had opened a connection, measured
+  no rate on it, and then opened another. It now keeps to the first.
+- **With half the workers lying, an honest one was 48 and 32 s late** (`hostile` seeds 5273423 and 5273436).
+  It gave a piece up after 2.5 s, and would have insisted after 5. And it waited up to 11 s before insisting on
+  each manifest and each piece in turn. It now holds on while a relay declines, and having insisted once,
+  doesn't wait again for 20 s (`tests/worker/test_stripe.py`). Both seeds are now under 15 s. What that costs the
+  relays of a fleet that is short of cores has not been measured.
+- **`kill_rank` and `freeze_rank` never struck at `--size 10MB`**, which CI uses. Since deltas have half as
+  many pieces, the last rank stores none, so it could not be held. The second rank is now the victim.

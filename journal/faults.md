@@ -271,3 +271,54 @@ missed the log for `cutoff / 3`, and so would not sign alone. etcd had held an e
 before, though that this was the break is not shown. guarantees.md allows this and the campaign does
 not, as with seed 24423. Seed 1 had passed at e2e2da3, with the same `src/`. It has since been
 fixed, with a remainder: see [last-store.md](last-store.md).
+
+## A third reader's run
+
+All with `--size 10MB`, on three to five cores of the same machine, shared. What was fixed is in [bugs.md](bugs.md).
+
+| Run | At | Cores | Faults | Rollouts | Violations |
+|---|---|---|---|---|---|
+| `--seed 52734 --jobs 4` | 4c48493 | 5 | 65 | 31,968 | 0, but `kill_rank` and `freeze_rank` never struck |
+| The same seed, 4 faults of those two kinds, once mended | | 5 | 4 | 7,193 | 0 |
+| `--seed 60647 --jobs 4` | before the last fix to `relay/link.py` | 3 | 67 | 32,080 | **1,080** |
+| `--seed 71900 --jobs 2 --minutes 2.6`, no crowds | 873cde3 | 3 | 28 | 10,396 | 0 |
+
+No violation was a wrong answer or tag, a lost version, a step back or a stale admission. **The 1,080 are open**:
+1,078 refusals, one `publish` of 22 s, and one link that carried 1.44 times its versions. Four clusters had left
+three cores no idle time, and most came before any fault to a store, relay or member. But stores then said
+"too few stores" for 10 to 30 s with no election, so they may prolong a shortage: after a break, each
+`vouch` under way asks all the stores again, and each timeout costs a handshake. That is not shown.
+
+`make test-checker` caught all 20 broken systems, after one stale patch was rewritten. It failed four stories of
+the real system while ten more clusters shared its cores. Two had refusals, one observed no deadline, and one
+showed a piece crossing twice, which was a bug. After that fix, and without the crowding, the four passed.
+
+| Simulation | Seeds from | Violations |
+|---|---|---|
+| `hostile`, stopped part of the way | 5273400 | 2, both fixed |
+| `hostile:100`, after that | 5273400 | 0 |
+| `protocol:2000 roles:100 service:30 ambush:20 peer:15 crowd:10`, at 40b3e64 | 6064700 | 0 |
+
+There was time for 15 of the 44 planted bugs, none of them `hostile`'s, and all 15 were caught. "What was staged
+long ago" took 505 of the 600 seeds that it is allowed.
+
+**Two stores down while two members are killed.** Neither the system nor the test is wrong. Guarantee 5 lets the
+last store wait, and the checker already excuses a worker from etcd's outage until it is back, or for 90 s. Three such
+pairs, played by hand in both orders, gave up to 17 s of refusals and no violation, and `test_checker.py` now has the
+case. For the same reason the campaign can't see a last store that fails to vouch after a majority of etcd was only frozen.
+`test_scenarios.py` holds that.
+
+| Change to a test | Verdict |
+|---|---|
+| `pieces=17` in `test_fanout.py` | Laxer: 41.8 s against a limit of 44, where the codec's own 7 pieces take 43.8. Undone. |
+| The trickling liar's `Content-Length` | Stricter. Without it a line refuses the reply at once, and nothing trickles. |
+| The simulation's `lose_log` and `Pool` | Sound for real members. A log can no longer go back unseen under live connections, which configuration.md forbids. |
+| c710aaa and acbfac5 | Stricter. |
+
+Nothing checks these, beyond the lists above:
+
+- The simulation's `protocol` tier has no news and no tethers. Its etcd ignores `serializable`, its connections outlast
+  any partition, and it starts pipelined requests at once, where aiohttp takes them in turn.
+- No simulated trainer pauses in mid-stream and goes on, which is how a piece came to cross twice.
+- No liar invents pieces of the *live* attempt. A store holds each such request for up to 0.5 s, in front of real ones.
+- A store's room for uploads is tested with one frozen upload. Each further 96 MB of them should cost another 2 s.

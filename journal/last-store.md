@@ -41,7 +41,8 @@ The last store still waits for a second:
 - after its own restart;
 - if a majority of etcd restarted during the break, or a member restarted and another is out of reach.
   That looks exactly like a rollback. `make faults` can draw it, as `two_stores_down` beside a
-  `two_etcd_members_down` that kills, and would count the refusals as violations;
+  `two_etcd_members_down` that kills. The refusals are no violation there: the excuse for etcd's outage
+  lasts until the worker is back, or for 90 s ([faults.md](faults.md));
 - if its connections to a majority died, as in a partition that outlasts TCP's patience. After a
   shorter one, it waits for TCP's next retransmission.
 
