@@ -74,15 +74,18 @@ def fresh_server(folder: Path, arguments: Sequence[str]) -> Iterator[httpx.Clien
 
 def processes_under(pid: int) -> dict[str, Any]:
     """The server that this process has started: its "api", its "core" and its first "rank"."""
-    found = {}
-    for process in psutil.Process(pid).children(recursive=True):
-        with contextlib.suppress(psutil.Error):
-            title = " ".join(process.cmdline())
-            if "vllm.gate.Gate" in title and process.ppid() == pid:
-                found["api"] = process
-            elif title.startswith("VLLM::"):
-                found.setdefault("core" if "EngineCore" in title else "rank", process)
-    return found
+    # By their places in the tree, since in some environments vLLM fails to set their titles.
+    [api] = (child for child in psutil.Process(pid).children() if _is_server(child))
+    for child in api.children():
+        if ranks := child.children():
+            return {"api": api, "core": child, "rank": ranks[0]}
+    return {"api": api}
+
+
+def _is_server(process: Any) -> bool:
+    with contextlib.suppress(psutil.Error):
+        return "weightrelay.integrations.vllm.launch" in process.cmdline()
+    return False
 
 
 def is_gone(process: Any) -> bool:
