@@ -68,8 +68,9 @@ computes in 32 bits for this.
 | Under the version before or after | at least 0.0026, and 0.8 at the median: all 981 samples with tokens would have failed |
 | Pause | 0.57 s at the median, of which 0.5 s is `drain_s` and 0.07 s the load |
 
-The six pauses over 0.6 s were 2.7 to 3.3 s, each the first swap of a new server. Probably its first
-step was still compiling the sampler, which the load has to wait for.
+The six pauses over 0.6 s were 2.7 to 3.3 s, each the first swap of a new server. Its first step was
+still compiling the sampler, which a load has to wait for. A new server now generates a few tokens
+before it serves, and its first swap's load then took 0.10 s.
 
 The check can fail: `test_vllm_worker.py` sees it catch a real server that keeps its cache, one sample
 with its neighbour's tag, and one whose last two logprobs are its neighbour's.
