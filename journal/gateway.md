@@ -82,7 +82,9 @@ that counts them and the extra hop. The load average fell from 92 to 39 during t
 | the same, with 4,000 and 32 streams | 66.57 / 69.51 | 2.28 / 6.27 | |
 
 **Short streams meet the target. Whole replies meet its p99, and are at or just over its median.** Two
-earlier runs gave 1.75 and 1.56 ms for 16 tokens whole. We have no run on a quiet machine.
+earlier runs gave 1.75 and 1.56 ms for 16 tokens whole. A fourth, at a load of 22 to 29, gave 1.47 / 3.12 for
+that, 1.06 / 2.37 streamed, 2.85 / 4.99 paced and 10.0 / 22.3 for 256 tokens whole. We have no run on a
+quiet machine.
 
 - 256 unpaced tokens miss both. They come every 80 µs, and the server spends about 40 µs more on
   streaming each, which the straight request doesn't. That is the price of always streaming. It stops
