@@ -72,6 +72,9 @@ The six pauses over 0.6 s were 2.7 to 3.3 s, each the first swap of a new server
 still compiling the sampler, which a load has to wait for. A new server now generates a few tokens
 before it serves, and its first swap's load then took 0.10 s.
 
+Run again with that (`--seed 442068`, 6 cores, an empty compiler cache): 1,080 samples, five kills, no
+violation, and every pause between 0.56 and 0.62 s. One sample would also have passed for a neighbour's.
+
 The check can fail: `test_vllm_worker.py` sees it catch a real server that keeps its cache, one sample
 with its neighbour's tag, and one whose last two logprobs are its neighbour's.
 
