@@ -53,3 +53,13 @@ And it can now be fooled in two ways that it couldn't, if both other stores are 
   the only one that still has the commit. etcd itself is then not linearizable.
 - A majority are resumed from snapshots of their memory, taken after the store last spoke to them, or the
   store reaches them through a proxy that keeps its connection open across their restarts.
+
+## Starved stores: still open
+
+`make faults SEED=60647 ARGS="--size 10MB --jobs 4"`, squeezed onto three cores, gave 1,078 refusals that no
+fault explained, a publish of 22 s and a link at 1.44 times. Every concurrent read mended a break by itself,
+so I made them share one. The same run at 092ae31 then gave 305 refusals and nothing else, all within 24 s,
+in three of its four clusters at once, while a test suite shared the machine and its disk. In the worst
+cluster one member of etcd was half cut off, and for 17 s no store answered another in time. So that was
+not the whole cause. No answer was wrong in either run. A store that is short of CPU or disk can stay silent
+for longer than a cutoff of 4 s, and whether it prolongs that itself is not known.
