@@ -10,14 +10,13 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from tests.faults import client
+from weightrelay.cli import worker
 from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, Missing
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.remote import item_of
-from weightrelay.io.server import run_node
 from weightrelay.protocol.heads import HeadQuery
-from weightrelay.worker.node import run_worker
 from weightrelay.worker.swarm import Swarm
 
 LIES = ("withholds", "corrupts", "trickles", "refuses", "boasts", "sends_a_failed_attempt")
@@ -78,7 +77,7 @@ def main() -> None:
     ):
         while True:  # until the real one has let go of its folder and port
             with contextlib.suppress(BadConfig):
-                return run_node(options.worker, run_worker(cluster, options.worker))
+                return worker.run(options.config, options.worker)  # with its engine, if any
             select.select([], [], [], 0.05)  # libfaketime breaks time.sleep.
 
 
