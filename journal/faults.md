@@ -322,3 +322,40 @@ Nothing checks these, beyond the lists above:
 - No simulated trainer pauses in mid-stream and goes on, which is how a piece came to cross twice.
 - No liar invents pieces of the *live* attempt. A store holds each such request for up to 0.5 s, in front of real ones.
 - A store's room for uploads is tested with one frozen upload. Each further 96 MB of them should cost another 2 s.
+
+## With the gateway, by a fourth reader
+
+`make faults SEED=n ARGS="--size 10MB --jobs 7"`, on 16 cores of the same machine, shared, in under 4 minutes each.
+The package was as at 8e6388b in all three, and every kind struck.
+
+| Seed | | Faults | Rollouts | Violations |
+|---|---|---|---|---|
+| 119058 | no engine | 67 | 29,574 | 0 |
+| 87123 | `--gateway` | 70 | 24,530 | **125** |
+| 87123, with the liar mended | `--gateway` | 70 | 25,371 | 0 |
+
+All 125 were a 404 from the campaign's own lying worker, which was started without an engine and so had no
+gateway. It now starts as a real one does, and its answers are checked too. No check or excuse was changed.
+
+Ten strikes missed in the three runs, and aren't counted. One was an `engine_restart` that the worker never
+reported. By its log that fell within a drain, when the engine is not asked, and the swap's own load mended it.
+
+What attacks on the real engines found is in [bugs.md](bugs.md). The changes to tests since 1ebfa27 were read:
+
+| Change | Verdict |
+|---|---|
+| The second rank is lost, and not the third (b53c245) | Stricter: the same assertions, on a fault that had never struck at 10 MB. |
+| A gateway's rollouts in `pinned`, and samples in `exact` | New rules for new records. The old ones are judged as before. |
+| `--gateway` runs no readers, nor `reader_killed_with_pin` | Nothing is lost without an engine, but pins beside one go unchecked. |
+| An engine's fault excuses its worker as a starved one | Tags, bits, order and freshness are still held. Refusing and reporting are not. |
+| Two planted bugs' patterns, and one new | They follow the code. |
+
+No recorded history checks these:
+
+- That a worker whose engine has failed says so, and within guarantee 10's 1 s or 16 s. If it says nothing, the
+  strike counts as a miss. `test_gateway.py` holds the saying, and nothing holds the times.
+- Chat, `n` above 1, segments, or a stream's closing `[DONE]`: the load asks for one completion.
+- A version's small files, a change of layout, casts and tied weights, all of which have tests without faults.
+- A real engine under any fault but its own death: the campaign's is a stand-in that takes a copy.
+  Rot under an engine that maps the buffer has one test.
+- That an engine computes in the published dtype. vLLM and SGLang convert to their own without a word.
