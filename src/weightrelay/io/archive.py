@@ -21,7 +21,7 @@ from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.tasks import logger
 from weightrelay.protocol.catchup import Step
 
-_BLOCK_BYTES = 512 << 10
+_BLOCK_BYTES = 2 << 20
 
 
 class Archive:
