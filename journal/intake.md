@@ -71,3 +71,17 @@ encrypts 512 KiB at a time, with a trip to a thread for each, and encrypts on it
   `publish` returned; on the quiet machine, at most 6 of 424. In a run that didn't wait for the repair, a
   relay took in only 2.7 Gbit/s. `intake` waits for all three, and reports how many were lacking.
 - The publisher's peak grew by about 35 MB (1.75 GB, seven threads: 393 to 429 MB beside its copy).
+
+## Larger blocks at the stores
+
+A store now reads 2 MiB at a time, not 512 KiB. The same command and machine, three runs each, in turn:
+
+| | 512 KiB | 2 MiB |
+|---|---|---|
+| 424 pieces of 11 MB, on rested connections, Gbit/s | 7.79, 8.16, 8.44 | **9.22, 9.12, 8.29** |
+| The three stores' CPU for them, s | 14.8, 14.4, 13.9 | 11.7, 12.0, 12.3 |
+| 1,045 pieces of 1.4 MB, Gbit/s | 4.6, 4.1, 4.5 | 4.6, 3.9, 4.2 |
+| The relay's peak, MB | 296 to 308 | 329 to 352 |
+
+So 9 Gbit/s is met in two runs of three, and only with a keyframe's large pieces. A delta's are still
+taken in at under half the link's rate.

@@ -24,8 +24,26 @@ are both busier than the codec needs and idle for a quarter of the time.
 On the Xeon, under load, the loop took 0.3 s of CPU for a version, the connections' threads 0.6 s, and the
 first piece reached a store after 0.18 s. That doesn't explain all of it. The stages are timed one at a
 time, but on the path a trainer and two workers pull on one machine's memory at once, and 16 threads
-encode only 1.6 times as fast as 8. That this is the rest is a guess. Timing the three side by side
-would test it. Nothing has been done about the share yet.
+encode only 1.6 times as fast as 8. So the benchmark now also times the bare encoder while two bare appliers
+run on the workers' cores. Three more runs, on the same machine:
+
+| | | | |
+|---|---|---|---|
+| Encode alone, s | 0.88 | 0.85 | 0.85 |
+| **Encode beside the appliers, with no network, disk or log, s** | 1.52 | 1.72 | 1.64 |
+| `publish`, s | 1.8 | 1.8 | 1.6 |
+| Time-to-fleet, s | 2.2 | 2.1 | 1.8 |
+| Share of the codec's speed | 41% | 41% | 48% |
+| Encoding / applying 140 GB on 16 threads, projected, s | 11.0 / 9.6 | 13.2 / 11.3 | 11.3 / 10.0 |
+| Threads for 5 s, to encode / on each worker | 87 / 76 | 103 / 88 | 76 / 67 |
+
+Sharing the machine nearly doubles the encoder's time, so with the trainer and both workers on it the share
+can't be much over 55%. Beside that figure the path runs at 70 to 90%. Separate machines would tell.
+
+**A wrong guess:** that threads were idle because the outbox set aside a keyframe's room for each span, which
+let in only ten at once. It now follows what the last spans took. In turn with the runs above, the old rule gave
+2.0, 1.8 and 2.1 s, so eight threads gained nothing, and the trainer's peak rose by about 100 MB. I kept it
+for trainers with more threads than ten, which I have not timed.
 
 ## What 5 s needs
 
