@@ -359,3 +359,11 @@ No recorded history checks these:
 - A real engine under any fault but its own death: the campaign's is a stand-in that takes a copy.
   Rot under an engine that maps the buffer has one test.
 - That an engine computes in the published dtype. vLLM and SGLang convert to their own without a word.
+
+## A split vote
+
+Seed 1 at 572d3da gave three refusals that the checker didn't excuse. etcd's leader was killed, both other
+members stood for election within 2 ms of each other, and the log could not be read for 3.0 s. The campaign's
+cutoff is 4 s, and counts on elections of at most 2. The workers' last reads were 4 s old for about 0.2 s, so
+they refused, as they must. The default cutoff of 15 s has room for this. Nothing was changed, so the campaign
+can fail this way again.
