@@ -279,3 +279,8 @@ Still open, all by reading:
   relays of a fleet that is short of cores has not been measured.
 - **`kill_rank` and `freeze_rank` never struck at `--size 10MB`**, which CI uses. Since deltas have half as
   many pieces, the last rank stores none, so it could not be held. The second rank is now the victim.
+
+## A streamed event that ended early
+
+A client in the vLLM swap test got half an event, cut inside its text. httpx ends a line at U+0085, U+2028
+and U+2029, which the gateway sent as they are. It now escapes them (`tests/worker/test_events.py`).

@@ -26,6 +26,8 @@ from weightrelay.worker.loader import Loader, Turn, describe
 _BODY_BYTES = 32 << 20
 _ALL_BODIES_BYTES = 1 << 30
 _MOST_CHOICES = 1024
+# JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
+_LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
 
 
@@ -195,7 +197,10 @@ class _Stream:
 
 
 def _event(message: Json) -> bytes:
-    return b"data: %b\n\n" % encode(message)
+    data = encode(message)
+    for line_break, escaped in _LINE_BREAKS.items():
+        data = data.replace(line_break, escaped)
+    return b"data: %b\n\n" % data
 
 
 def _tag(load: Load) -> Json:
