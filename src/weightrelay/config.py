@@ -101,6 +101,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     stores: list[StoreNode]
     relays: list[RegionNode] = []
     workers: list[RegionNode] = []
+    monitor: Address | None = None  # where browsers and Prometheus reach `weightrelay monitor`
     # Relative paths start here. By default, the folder that holds the configuration.
     root_dir: Folder = "."
 
@@ -167,6 +168,7 @@ def _check(cluster: Cluster) -> None:
             raise BadConfig(f"give each node its own name: {count} are called {name!r}")
     for address in [
         *cluster.etcd,
+        *filter(None, [cluster.monitor]),
         *(a for node in nodes for a in (node.address, node.listen) if a),
     ]:
         if not 0 < split_address(address)[1] < 65536:

@@ -70,7 +70,7 @@ def test_nothing_is_left_behind_even_by_paused_and_killed_workers(
         )
         shared = [cluster.shm_dir(worker.name) for worker in cluster.workers]
         assert all(folder.exists() for folder in shared)
-        assert len(processes_of(tmp_path)) > len(pids) == 10
+        assert len(processes_of(tmp_path)) > len(pids) == 11
 
         os.kill(pids["us-worker-1"], signal.SIGSTOP)
         os.kill(pids["us-worker-2"], signal.SIGKILL)

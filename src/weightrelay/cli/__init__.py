@@ -9,7 +9,7 @@ import typer
 from weightrelay.errors import WeightRelayError
 
 VERBS = (
-    *("up", "demo", "store", "relay", "worker"),
+    *("up", "demo", "store", "relay", "worker", "monitor"),
     *("publish", "export", "status", "restore", "init", "rotate"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )

@@ -11,6 +11,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Loopback, ShapedProxy
 from weightrelay.local.signals import interruptible
+from weightrelay.local.topology import MONITOR
 
 WATCH_S = 0.5
 DEFAULTS = Settings()
@@ -42,7 +43,9 @@ def run(
     try:
         with (
             interruptible(),
-            LocalCluster(folder, regions, workers, settings, network, tls=tls) as local,
+            LocalCluster(
+                folder, regions, workers, settings, network, tls=tls, monitor=True
+            ) as local,
         ):
             _introduce(local)
             _watch(local)
@@ -53,6 +56,9 @@ def run(
 def _introduce(local: LocalCluster) -> None:
     for name in local.names:
         typer.echo(f"{name:<14} {local.url(name):<30} pid {local.pid(name)}")
+    keys = local.cluster.keys_dir
+    login = f" (any name; the password is in {keys / 'client/api-key'})" if keys else ""
+    typer.echo(f"page:    {local.url(MONITOR)}{login}")
     typer.echo(f"logs:    {local.dir / 'logs'}")
     typer.echo(f"publish: weightrelay publish WEIGHTS --config {local.config_path}")
     typer.echo("ready; press Ctrl-C to stop")

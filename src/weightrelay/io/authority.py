@@ -68,6 +68,7 @@ class Authority:
             Role.STORE: [node.address for node in cluster.stores],
             Role.RELAY: [node.address for node in cluster.relays],
             Role.WORKER: [node.address for node in cluster.workers],
+            Role.OPERATOR: [cluster.monitor] if cluster.monitor else [],
             Role.ETCD: cluster.etcd,
         }
         for role in Role:

@@ -27,7 +27,7 @@ class Role(StrEnum):
     STORE = "store"
     RELAY = "relay"
     WORKER = "worker"
-    OPERATOR = "operator"  # may look, and export
+    OPERATOR = "operator"  # may look, export, and run the monitor
     ETCD = "etcd"
 
     @property
@@ -44,8 +44,9 @@ class _Loaded:
         own, trust = folder / role, folder / "trust"
         self.client = tls_context(ssl.PROTOCOL_TLS_CLIENT, own / "tls.pem", trust / "ca.pem")
         self.server = tls_context(ssl.PROTOCOL_TLS_SERVER, own / "tls.pem", trust / "ca.pem")
-        # Only a worker has routes for callers without a certificate: rollouts, and its health.
-        self.server.verify_mode = ssl.CERT_OPTIONAL if role is Role.WORKER else ssl.CERT_REQUIRED
+        # Callers without a certificate come only for a worker's rollouts, and the monitor's page.
+        is_public = role in (Role.WORKER, Role.OPERATOR)
+        self.server.verify_mode = ssl.CERT_OPTIONAL if is_public else ssl.CERT_REQUIRED
         self.server.num_tickets = 0  # A resumed session would outlive the trust that it rested on.
         self.client.minimum_version = self.server.minimum_version = ssl.TLSVersion.TLSv1_3
         self.authorities = [ca["subject"] for ca in self.client.get_ca_certs()]

@@ -1,6 +1,7 @@
 """What every node does: hold its folder, listen, answer for its health, and stop when told."""
 
 import asyncio
+import base64
 import contextlib
 import ctypes
 import fcntl
@@ -49,7 +50,7 @@ Routes = Mapping[tuple[str, ...], Iterable[web.RouteDef]]
 # Beside the roles, two more kinds of caller: whoever has an API key, and anyone at all.
 API_KEY = "api key"
 ANYONE = "anyone"
-_WATCHERS = (*Role, API_KEY)
+WATCHERS = (*Role, API_KEY)
 
 
 class Service(Protocol):
@@ -178,7 +179,7 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     app.on_response_prepare.append(_drop_idle_headers)
     common: Routes = {
         (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
-        _WATCHERS: [web.get("/status", status), web.get("/metrics", metrics)],
+        WATCHERS: [web.get("/status", status), web.get("/metrics", metrics)],
     }
     for callers, routes in [*common.items(), *service.routes().items()]:
         for route in routes:
@@ -199,20 +200,34 @@ async def _drop_idle_headers(request: web.Request, response: web.StreamResponse)
 def _guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handler:
     async def guard(request: web.Request) -> web.StreamResponse:
         role = keys.role_of(request.get_extra_info("peercert"))
-        scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
-        has_key = scheme.lower() == "bearer" and keys.knows_api_key(api_key)
+        has_key = keys.knows_api_key(_api_key_of(request))
         if role:
             REQUESTS.labels(role).inc()
         if role in callers or (has_key and API_KEY in callers):
             return await handler(request)
         if API_KEY in callers:
-            return _failure(
-                request, 401, Forbidden("send a valid API key: `Authorization: Bearer KEY`")
-            )
+            return _ask_for_api_key(request, keys)
         needed = " or ".join(callers)
         raise Forbidden(f"{role or 'an unknown caller'} may not do this: use the keys of {needed}")
 
     return guard if keys.is_secure and ANYONE not in callers else handler
+
+
+def _api_key_of(request: web.Request) -> str:
+    """A browser can't send a bearer token, so it gives the key as a password, with any name."""
+    scheme, _, value = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "basic":
+        with contextlib.suppress(ValueError):
+            return base64.b64decode(value).decode().partition(":")[2]
+    return value if scheme.lower() == "bearer" else ""
+
+
+def _ask_for_api_key(request: web.Request, keys: Keyring) -> web.Response:
+    """Only the monitor, which changes nothing, has a browser ask for the key and remember it."""
+    refusal = _failure(request, 401, Forbidden("send a valid API key: `Authorization: Bearer KEY`"))
+    is_monitor = keys.role is Role.OPERATOR
+    refusal.headers["WWW-Authenticate"] = 'Basic realm="weightrelay"' if is_monitor else "Bearer"
+    return refusal
 
 
 def _is_loopback(address: str) -> bool:
@@ -253,7 +268,7 @@ async def _errors_as_statuses(request: web.Request, handler: Handler) -> web.Str
 
 
 def _failure(request: web.Request, status: int, error: Exception) -> web.Response:
-    headers = {401: {"WWW-Authenticate": "Bearer"}, 503: {"Retry-After": "1"}}.get(status)
+    headers = {"Retry-After": "1"} if status == 503 else None
     body = openai_error(status, error) if request.path.startswith("/v1/") else {"error": str(error)}
     return web.json_response(body, status=status, headers=headers)
 

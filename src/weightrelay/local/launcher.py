@@ -23,7 +23,7 @@ from weightrelay.local import etcd
 from weightrelay.local.network import Loopback, Network
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
-from weightrelay.local.topology import RELAYS_PER_REGION, plan_cluster, plan_hosts
+from weightrelay.local.topology import MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
 
 NAME_PREFIX = "local-"
 START_TIMEOUT_S = 90.0
@@ -36,7 +36,7 @@ class LocalCluster:
     """Runs from `__enter__` to `__exit__`, and carries on from whatever data `dir` holds.
 
     `workers` and `relays` count each region's. `cpus` maps a node's name to the cores it may use.
-    Nodes are named like etcd-1, store-1, eu-relay-1 and eu-worker-1.
+    Nodes are named like etcd-1, store-1, eu-relay-1, eu-worker-1 and monitor.
     """
 
     cluster: Cluster
@@ -52,11 +52,12 @@ class LocalCluster:
         relays: int = RELAYS_PER_REGION,
         tls: bool = True,
         engine: EngineSettings | None = None,
+        monitor: bool = False,
     ) -> None:
         self.dir = Path(dir).absolute()
         self.config_path = self.dir / "cluster.toml"
         self.network = network or Loopback()
-        self.hosts = {host.name: host for host in plan_hosts(regions, workers, relays)}
+        self.hosts = {host.name: host for host in plan_hosts(regions, workers, relays, monitor)}
         self.names = [host.name for host in self.hosts.values() if host.role != "trainer"]
         self.regions = list(dict.fromkeys(h.region for h in self.hosts.values() if h.region))
         self.paused: set[str] = set()
@@ -132,7 +133,8 @@ class LocalCluster:
 
     def probe(self, name: str) -> Probe:
         """Speaks with the trainer's credentials."""
-        return Probe(self.address(name), self._keys.client_context(Role(self.hosts[name].role)))
+        peer = Role.ETCD if name in self._members else Role.WORKER  # Only etcd's differs.
+        return Probe(self.address(name), self._keys.client_context(peer))
 
     def rollout_credentials(self) -> tuple[ssl.SSLContext | None, dict[str, str]]:
         """What a rollout's client needs: whom to trust, and the headers with its API key."""
@@ -154,8 +156,8 @@ class LocalCluster:
 
     def node_command(self, name: str) -> list[str]:
         config = self._config_of.get(name, self.config_path)
-        arguments = [self.hosts[name].role, "--config", str(config), "--name", name]
-        return [sys.executable, "-m", "weightrelay", *arguments]
+        command = [sys.executable, "-m", "weightrelay", self.hosts[name].role]
+        return [*command, "--config", str(config), *([] if name == MONITOR else ["--name", name])]
 
     def status(self, name: str, timeout_s: float = 5.0) -> dict[str, Any]:
         """The node's own account of itself. Raises Unavailable if it gives none."""
@@ -206,6 +208,8 @@ class LocalCluster:
         self._nodes: dict[str, Node] = {
             node.name: node for node in (*cluster.stores, *cluster.relays, *cluster.workers)
         }
+        if cluster.monitor:
+            self._nodes[MONITOR] = Node(name=MONITOR, address=cluster.monitor)
         # Relays that reach the stores by other addresses get a copy that names those.
         self._config_of: dict[str, Path] = {}
         for region in self.regions:

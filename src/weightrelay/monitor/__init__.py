@@ -1,0 +1,1 @@
+"""Shows the fleet to people and to Prometheus. Nothing else depends on it."""
