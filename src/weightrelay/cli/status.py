@@ -9,7 +9,8 @@ from rich.table import Table
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
 from weightrelay.errors import Unavailable
-from weightrelay.io.survey import Survey, survey
+from weightrelay.io.survey import survey
+from weightrelay.protocol.fleet import Survey
 
 
 def run(
