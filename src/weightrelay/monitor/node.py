@@ -8,8 +8,9 @@ from weightrelay.errors import Unavailable
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.server import WATCHERS, Routes, serving
-from weightrelay.io.survey import Survey, survey
+from weightrelay.io.survey import survey
 from weightrelay.io.tasks import Changes, forever
+from weightrelay.protocol.fleet import Survey
 
 IDLE_PAUSE_S = 5.0
 
