@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.bar import showing_progress
 from weightrelay.io import deltafile
 
 
@@ -13,5 +14,6 @@ def run(
     threads: Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")] = None,
 ) -> None:
     """Write the delta that turns BASE into NEW."""
-    deltafile.diff(base, new, output, threads)
+    with showing_progress():
+        deltafile.diff(base, new, output, threads)
     print(f"{output}: {output.stat().st_size:,} bytes")

@@ -4,6 +4,7 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
 from weightrelay.io.export import export
@@ -18,7 +19,8 @@ def run(
     ] = False,
 ) -> None:
     """Write a published version to a file, or to a folder."""
-    manifest = asyncio.run(export(load_cluster(config), version, output, as_folder=folder))
+    with showing_progress():
+        manifest = asyncio.run(export(load_cluster(config), version, output, as_folder=folder))
     print(f"exported version {manifest.version} {manifest.hash} to {output}")
     if manifest.layout.files and not folder:
         print(f"with --folder you also get {', '.join(manifest.layout.files)}")

@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.bar import showing_progress
 from weightrelay.io import deltafile
 
 
@@ -11,4 +12,6 @@ def run(
     threads: Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")] = None,
 ) -> None:
     """Print the hash of some weights. It doesn't depend on how they are laid out in files."""
-    print(deltafile.hash_files(path, threads))
+    with showing_progress():
+        found = deltafile.hash_files(path, threads)
+    print(found)

@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.bar import showing_progress
 from weightrelay.io import deltafile
 
 
@@ -13,4 +14,6 @@ def run(
     threads: Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")] = None,
 ) -> None:
     """Apply DELTA to BASE, checking the hashes of both the base and the result."""
-    print(f"{output}: {deltafile.patch(base, delta, output, threads)}")
+    with showing_progress():
+        made = deltafile.patch(base, delta, output, threads)
+    print(f"{output}: {made}")

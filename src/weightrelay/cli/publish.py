@@ -3,6 +3,7 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
@@ -21,7 +22,7 @@ def run(
     """Publish weights as the next version. This fences off any other publisher."""
     # Files are opened first, so that a bad one fences nobody.
     small_files = read_files(path) if files and path.is_dir() else None
-    with TensorFiles(path) as weights, Publisher(config) as publisher:
+    with TensorFiles(path) as weights, showing_progress(), Publisher(config) as publisher:
         version = publisher.publish(weights, step=step, files=small_files, keyframe=keyframe)
     kind = "keyframe" if version.keyframe else "delta"
     print(

@@ -5,7 +5,9 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.bar import showing_progress
 from weightrelay.errors import BadConfig
+from weightrelay.io import progress
 from weightrelay.io.tensorfile import output_file, write_at
 from weightrelay.local.synth import Synth
 from weightrelay.local.units import parse_size
@@ -31,18 +33,23 @@ def run(
     if folder.exists() and not folder.is_dir():
         raise BadConfig(f"{folder} is not a folder: name one")
 
-    synth = Synth(parse_size(size), changed, seed, threads)
-    folder.mkdir(parents=True, exist_ok=True)
-    _write(synth, paths[0])
+    with showing_progress():
+        synth = Synth(parse_size(size), changed, seed, threads)
+        folder.mkdir(parents=True, exist_ok=True)
+        _write(synth, paths[0])
     typer.echo(f"{paths[0]}  {synth.layout.size_bytes:,} bytes in {len(synth.tensors)} tensors")
     for path in paths[1:]:
-        share = synth.step()
-        _write(synth, path)
+        with showing_progress():
+            share = synth.step()
+            _write(synth, path)
         typer.echo(f"{path}  {share:.2%} changed")
 
 
 def _write(synth: Synth, path: Path) -> None:
     header = encode_header(synth.layout)
+    stage = progress.begin("writing", synth.data.size)
     with output_file(path) as fd:
         write_at(fd, header, 0)
-        write_at(fd, synth.data.data, len(header))
+        for tensor in synth.tensors.values():
+            write_at(fd, tensor.reshape(-1).view("u1").data, len(header) + stage.done_bytes)
+            stage.done_bytes += tensor.nbytes

@@ -26,6 +26,7 @@ from weightrelay.codec.piece import (
     plan_spans,
 )
 from weightrelay.errors import BadConfig, Corrupt, WrongBase
+from weightrelay.io import progress
 from weightrelay.io.tensorfile import InputFile, TensorFiles, output_file, write_at
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, Entry, Manifest, PieceInfo
 from weightrelay.weights.hashing import hash_chunk, hash_weights
@@ -58,7 +59,8 @@ def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None 
         base, new, layout = _Source(base_files), _Source(new_files), new_files.layout
         spans, pieces = plan_spans(layout), []
         out.write(MAGIC)
-        with _in_order(partial(_code_piece, base, new, spans), len(spans), threads) as coded:
+        code = partial(_code_piece, base, new, spans)
+        with _in_order("coding", code, layout, spans, threads) as coded:
             for span, piece in zip(spans, coded, strict=True):
                 out.write(piece)
                 pieces.append(PieceInfo(len(span), len(piece), envelope.checksum_of(piece)))
@@ -80,7 +82,8 @@ def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None
         base = _Source(base_files)
         write_at(fd, delta.header.encoded, 0)
         apply = partial(_apply_piece, base, delta, fd)
-        with _in_order(apply, len(delta.manifest.pieces), threads) as outcomes:
+        layout, spans = delta.manifest.layout, delta.manifest.piece_chunks
+        with _in_order("applying", apply, layout, spans, threads) as outcomes:
             exact = all(outcomes)
         # A chunk that comes out wrong doesn't say whose fault it is. The base's hash does.
         _check_base(base_path, base.hash(threads), delta)
@@ -173,7 +176,9 @@ class _Source:
 
     def chunk_hashes(self, threads: int | None) -> bytes:
         spans = plan_spans(self.layout)
-        with _in_order(lambda index: self._hash_span(spans[index]), len(spans), threads) as hashes:
+        with _in_order(
+            "hashing", lambda index: self._hash_span(spans[index]), self.layout, spans, threads
+        ) as hashes:
             return b"".join(hashes)
 
     def hash(self, threads: int | None) -> str:
@@ -253,20 +258,22 @@ def _chunk_buffer() -> memoryview:
 
 
 @contextmanager
-def _in_order(work: Callable[[int], T], count: int, threads: int | None) -> Iterator[Iterator[T]]:
-    """The results of work(0), work(1), ..., with few held at once. No work outlives the block."""
+def _in_order(
+    what: str, work: Callable[[int], T], layout: Layout, spans: Sequence[range], threads: int | None
+) -> Iterator[Iterator[T]]:
+    """The work on each span, by its index, with few results held. None outlives the block."""
     cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
     width = threads or min(cores or 1, _DEFAULT_MAX_THREADS)
     pool = ThreadPoolExecutor(width, "deltafile")
 
     def results() -> Iterator[T]:
         pending: deque[Future[T]] = deque()
-        for index in range(count):
-            pending.append(pool.submit(work, index))
-            if len(pending) == 2 * width:
-                yield pending.popleft().result()
-        while pending:
+        stage = progress.begin(what, layout.size_bytes)
+        for index, span in enumerate(spans):
+            while (ahead := index + len(pending)) < min(index + 2 * width, len(spans)):
+                pending.append(pool.submit(work, ahead))
             yield pending.popleft().result()
+            stage.done_bytes += layout.span_bytes(span)
 
     try:
         yield results()

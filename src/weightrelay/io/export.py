@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Missing, Unavailable
+from weightrelay.io import progress
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.rebuild import Rebuilder, Slot, find_route, fresh_slots, named_manifest
@@ -50,6 +51,7 @@ async def export(
         with ThreadPoolExecutor(_THREADS) as pool, ExitStack() as outputs:
             places = _open_outputs(target.layout, path, as_folder, outputs)
             rebuilder = Rebuilder(supply, pool)
+            stage = progress.begin("exporting", target.layout.size_bytes)
 
             def write(slots: list[Slot]) -> None:
                 for slot in slots:
@@ -60,6 +62,7 @@ async def export(
                 slots = fresh_slots(target, span)
                 await retry(lambda: rebuilder.fill(route, target, slots), timeout_s)
                 await in_thread(pool, write, slots)
+                stage.done_bytes += target.layout.span_bytes(span)
 
             await each(target.spans, make, width=_THREADS)
     return target

@@ -17,6 +17,7 @@ from typing import Self
 import msgspec
 
 from weightrelay.errors import BadConfig, Corrupt, NoSpace
+from weightrelay.io import progress
 from weightrelay.weights.header import LENGTH_BYTES, Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import Chunk, Layout
 
@@ -154,6 +155,7 @@ def output_file(path: str | os.PathLike[str]) -> Iterator[int]:
             fd = _create(temporary)
             cleanup.callback(os.close, fd)
             yield fd
+            progress.begin("flushing to disk")
             os.fsync(fd)
             if not temporary.exists():
                 os.link(f"/proc/self/fd/{fd}", temporary.name, dst_dir_fd=folder)

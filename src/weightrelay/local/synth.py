@@ -21,6 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from weightrelay.errors import BadConfig
+from weightrelay.io import progress
 from weightrelay.local.synth_model import Floats, Profile, Scale, draw_profile, model_layout
 
 T = TypeVar("T")
@@ -90,8 +91,12 @@ class Synth:
         return share
 
     def _each_band(self, work: Callable[["_Band"], T]) -> list[T]:
+        stage, results = progress.begin("training", self.data.size), []
         with ThreadPoolExecutor(self._threads, "synth") as pool:
-            return list(pool.map(work, self._bands))
+            for band, result in zip(self._bands, pool.map(work, self._bands), strict=True):
+                stage.done_bytes += band.size_bytes
+                results.append(result)
+        return results
 
 
 class _Scratch(threading.local):
@@ -114,6 +119,7 @@ class _Band:
     def __init__(
         self, rounded: NDArray[np.uint16], profile: Profile, rng: np.random.Generator
     ) -> None:
+        self.size_bytes = rounded.nbytes
         self._rounded = rounded
         self._residue = np.empty(rounded.shape, np.int16)
         self._momentum = np.empty(rounded.shape, np.int8)

@@ -8,6 +8,7 @@ from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster
 from weightrelay.errors import Missing, Unavailable, WeightRelayError
+from weightrelay.io import progress
 from weightrelay.io.client import Client
 from weightrelay.io.etcd import Log
 from weightrelay.io.keyring import Keyring, Role
@@ -39,6 +40,7 @@ async def restore(cluster: Cluster) -> Manifest:
             timeout_s,
         )
         # Numbers are about to jump, so every read of the old log must have expired first.
+        progress.begin(f"waiting {cutoff_s:g} s for reads of the old log to expire")
         await asyncio.sleep(cutoff_s * DRIFT_MARGIN)
 
         inventories = await _inventories(cluster, client)
@@ -96,12 +98,13 @@ async def _newest_whole(supply: Supply, inventories: list[Inventory]) -> tuple[M
 async def _upload_again(
     stores: Stores, old: Manifest, attempt: Attempt, sign: envelope.Sign
 ) -> Manifest:
-    pieces = []
+    stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
     for index, span in enumerate(old.piece_chunks):
         name = PieceName(attempt, index)
         data = encode_piece(name, span.start, [UNCHANGED] * len(span), sign)
         pieces.append(PieceInfo(len(span), len(data), envelope.checksum_of(data)))
         await stores.put(name, data)
+        stage.done_bytes += old.layout.span_bytes(span)
     labels = {**old.labels, "restored_from": str(old.version)}
     manifest = Manifest.make(attempt, old.entry, old.layout, old.chunk_hashes, pieces, labels, sign)
     await stores.put(attempt, manifest.encoded)

@@ -13,6 +13,7 @@ import secrets
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced, Missing, Unavailable, Uncertain, WeightRelayError
+from weightrelay.io import progress
 from weightrelay.io.client import Client
 from weightrelay.io.etcd import Log
 from weightrelay.io.stores import Stores
@@ -86,6 +87,7 @@ class Session:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
                 await self._take_fence(_BRIEFLY_S)
             raise
+        progress.begin("waiting to commit")
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
         await self._commit(manifest)
         self._changed_at_s, self._fence_is_spent = now_s(), False

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
+from weightrelay.io import progress
 from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import each, in_thread, logger, retry, together
@@ -100,6 +101,8 @@ class Share:
         """Threads share the spans of one piece, so that pieces are finished one after another."""
         is_second_try = tensors.released.is_set()  # The base is the only copy left.
         edges = Edges(self._group, self._layout, self._assignment.edges, tensors)
+        jobs = [(index, span) for index, spans in self._spans.items() for span in spans]
+        stage = progress.begin("publishing", sum(self._layout.span_bytes(s) for _, s in jobs))
 
         async def code(job: tuple[int, range]) -> None:
             index, span = job
@@ -110,8 +113,8 @@ class Share:
                 outbox.put(index, span, coded)
             report.hashes[span.start] = b"".join(made)
             report.changed_bytes += round(changed * self._layout.span_bytes(span))
+            stage.done_bytes += self._layout.span_bytes(span)
 
-        jobs = ((index, span) for index, spans in self._spans.items() for span in spans)
         loans = [] if is_second_try else edges.loans()
         await together(each(jobs, code, width=2 * self._threads + 1), *loans)
         tensors.release()
@@ -153,12 +156,14 @@ class Share:
         state = await self._stores.witness_log(self._timeout_s)
         route = await find_route(supply, newest_keyframe(state, head.version), head)
         rebuilder = Rebuilder(supply, self._pool)
+        stage = progress.begin("fetching the base", sum(c.size_bytes for g in groups for c in g))
 
         async def fill(chunks: list[Chunk]) -> None:
             slots = [self._base.open_slot(chunk) for chunk in chunks]
             await retry(lambda: rebuilder.fill(route, head, slots), self._timeout_s)
             for slot in slots:
                 self._base.close_slot(slot, head.chunk_hash(slot.chunk.index))
+                stage.done_bytes += slot.chunk.size_bytes
 
         await each(groups, fill, width=self._threads + 2)
 
