@@ -1,7 +1,9 @@
 """`cluster.toml`: one file that describes the whole cluster, and is the same on every machine."""
 
 import tomllib
+import zlib
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
 
@@ -92,6 +94,17 @@ class RegionNode(Node, frozen=True, kw_only=True):
     region: Name
 
 
+class Source(_Section, frozen=True):
+    """A configuration file, and what was in it."""
+
+    path: str
+    checksum: int
+
+    @classmethod
+    def of(cls, path: Path, text: str) -> "Source":
+        return cls(str(path.absolute()), zlib.crc32(text.encode()))
+
+
 class Cluster(_Section, frozen=True, kw_only=True):
     cluster: Name  # Unique to this cluster: nodes refuse a log that has another name.
     etcd: list[Address]
@@ -104,6 +117,12 @@ class Cluster(_Section, frozen=True, kw_only=True):
     monitor: Address | None = None  # where browsers and Prometheus reach `weightrelay monitor`
     # Relative paths start here. By default, the folder that holds the configuration.
     root_dir: Folder = "."
+    source: Source | None = None  # Set by `load_cluster`, for nodes to see when members change.
+
+    @property
+    def members(self) -> list[str]:
+        """The addresses of all but the workers, who needn't be listed."""
+        return [*self.etcd, *(node.address for node in (*self.stores, *self.relays))]
 
     @property
     def keys_dir(self) -> Path | None:
@@ -121,13 +140,19 @@ class Cluster(_Section, frozen=True, kw_only=True):
         return Path(self.root_dir, self.settings.shm_dir, folder)
 
     def to_toml(self) -> str:
-        return tomli_w.dumps(msgspec.to_builtins(self))
+        return tomli_w.dumps(msgspec.to_builtins(msgspec.structs.replace(self, source=None)))
 
 
 def load_cluster(path: str | Path) -> Cluster:
     path = Path(path)
+    text = read_config(path)
+    source = Source.of(path, text) if path.is_file() else None  # A pipe can be read only once.
+    return msgspec.structs.replace(parse_cluster(text, path), source=source)
+
+
+def read_config(path: Path) -> str:
     try:
-        return parse_cluster(path.read_text(errors="replace"), path)
+        return path.read_text(errors="replace")
     except OSError as error:
         raise BadConfig(f"can't read {path}: {error.strerror}; check the path") from None
 
@@ -150,6 +175,10 @@ def find_node(nodes: list[NodeT], name: str) -> NodeT:
             return node
     known = ", ".join(node.name for node in nodes[:6]) or "none"
     raise BadConfig(f"the configuration has no {name!r} in that role: use one of its own ({known})")
+
+
+def addresses_of(nodes: Sequence[Node], but: Node | None = None) -> list[str]:
+    return [node.address for node in nodes if but is None or node.name != but.name]
 
 
 def split_address(address: str) -> tuple[str, int]:

@@ -25,7 +25,7 @@ from tests.fuzz.mutator import Mutator
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import decode_chunk, encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
-from weightrelay.config import parse_cluster
+from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
 from weightrelay.io import deltafile
 from weightrelay.io.client import Client
@@ -382,8 +382,8 @@ def seen_file(fuzz: Mutator) -> None:
 
 
 class _Etcd:
-    def __init__(self, reply: bytes) -> None:
-        self._reply = reply
+    def __init__(self, cluster: Cluster, reply: bytes) -> None:
+        self.cluster, self._reply = cluster, reply
 
     async def request(self, *_: object, **__: object) -> bytearray:
         return bytearray(self._reply)
@@ -395,7 +395,7 @@ def etcd_reply(fuzz: Mutator) -> None:
     reply = {"header": {"revision": "9"}, "kvs": [{"value": value, "mod_revision": "9"}]}
     encoded = in_json(fuzz, reply) if fuzz.below(2) else json.dumps(reply).encode()
     cluster = parse_cluster(tomli_w.dumps(CONFIG), Path("cluster.toml"))
-    use_state(asyncio.run(Log(cluster, cast(Client, _Etcd(encoded))).read()))
+    use_state(asyncio.run(Log(cluster, cast(Client, _Etcd(cluster, encoded))).read()))
 
 
 @raising(BadConfig)

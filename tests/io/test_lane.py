@@ -17,7 +17,7 @@ from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName
 from weightrelay.config import Cluster, Security, StoreNode
 from weightrelay.errors import Missing, Unavailable
 from weightrelay.io.authority import Authority
-from weightrelay.io.client import Client
+from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.remote import send_bytes
 from weightrelay.io.transport import listening
@@ -76,7 +76,9 @@ async def two_stores(folder: Path) -> AsyncIterator[Stores]:
         nodes = [StoreNode(name=f"s{n}", address=address) for n, address in enumerate(addresses)]
         cluster = replace(cluster, stores=nodes)
         client = await stack.enter_async_context(Client(cluster, Keyring(cluster, Role.RELAY)))
-        stores.lane = Lane(client, addresses, RateLimit(math.inf, 1), lambda: stores.gives_way)
+        stores.lane = Lane(
+            Sources(client, lambda _: addresses), RateLimit(math.inf, 1), lambda: stores.gives_way
+        )
         yield stores
 
 

@@ -1,10 +1,15 @@
 import asyncio
+from types import SimpleNamespace
 from typing import cast
 
 import pytest
 
 from weightrelay.errors import Unavailable
 from weightrelay.io.client import Client, Sources
+
+
+def sources(*addresses: str) -> Sources:
+    return Sources(cast(Client, SimpleNamespace(cluster=None)), lambda _: addresses)
 
 
 def test_a_node_that_failed_once_is_asked_again_while_another_is_frozen() -> None:
@@ -18,7 +23,7 @@ def test_a_node_that_failed_once_is_asked_again_while_another_is_frozen() -> Non
             raise Unavailable("the connection broke")
         return address
 
-    race = Sources(cast(Client, None), ["flaky", "frozen"]).race(ask, hedge_s=0.01)
+    race = sources("flaky", "frozen").race(ask, hedge_s=0.01)
     assert asyncio.run(asyncio.wait_for(race, 30)) == "flaky"
 
 
@@ -27,4 +32,4 @@ def test_a_race_ends_once_every_node_has_failed() -> None:
         raise Unavailable(address)
 
     with pytest.raises(Unavailable, match="a; b"):
-        asyncio.run(Sources(cast(Client, None), ["a", "b"]).race(ask, hedge_s=60))
+        asyncio.run(sources("a", "b").race(ask, hedge_s=60))

@@ -48,7 +48,7 @@ def test_a_sibling_that_was_given_up_is_soon_asked_again() -> None:
 
 
 def test_a_slow_source_is_avoided_and_later_gets_its_share_again() -> None:
-    paces = Paces(["slow", "quick"])
+    paces = Paces()
     for address, delay_s in [("slow", 2.0), ("quick", 0.01)]:
         paces.begin(address)
         paces.end(address, delay_s, now_s=0.0)

@@ -21,7 +21,7 @@ def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_
         raise Unavailable("the connection broke")
 
     async def lose_the_store() -> None:
-        heads = Heads(cluster, relay, cast(Any, SimpleNamespace(request=request)))
+        heads = Heads(cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request)))
         for step in (heads.listen("/draft/none"), heads.read_once()):
             with pytest.raises(Unavailable):
                 await asyncio.wait_for(step, 30)

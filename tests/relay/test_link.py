@@ -28,7 +28,7 @@ def test_it_crosses_only_if_the_sibling_goes_on_lacking_what_is_due(
     monkeypatch.setattr("weightrelay.relay.link.get_item", sibling)
     monkeypatch.setattr(Link, "_cross", cross)
     cluster = Cluster(cluster="link", etcd=["etcd:1"], stores=STORES, relays=RELAYS)
-    client: Any = SimpleNamespace(is_suspect=lambda _: False)
+    client: Any = SimpleNamespace(cluster=cluster, is_suspect=lambda _: False)
     link = Link(cluster, RELAYS[1], client, lambda _: is_due)
     with nullcontext() if is_due else pytest.raises(Missing):
         asyncio.run(link.fetch(PIECE, 1000, lambda _: None))

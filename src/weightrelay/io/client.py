@@ -11,7 +11,7 @@ import aiohttp
 import msgspec
 from aiohttp.http import HttpProcessingError
 
-from weightrelay.config import Cluster
+from weightrelay.config import Cluster, Node
 from weightrelay.errors import (
     BadLog,
     Corrupt,
@@ -24,6 +24,7 @@ from weightrelay.errors import (
     WeightRelayError,
 )
 from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.membership import follow
 from weightrelay.io.pipeline import Pace, Pipeline
 from weightrelay.io.tasks import SingleFlight, cancel, mark_seen, now_s
 from weightrelay.io.transport import make_control_socket, make_socket, take_over_connections
@@ -31,6 +32,7 @@ from weightrelay.protocol.patience import Paces
 
 T = TypeVar("T")
 Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
+Pick = Callable[[Cluster], Sequence[str]]  # some of its members' addresses
 
 # How errors cross HTTP. Any other status that isn't a success means Declined.
 STATUS_OF: dict[type[WeightRelayError], int] = {
@@ -58,13 +60,12 @@ _ASK_AGAIN_S = 0.25
 class Client:
     """One pool of connections, and what it has shown about who is alive."""
 
-    def __init__(self, cluster: Cluster, keys: Keyring) -> None:
+    def __init__(self, cluster: Cluster, keys: Keyring, node: Node | None = None) -> None:
+        """`node` is the one that this process runs, if any."""
         self.keys = keys
-        self._roles = {
-            **{node.address: Role.RELAY for node in cluster.relays},
-            **{node.address: Role.STORE for node in cluster.stores},
-            **dict.fromkeys(cluster.etcd, Role.ETCD),
-        }
+        self.cluster = cluster  # with the members of the moment
+        self._node = node
+        self._roles = _roles_in(cluster)
         self._session = _new_session(make_socket)
         self._control_session = _new_session(make_control_socket)
         self._sessions = [self._session, self._control_session]
@@ -79,14 +80,21 @@ class Client:
 
     async def __aenter__(self) -> Self:
         take_over_connections(self.keys.role)
+        self._following = asyncio.create_task(self._follow_members())
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await cancel([*self._watches.values(), *self._lingering])
+        await cancel([self._following, *self._watches.values(), *self._lingering])
         for pipeline in self._pipelines:
             pipeline.close()
         for session in self._sessions:
             await session.close()
+
+    async def _follow_members(self) -> None:
+        async for cluster in follow(self.cluster, self._node):
+            self.cluster = cluster
+            # Those that left keep their roles, or a worker could answer a retry in their place.
+            self._roles |= _roles_in(cluster)
 
     def introduce(self, address: str, role: Role) -> None:
         """For a peer that the configuration doesn't list."""
@@ -356,14 +364,26 @@ class Client:
 class Sources:
     """Nodes of which any one will do."""
 
-    def __init__(self, client: Client, addresses: Sequence[str], first: int = 0) -> None:
+    def __init__(self, client: Client, pick: Pick, first: int = 0) -> None:
         self.client = client
-        self.addresses = rotated(addresses, first)
-        self._paces = Paces(addresses)
+        self._pick = pick
+        self._picked_from = client.cluster
+        self._order = rotated(pick(client.cluster), first)
+        self._paces = Paces()
         self._second_opinion = asyncio.Lock()
 
+    @property
+    def addresses(self) -> list[str]:
+        """In the order in which they are asked. A new member starts at the back."""
+        if self._picked_from is not self.client.cluster:
+            self._picked_from = self.client.cluster
+            listed = self._pick(self._picked_from)
+            self._order = [it for it in dict.fromkeys([*self._order, *listed]) if it in listed]
+        return self._order
+
     def prefer(self, address: str) -> None:
-        self.addresses = rotated(self.addresses, self.addresses.index(address))
+        if address in self.addresses:
+            self._order = rotated(self._order, self._order.index(address))
 
     async def race(self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float) -> T:
         """For small questions. Asks one more node after each failure and each `hedge_s` of silence.
@@ -477,6 +497,14 @@ class _Connector(aiohttp.TCPConnector):
         super()._release(key, protocol, should_close=should_close)
         if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
             idle.rotate()
+
+
+def _roles_in(cluster: Cluster) -> dict[str, Role]:
+    return {
+        **{node.address: Role.RELAY for node in cluster.relays},
+        **{node.address: Role.STORE for node in cluster.stores},
+        **dict.fromkeys(cluster.etcd, Role.ETCD),
+    }
 
 
 def _new_session(sockets: aiohttp.SocketFactoryType) -> aiohttp.ClientSession:

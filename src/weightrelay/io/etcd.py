@@ -54,7 +54,7 @@ class Sighting(NamedTuple):
 class Log:
     def __init__(self, cluster: Cluster, client: Client, first: int = 0) -> None:
         self._name = cluster.cluster
-        self._members = Sources(client, cluster.etcd, first)
+        self._members = Sources(client, lambda now: now.etcd, first)
 
     async def read(self) -> LogState:
         """Linearizable."""

@@ -88,7 +88,7 @@ async def run_service(
     cluster: Cluster, node: N, role: Role, make: Callable[[Cluster, N, Client], Daemon]
 ) -> None:
     with own_folder(cluster.data_dir(node)):
-        async with Client(cluster, Keyring(cluster, role)) as client:
+        async with Client(cluster, Keyring(cluster, role), node) as client:
             service = make(cluster, node, client)
             async with serving(cluster, node, client.keys, service):
                 await service.run()

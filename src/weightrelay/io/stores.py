@@ -9,7 +9,7 @@ from functools import reduce
 from typing import Any
 
 from weightrelay.codec.piece import Item
-from weightrelay.config import Cluster
+from weightrelay.config import Cluster, addresses_of
 from weightrelay.errors import BadLog, Forbidden, Missing, NoSpace, Unavailable, WeightRelayError
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.remote import Remote, path_of
@@ -30,11 +30,14 @@ _STRAGGLER_MIN_BYTES = 1 << 20
 class Stores:
     def __init__(self, cluster: Cluster, client: Client) -> None:
         self._client = client
-        self._machines = {store.address: store.failure_domain for store in cluster.stores}
         self._timeout_s = cluster.settings.publish_timeout_s
         self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
-        self._sources = Sources(client, list(self._machines))
+        self._sources = Sources(client, lambda now: addresses_of(now.stores))
         self.supply = Remote(self._sources)
+
+    @property
+    def _machines(self) -> dict[str, str]:
+        return {store.address: store.failure_domain for store in self._client.cluster.stores}
 
     def announce(self, draft: Draft) -> None:
         """Only a hint, so nobody waits for it."""
@@ -107,19 +110,20 @@ class Stores:
                 raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
 
     async def _on_two(self, work: Callable[[str], Awaitable[None]], size_bytes: int = 0) -> None:
-        pending = {asyncio.ensure_future(work(address)): address for address in self._machines}
+        machines = self._machines  # The two are of one list, even if it changes meanwhile.
+        pending = {asyncio.ensure_future(work(address)): address for address in machines}
         agreed: set[str] = set()
         errors: list[WeightRelayError] = []
         try:
             while len(agreed) < COPIES:
-                if len(agreed | {self._machines[at] for at in pending.values()}) < COPIES:
+                if len(agreed | {machines[at] for at in pending.values()}) < COPIES:
                     raise _too_few(errors)
                 done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     address = pending.pop(task)
                     try:
                         task.result()
-                        agreed.add(self._machines[address])
+                        agreed.add(machines[address])
                     except BadLog:
                         raise
                     except WeightRelayError as error:

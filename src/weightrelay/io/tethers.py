@@ -12,7 +12,7 @@ import asyncio
 import contextlib
 import math
 import socket
-from functools import partial, reduce
+from functools import cache, partial, reduce
 
 from aiohappyeyeballs import AddrInfoType
 
@@ -20,7 +20,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.client import Client
 from weightrelay.io.etcd import Sighting, sight
-from weightrelay.io.tasks import cancel, mark_seen, now_s, retry, together
+from weightrelay.io.tasks import cancel, first_of, mark_seen, now_s, retry, together
 from weightrelay.io.transport import make_socket
 from weightrelay.protocol.log import LogState
 
@@ -29,10 +29,22 @@ _TUG_EVERY_S = 1.0
 
 class Tethers:
     def __init__(self, cluster: Cluster, client: Client) -> None:
-        self._tethers = [_Tether(cluster.cluster, client, member) for member in cluster.etcd]
+        self._client = client
+        # A member that stays listed keeps its tether, and so its age.
+        self._tether_to = cache(partial(_Tether, cluster.cluster, client))
+
+    @property
+    def _tethers(self) -> list["_Tether"]:
+        return [self._tether_to(member) for member in self._client.cluster.etcd]
 
     async def keep(self) -> None:
-        await together(*(tether.keep() for tether in self._tethers))
+        while True:
+            await first_of(together(*(it.keep() for it in self._tethers)), self._until_replaced())
+
+    async def _until_replaced(self) -> None:
+        members = self._client.cluster.etcd
+        while members == self._client.cluster.etcd:
+            await asyncio.sleep(_TUG_EVERY_S)
 
     async def read(self, since_s: float, timeout_s: float) -> LogState:
         """Linearizable, and includes all that has been committed after `since_s`."""

@@ -5,7 +5,7 @@ of these keep accounts across requests. journal/security.md has the attacks and 
 """
 
 import math
-from collections.abc import Sequence
+from collections import defaultdict
 from dataclasses import dataclass
 
 # A sibling may be this many times slower than our own crossings: flows share a link unevenly.
@@ -121,8 +121,8 @@ class Paces:
     A delay fades, so a source that was slow is tried again within seconds, by a request or two.
     """
 
-    def __init__(self, addresses: Sequence[str]) -> None:
-        self._paces = {address: _Pace() for address in addresses}
+    def __init__(self) -> None:
+        self._paces = defaultdict[str, _Pace](_Pace)
 
     def cost(self, address: str, now_s: float) -> float:
         pace = self._paces[address]

@@ -10,7 +10,7 @@ import contextlib
 from collections.abc import Awaitable, Callable
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.config import Cluster, RegionNode
+from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Missing, Unavailable
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
@@ -45,8 +45,8 @@ class Ahead:
         self._heads = heads
         self._drafts = drafts
         self._depot = depot
-        siblings = [relay.address for relay in cluster.relays_of(node.region) if relay != node]
-        self._siblings = Peers(Sources(client, siblings))
+        siblings = Sources(client, lambda now: addresses_of(now.relays_of(node.region), but=node))
+        self._siblings = Peers(siblings)
         self._send_every = cluster.settings.send_keyframe_every
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[tuple[Attempt, bool]] = set()

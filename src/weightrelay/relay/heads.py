@@ -8,7 +8,7 @@ import math
 import secrets
 from collections import deque
 
-from weightrelay.config import Cluster, RegionNode
+from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.stores import ask_head
@@ -35,8 +35,9 @@ _NEWS_TIMEOUT_S = 25.0
 class Heads:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
         self._client = client
-        stores = [store.address for store in cluster.stores]
-        self._stores = Sources(client, stores, first=cluster.relays.index(node))
+        self._stores = Sources(
+            client, lambda now: addresses_of(now.stores), first=cluster.relays.index(node)
+        )
         self._period_s = read_period_s(cluster.settings.cutoff_s)
         self._timeout_s = max(3.0, cluster.settings.spacing_s)
         self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}

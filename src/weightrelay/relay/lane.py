@@ -5,12 +5,13 @@ A slow link gets one connection, and a fast one more as each proves full, spread
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator, Callable, Sequence
+from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass, field
+from itertools import cycle, islice
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
 from weightrelay.errors import Corrupt, Missing, WeightRelayError
-from weightrelay.io.client import Client, summarize
+from weightrelay.io.client import Sources, summarize
 from weightrelay.io.pipeline import Pipeline
 from weightrelay.io.remote import limit_of, path_of
 from weightrelay.io.tasks import Changes, in_thread, now_s
@@ -64,18 +65,17 @@ class Turn:
 class Lane:
     def __init__(
         self,
-        client: Client,
-        stores: Sequence[str],
+        stores: Sources,
         limit: RateLimit,
         gives_way: Callable[[], bool] = lambda: False,
     ) -> None:
         """While `gives_way` says so, the lane stands still, even in the middle of a piece."""
-        self._client = client
+        self._client = stores.client
         self._stores = stores
         self._limit = limit
         self._gives_way = gives_way
-        count = max(_MOST_CONNECTIONS, len(stores))
-        self._connections = [_Connection(stores[n % len(stores)]) for n in range(count)]
+        self._connections: list[_Connection] = []
+        self._spread_over(stores.addresses)
         self._window = Window()
         self._line = asyncio.Lock()
         self._room = Changes()
@@ -128,11 +128,23 @@ class Lane:
 
     def _best_first(self) -> list[_Connection]:
         """Among those that have shown no rate, one that has been opened spares opening another."""
-        suspect = {store: self._client.is_suspect(store) for store in self._stores}
+        suspect = {store: self._client.is_suspect(store) for store in self._stores.addresses}
+        if suspect.keys() != {each.store for each in self._connections}:
+            self._spread_over(self._stores.addresses)
         return sorted(
             self._connections,
             key=lambda c: (suspect[c.store], -c.meter.bytes_per_s, c.pipeline is None),
         )
+
+    def _spread_over(self, stores: list[str]) -> None:
+        """Connections to a store that stays are kept, with the pace that they have gathered."""
+        old, self._connections = self._connections, []
+        for store in islice(cycle(stores), max(_MOST_CONNECTIONS, len(stores))):
+            kept = (it for it in old if it.store == store and it not in self._connections)
+            self._connections.append(next(kept, None) or _Connection(store))
+        for dropped in old:
+            if dropped.pipeline and dropped not in self._connections:
+                dropped.pipeline.retire()
 
     def _width(self) -> int:
         wanted = 1 + int(self._window.carried_bytes / _BYTES_PER_CONNECTION)

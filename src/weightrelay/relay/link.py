@@ -20,9 +20,9 @@ from collections.abc import Awaitable, Callable, Iterator
 from prometheus_client import Counter
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
-from weightrelay.config import Cluster, RegionNode
+from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Missing, Unavailable, WeightRelayError
-from weightrelay.io.client import Client, rotated
+from weightrelay.io.client import Client, Sources, rotated
 from weightrelay.io.remote import get_item
 from weightrelay.io.tasks import Budget, cancel, logger, now_s
 from weightrelay.protocol.patience import Debt, LinkRate, RightOfWay
@@ -76,16 +76,15 @@ class Link:
         """`is_due` says whether the stores should have an item by now."""
         self._client = client
         self._is_due = is_due
-        self._address = node.address
-        self._relays = [relay.address for relay in cluster.relays_of(node.region)]
+        self._node = node
         self._yield_s = cluster.settings.cutoff_s
         self._right_of_way = RightOfWay(self._yield_s)
         limit_mbit_per_s = cluster.settings.link_limit_mbit_per_s.get(node.region, math.inf)
         self._limit = RateLimit(limit_mbit_per_s * 1e6, len(self._relays))
-        stores = rotated([store.address for store in cluster.stores], cluster.relays.index(node))
+        stores = Sources(client, lambda now: addresses_of(now.stores), cluster.relays.index(node))
         self._lanes = {
-            False: Lane(client, stores, self._limit),
-            True: Lane(client, stores, self._limit, lambda: self._right_of_way.is_taken(now_s())),
+            False: Lane(stores, self._limit),
+            True: Lane(stores, self._limit, lambda: self._right_of_way.is_taken(now_s())),
         }
         # Apart, so that a delta never queues behind a keyframe, and waiting for a sibling never
         # uses up the room that the sibling is waiting for.
@@ -98,13 +97,11 @@ class Link:
         self._rate = LinkRate()
         self._open_crossings = 0
         self._metered_at_s = 0.0
-        # A sibling may hold a keyframe back for its deltas, as this relay does.
-        graces_s = {False: _GRACE_S, True: _GRACE_S + self._yield_s}
-        self._accounts = {
-            (relay, folded): _Account(Debt(self._rate, grace_s))
-            for relay in self._relays
-            for folded, grace_s in graces_s.items()
-        }
+        self._accounts: dict[tuple[str, bool], _Account] = {}
+
+    @property
+    def _relays(self) -> list[str]:
+        return addresses_of(self._client.cluster.relays_of(self._node.region))
 
     async def watch_siblings(self) -> None:
         """Counts ticks and not the clock, so that a pause of this relay is nobody's debt."""
@@ -137,14 +134,22 @@ class Link:
 
     def fetches_alone(self, item: Item) -> bool:
         earlier, _ = self._siblings(item)
-        debts = [self._accounts[sibling, _is_folded(item)].debt for sibling in earlier]
+        debts = [self._account(sibling, item).debt for sibling in earlier]
         return item in self._taken_on or (bool(debts) and all(d.stays_overdue for d in debts))
+
+    def _account(self, sibling: str, item: Item) -> _Account:
+        folded = _is_folded(item)
+        if (sibling, folded) not in self._accounts:
+            # A sibling may hold a keyframe back for its deltas, as this relay does.
+            grace_s = _GRACE_S + self._yield_s if folded else _GRACE_S
+            self._accounts[sibling, folded] = _Account(Debt(self._rate, grace_s))
+        return self._accounts[sibling, folded]
 
     def _siblings(self, item: Item) -> tuple[list[str], list[str]]:
         """Those before this relay in the item's order, and those after it."""
         turn = item.version if isinstance(item, Attempt) else item.attempt.version + item.index
         order = rotated(self._relays, turn)
-        place = order.index(self._address)
+        place = order.index(self._node.address)
         return order[:place], order[place + 1 :]
 
     async def _from_siblings(
@@ -161,7 +166,7 @@ class Link:
 
         async def ask(sibling: str) -> None:
             request = get_item(self._client, sibling, item, take, held=held)
-            await self._accounts[sibling, folded].await_delivery(request, size_bytes)
+            await self._account(sibling, item).await_delivery(request, size_bytes)
 
         for sibling in siblings:
             async with self._sibling_budgets[folded, held].claim(claim_bytes):
@@ -186,7 +191,7 @@ class Link:
         return False
 
     def _trusts(self, sibling: str, item: Item) -> bool:
-        debt = self._accounts[sibling, _is_folded(item)].debt
+        debt = self._account(sibling, item).debt
         return not (self._client.is_suspect(sibling) or debt.is_overdue)
 
     async def _cross(self, turn: Turn, item: Item, take: Callable[[bytearray], None]) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 from aiohttp import web
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, PieceName
-from weightrelay.config import Cluster, StoreNode, find_node
+from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import Corrupt, NoSpace
 from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client, Sources
@@ -61,11 +61,10 @@ class Store:
         self._reader = Reader(
             cluster.settings, self._log, self._witness, Stores(cluster, client), self._tethers
         )
-        peers = [store for store in cluster.stores if store != node]
         self._depot = Depot(
             Archive(folder, cluster.settings.disk_limit_bytes, durable=True),
             client.keys,
-            Peers(Sources(client, [peer.address for peer in peers])),
+            Peers(Sources(client, lambda now: addresses_of(now.stores, but=node))),
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than folding.
             may_fold=lambda state, version: version > state.keyframes[-1].version,

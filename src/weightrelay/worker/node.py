@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING
 from aiohttp import web
 from prometheus_client import Gauge
 
-from weightrelay.config import Cluster, RegionNode, find_node
+from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.errors import BadConfig
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring, Role
@@ -35,7 +35,7 @@ ACTIVE_VERSION = Gauge("weightrelay_active_version", "The version in the active 
 async def run_worker(cluster: Cluster, name: str, make_engine: "MakeEngine | None" = None) -> None:
     node, shm_dir = find_node(cluster.workers, name), cluster.shm_dir(name)
     with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir):
-        async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
+        async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
             if make_engine is None:
                 worker = Worker(cluster, node, client)
             else:  # Most of a worker's start is imports, so only one with an engine pays for these.
@@ -71,8 +71,11 @@ class Worker:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
         settings, self._node = cluster.settings, node
         self._url = client.url(node.address)
-        addresses = [relay.address for relay in cluster.relays_of(node.region)]
-        relays = Sources(client, addresses, first=zlib.adler32(node.name.encode()))
+        relays = Sources(
+            client,
+            lambda now: addresses_of(now.relays_of(node.region)),
+            first=zlib.adler32(node.name.encode()),
+        )
         witness = Witness(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
         self._heads = Heads(cluster, node.address, relays, witness, lambda: self._version)
