@@ -23,8 +23,6 @@ PROMISES: tuple[Promise, ...] = ("safe", "fresh", "timely", "publishable")
 class HeadReport(msgspec.Struct):
     version: int
     hash: str | None
-    age_s: float | None = None  # since its commit
-    floor: int = 0  # the oldest version that is kept
 
 
 class NodeReport(msgspec.Struct, kw_only=True):
@@ -78,6 +76,8 @@ class Risk(msgspec.Struct, frozen=True):
 
 class Survey(msgspec.Struct, kw_only=True):
     head: HeadReport | None = None  # With `log_error`, only the last that any node has seen.
+    head_age_s: float | None = None  # since its commit
+    floor: int = 0  # the oldest version that is kept
     log_error: str | None = None
     copies: int = 0  # The fewest machines that hold any one version that is kept.
     risks: list[Risk] = []
