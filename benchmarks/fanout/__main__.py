@@ -1,6 +1,7 @@
 """Each command adds its part to the output, and later ones simulate with the costs found there."""
 
 import json
+import os
 import secrets
 from concurrent.futures import ProcessPoolExecutor
 from importlib.util import find_spec
@@ -18,6 +19,7 @@ from benchmarks.fanout.jobs import Cost, Costs
 from benchmarks.fanout.real import run_torrent, run_workers
 from benchmarks.fanout.studies import Figures
 from benchmarks.fleet.report import machine
+from weightrelay.io.logs import LEVEL_VARIABLE
 
 OUTPUT = Path("results/fanout.json")
 STUDIES = {"designs": studies.designs, "shapes": studies.shapes, "growth": studies.growth}
@@ -26,6 +28,11 @@ Output = Annotated[Path, Option()]
 Seed = Annotated[int, Option(min=0, default_factory=lambda: secrets.randbits(32))]
 
 app = typer.Typer(help=__doc__, add_completion=False)
+
+
+@app.callback()
+def log_every_swap() -> None:
+    os.environ[LEVEL_VARIABLE] = "debug"
 
 
 @app.command()

@@ -114,13 +114,13 @@ def _trial(network: Namespaces, workers: int, send: Callable[[], tuple[float, in
 
 def _swapped_at_s(local: LocalCluster, worker: str, version: int) -> float:
     """From its log, since asking often enough would load the workers."""
-    line = re.compile(rf"^(\S+ \S+) .* serving version {version}\b", re.MULTILINE)
+    line = re.compile(rf'^time=(\S+) .*"serving version {version}\b', re.MULTILINE)
     deadline_s = time.monotonic() + TIMEOUT_S
     while not (found := line.search(local.log_path(worker).read_text())):
         if time.monotonic() > deadline_s:
             raise Unavailable(f"{worker} lacks version {version}: {local.last_words(worker)}")
         time.sleep(0.05)
-    return datetime.strptime(found[1], "%Y-%m-%d %H:%M:%S,%f").timestamp()
+    return datetime.fromisoformat(found[1]).timestamp()
 
 
 def _check_workers(local: LocalCluster, synth: Synth) -> None:

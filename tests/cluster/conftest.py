@@ -3,7 +3,13 @@ from collections.abc import Iterator
 import pytest
 
 from tests.cluster.kit import Train, Trainer
+from weightrelay.io.logs import LEVEL_VARIABLE
 from weightrelay.local.launcher import LocalCluster
+
+
+@pytest.fixture(autouse=True)
+def logs_tell_every_swap(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv(LEVEL_VARIABLE, "debug")
 
 
 @pytest.fixture

@@ -22,6 +22,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from statistics import median
 from typing import Any, NamedTuple
+from unittest.mock import patch
 
 import ml_dtypes
 import torch
@@ -36,6 +37,7 @@ from tests.faults import audit, checker, history, reference
 from tests.faults.history import Published, Publishing, Recorder, Rollout, Scored, new_id, now
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
+from weightrelay.io.logs import LEVEL_VARIABLE
 from weightrelay.local.launcher import LocalCluster
 
 WORKER = "us-worker-1"
@@ -200,6 +202,7 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
     with Recorder(path := folder / "history.jsonl") as recorder:
         trainer = Trainer(folder / "model", seed, recorder)
         with (
+            patch.dict("os.environ", {LEVEL_VARIABLE: "debug"}),
             LocalCluster(folder / "cluster", 1, 1, SETTINGS, engine=engine) as local,
             weightrelay.Publisher(local.config_path) as publisher,
         ):

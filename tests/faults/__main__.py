@@ -21,6 +21,7 @@ from tests.faults.history import now
 from tests.faults.kinds import KINDS
 from tests.faults.machines import GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
 from tests.faults.rig import CROWD_VARIABLE
+from weightrelay.io.logs import LEVEL_VARIABLE
 
 _CORES_PER_CLUSTER = 2
 
@@ -51,6 +52,7 @@ def run_cluster(order: Order, keep: bool) -> Outcome:
     prefix = PRIVATE_MOUNTS if "root" in provided() else ()
     command = [sys.executable, "-m", "tests.faults.campaign", msgspec.json.encode(order).decode()]
     environment = {**os.environ, CROWD_VARIABLE: "yes" if order.is_crowd else ""}
+    environment[LEVEL_VARIABLE] = "debug"  # Nothing is muted, and every swap is told.
     with (folder / "campaign.log").open("wb") as log:
         subprocess.run([*prefix, *command], stdout=log, stderr=log, env=environment, check=False)
     try:

@@ -23,7 +23,7 @@ from tests.faults.rig import FLEET, IS_CROWD, LONG_ROLLOUT_S, Broken, NoEffect, 
 from tests.faults.schedule import Episode, Strike, draw, plan
 from weightrelay.errors import WeightRelayError
 
-_CRASH = re.compile(r"^Traceback \(most recent call last\)|^Fatal Python error|^panic: ", re.M)
+_CRASH = re.compile(r"Traceback \(most recent call last\)|^Fatal Python error|^panic: ", re.M)
 _MOMENT_TIMEOUT_S = 4.0
 _TRIES = 3  # A fault may miss: a partition may part two nodes that have nothing to say.
 _AUDIT_EVERY_S = 15

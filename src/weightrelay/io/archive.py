@@ -120,7 +120,8 @@ class Archive:
         return b"".join(self.blocks(item))
 
     def discard(self, item: Item) -> None:
-        logger.warning("dropping %s, which is damaged on disk", item)
+        version = (item if isinstance(item, Attempt) else item.attempt).version
+        logger.warning("dropping %s, which is damaged on disk", item, extra={"version": version})
         with self._lock, contextlib.suppress(FileNotFoundError):
             size_bytes = self._path(item).stat().st_size
             self._path(item).unlink()

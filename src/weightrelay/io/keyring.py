@@ -17,7 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from weightrelay.codec.envelope import unsigned
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.io.tasks import logger, now_s
+from weightrelay.io.tasks import Trouble, now_s
 
 _RECHECK_S = 1.0
 
@@ -75,6 +75,7 @@ class Keyring:
         self._loaded: _Loaded | None = None
         self._stamp: object = None
         self._checked_at_s = -math.inf
+        self._trouble = Trouble("renew the keys")
         self._current()
 
     @classmethod
@@ -131,11 +132,14 @@ class Keyring:
             self._checked_at_s = now_s()
             try:
                 self._reload(self._folder)
+                self._trouble.end()
             except (OSError, ValueError) as error:
                 problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
                 if self._loaded is None:
                     raise BadConfig(f"{problem}: copy them from where `init` ran") from None
-                logger.warning("%s: keeping the keys that were loaded before", problem)
+                self._trouble.note(
+                    BadConfig(f"{problem}: keeping the keys that were loaded before")
+                )
         return self._loaded
 
     def _reload(self, folder: Path) -> None:

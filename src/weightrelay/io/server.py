@@ -29,6 +29,7 @@ from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Unavailable, WeightRelayError
 from weightrelay.io.client import STATUS_OF, Client
 from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.logs import FORMAT, start_logging
 from weightrelay.io.tasks import logger
 from weightrelay.io.transport import listening
 
@@ -68,8 +69,7 @@ class Daemon(Service, Protocol):
 
 def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     """Runs `main` until it fails or the process is told to stop."""
-    logging.basicConfig(format=f"%(asctime)s {name} %(levelname)s %(message)s")
-    logger.setLevel(logging.INFO)
+    start_logging(name)
     logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
     _share_one_heap()
@@ -134,6 +134,7 @@ async def serving(
             f"won't listen on {address} without TLS: make keys with `weightrelay init`,"
             " or set allow_plaintext = true under [security]"
         )
+    FORMAT.version = lambda: service.status(ready=True).get("version")
     runner = web.AppRunner(
         make_app(node, keys, service),
         access_log=None,

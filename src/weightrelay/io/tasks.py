@@ -17,6 +17,8 @@ K = TypeVar("K", bound=Hashable)
 
 logger = logging.getLogger("weightrelay")
 
+_MOMENT_S = 5.0
+
 
 def now_s() -> float:
     """A clock that nobody can set, and that runs on while the machine is suspended."""
@@ -116,24 +118,46 @@ async def retry(work: Callable[[], Awaitable[T]], timeout_s: float) -> T:
         pause_s = min(2 * pause_s, 0.5)
 
 
+class Trouble:
+    """Work that goes on failing is logged once for each kind of error, and then when it succeeds.
+
+    A node that is out of reach for a moment, as in any restart, is not worth a line.
+    """
+
+    def __init__(self, what: str) -> None:
+        self._what = what.replace("%", "%%")
+        self._began_s: float | None = None
+        self._said: set[type[Exception]] = set()
+
+    def note(self, error: Exception) -> None:
+        self._began_s = self._began_s or now_s()
+        is_passing = isinstance(error, Unavailable) and now_s() - self._began_s < _MOMENT_S
+        if not (is_passing or type(error) in self._said):
+            self._said.add(type(error))
+            logger.warning(f"can't {self._what}: %s", error)
+
+    def end(self) -> None:
+        if self._said and self._began_s:
+            logger.info(f"can {self._what} again, after %.0f s", now_s() - self._began_s)
+        self._began_s = None
+        self._said.clear()
+
+
 async def forever(what: str, work: Callable[[], Awaitable[object]]) -> NoReturn:
-    """A node's loop. It outlives every failure that it expects, and says each one only once."""
-    last_failure, pause_s = None, 0.05
+    """A node's loop. It outlives every failure that it expects."""
+    trouble, pause_s = Trouble(what), 0.05
     while True:
         try:
             await work()
         except BadConfig:
             raise
         except (WeightRelayError, OSError) as error:
-            if type(error) is not last_failure:
-                logger.warning("can't %s: %s", what, error)
-            last_failure = type(error)
+            trouble.note(error)
             await asyncio.sleep(pause_s)
             pause_s = min(2 * pause_s, 1.0)
         else:
-            if last_failure:
-                logger.info("can %s again", what)
-            last_failure, pause_s = None, 0.05
+            trouble.end()
+            pause_s = 0.05
 
 
 class Changes:

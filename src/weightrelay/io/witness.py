@@ -7,7 +7,7 @@ from pathlib import Path
 from weightrelay.codec import envelope
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.io.archive import sync_folder, write_file
-from weightrelay.io.tasks import Changes, in_thread, logger
+from weightrelay.io.tasks import Changes, Trouble, in_thread, logger
 from weightrelay.protocol import messages
 from weightrelay.protocol.log import LogState, check_follows
 
@@ -15,6 +15,7 @@ from weightrelay.protocol.log import LogState, check_follows
 class Witness:
     def __init__(self, cluster_name: str, folder: Path) -> None:
         self._path = folder / "seen"
+        self._trouble = Trouble(f"write {self._path}")
         self._saving = asyncio.Lock()
         self.changes = Changes()
         self.seen = self._load() or LogState(cluster_name)
@@ -48,7 +49,9 @@ class Witness:
             try:
                 await in_thread(None, self._write, state)
             except OSError as error:
-                logger.warning("can't write %s: %s", self._path, error.strerror)
+                self._trouble.note(error)
+            else:
+                self._trouble.end()
             self._saved = state
 
     async def scrub(self) -> None:

@@ -96,7 +96,9 @@ class Session:
         size_bytes = manifest.size_bytes + len(manifest.encoded)
         raw_bytes = manifest.layout.size_bytes
         if head and (advice := surprise(head, manifest, changed, self._share.has_head_layout)):
-            logger.warning("version %d %s", manifest.version, advice)
+            logger.warning(
+                "version %d %s", manifest.version, advice, extra={"version": manifest.version}
+            )
         return Version(
             manifest.version,
             manifest.hash,

@@ -101,7 +101,7 @@ class Keeper:
         if state.head is not None and state.folding == keyframe.entry:
             await self._stores.secure(Secure(state.head.attempt, keyframe))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
-            logger.info("folded a keyframe of version %d", keyframe.version)
+            logger.info("folded a keyframe", extra={"version": keyframe.version})
 
     async def inventory(self, seen: LogState) -> Inventory:
         attempts = await in_thread(None, self._archive.attempts)

@@ -175,10 +175,12 @@ class Builder:
         way = "a chain" if route.origin else "a keyframe and chain"
         if gathered:
             way = "peers and a chain"
-        logger.info(
+        is_routine = route.origin and not gathered and len(route.steps) == 1
+        (logger.debug if is_routine else logger.info)(
             "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
             *(target.version, way, len(route.steps), now_s() - began_s),
             *(ahead, len(target.spans)),
+            extra={"version": target.version},
         )
 
     async def _stage_the_rest(self, route: Route, standby: Buffer) -> None:

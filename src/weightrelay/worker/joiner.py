@@ -61,7 +61,11 @@ class Joiner:
                 await first_of(together(*work), self._fail_if_fruitless())
             except WeightRelayError as error:
                 if await self._gives_up(target):
-                    logger.warning("joining from a keyframe, as peers didn't deliver: %s", error)
+                    logger.warning(
+                        "joining from a keyframe, as peers didn't deliver: %s",
+                        error,
+                        extra={"version": target.version},
+                    )
                     break
         return None
 

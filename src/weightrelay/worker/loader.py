@@ -202,8 +202,9 @@ class Loader:
         LOADS.observe(self._load_s)
         if self.last and self._closed_at_s:
             self.swap_pause_s = now_s() - self._closed_at_s
+        say = logger.info if self._trouble else logger.debug
         self.last, self._trouble, self._closed_at_s = load, None, None
-        logger.info("the engine has version %d, after %.2f s", load.version, self._load_s)
+        say("the engine has version %d, after %.2f s", load.version, self._load_s)
         return True
 
     async def _serve(self, held: _Held) -> None:
@@ -246,7 +247,7 @@ class Loader:
 
     def _fail(self, trouble: str) -> None:
         if trouble != self._trouble:
-            logger.error("%s", trouble)
+            logger.error("%s", trouble, extra={"version": self._held and self._held.load.version})
         FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._changes.announce()

@@ -45,7 +45,9 @@ class Scrubber:
         if buffer.manifest is not manifest:  # It has been written since, which is no rot.
             return
         for index in indexes:
-            logger.error("chunk %d of version %d has rotted in memory", index, manifest.version)
+            logger.error(
+                "chunk %d has rotted in memory", index, extra={"version": manifest.version}
+            )
             self._condemn(buffer, index)
 
     async def _pass_over(self, buffer: Buffer) -> None:

@@ -1,5 +1,6 @@
 """Faults of the engine behind a gateway. See `tests.faults.engine`."""
 
+import re
 from collections.abc import Iterator
 from contextlib import contextmanager
 
@@ -12,7 +13,7 @@ def engine_failing(rig: Rig, worker: str, how: str) -> Iterator[None]:
     folder, log = rig.local.data_dir(worker), rig.local.log_path(worker)
 
     def complaints() -> int:
-        return log.read_text(errors="replace").count("ERROR the engine")
+        return len(re.findall(r'level=error .*?msg="the engine', log.read_text(errors="replace")))
 
     before = complaints()
     for name in (how, "restart"):

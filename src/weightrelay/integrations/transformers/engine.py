@@ -128,6 +128,6 @@ class TransformersEngine:
         except WeightRelayError:
             raise
         except Exception as error:
-            logger.exception("transformers can't load version %d", load.version)
+            logger.exception("transformers can't load it", extra={"version": load.version})
             raise BadConfig(f"transformers can't load version {load.version}: {error}") from None
         self.policy = policy
