@@ -1,4 +1,10 @@
-"""Surveys the fleet in a loop, and serves what it last found. It can only look."""
+"""Surveys the fleet in a loop, and serves what it last found. It can only look.
+
+A version spreads in seconds, so it surveys quickly, but only while a page is asking.
+"""
+
+import asyncio
+import math
 
 import msgspec
 from aiohttp import web
@@ -8,28 +14,39 @@ from weightrelay.errors import Unavailable
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.server import WATCHERS, Routes, serving
-from weightrelay.io.survey import survey
-from weightrelay.io.tasks import Changes, forever
+from weightrelay.io.survey import Surveyor
+from weightrelay.io.tasks import Changes, forever, now_s, together
+from weightrelay.monitor import page
 from weightrelay.protocol.fleet import Survey
+from weightrelay.protocol.history import Story
 
-IDLE_PAUSE_S = 5.0
+_SURVEY_PAUSE_S = 0.25
+_HISTORY_PAUSE_S = 2.0
+_UNWATCHED_PAUSE_S = 5.0
+_HOLD_S = 1.0  # the longest that a page waits for a new survey
+_VERSIONS_SHOWN = 60
 
 
 async def run_monitor(cluster: Cluster, address: str) -> None:
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
-        monitor = Monitor(cluster, client)
+        monitor = Monitor(cluster, Surveyor(cluster, client))
         async with serving(cluster, Node(name="monitor", address=address), client.keys, monitor):
             await monitor.run()
 
 
 class Monitor:
-    def __init__(self, cluster: Cluster, client: Client) -> None:
-        self._cluster, self._client = cluster, client
+    def __init__(self, cluster: Cluster, surveyor: Surveyor) -> None:
+        self._cluster, self._surveyor = cluster, surveyor
         self._changes = Changes()
+        self._watched_at_s = -math.inf
+        self._surveyed_at_s = -math.inf  # when it began, as nothing in it is older than that
         self.found: Survey | None = None
+        self.history: list[Story] = []
 
     async def run(self) -> None:
-        await forever("survey the fleet", self._survey_once)
+        await together(
+            forever("survey the fleet", self._survey), forever("read the history", self._recall)
+        )
 
     def status(self, ready: bool) -> dict[str, object]:
         return {"state": "up" if ready else "unready"}
@@ -39,12 +56,35 @@ class Monitor:
             raise Unavailable("the first survey is under way")
 
     def routes(self) -> Routes:
-        return {WATCHERS: [web.get("/fleet", self._get_fleet)]}
+        return {WATCHERS: [*page.routes(), web.get("/fleet", self._get_fleet)]}
 
-    async def _survey_once(self) -> None:
-        self.found = await survey(self._cluster)
-        await self._changes.until(lambda: False, IDLE_PAUSE_S)
+    async def _survey(self) -> None:
+        began_at_s = now_s()
+        self.found, self._surveyed_at_s = await self._surveyor.survey(), began_at_s
+        self._changes.announce()
+        await self._rest(_SURVEY_PAUSE_S)
+
+    async def _recall(self) -> None:
+        self.history = await self._surveyor.history(_VERSIONS_SHOWN)
+        await self._rest(_HISTORY_PAUSE_S)
+
+    async def _rest(self, least_s: float) -> None:
+        since_s = now_s()
+        await asyncio.sleep(least_s)
+        await self._changes.until(
+            lambda: self._watched_at_s > since_s, _UNWATCHED_PAUSE_S - least_s
+        )
 
     async def _get_fleet(self, _: web.Request) -> web.Response:
+        """Holds the answer for the next survey, so a page may ask again as soon as it has one."""
+        self._watched_at_s, last = now_s(), self.found
+        self._changes.announce()
+        await self._changes.until(lambda: self.found is not last, _HOLD_S)
         await self.check_ready()
-        return web.json_response(body=msgspec.json.encode(self.found))
+        view = {
+            "cluster": self._cluster.cluster,
+            "age_s": now_s() - self._surveyed_at_s,
+            "survey": self.found,
+            "history": self.history,
+        }
+        return page.reply(msgspec.json.encode(view), "application/json")

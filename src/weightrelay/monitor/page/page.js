@@ -1,0 +1,81 @@
+// Asks the monitor for each new survey, and shows it. A hidden tab asks for nothing.
+
+import { showCharts, summary } from "./charts.js";
+import { showList, showNodes, showRegions } from "./grid.js";
+import { $, count, duration, join, plural, showTip, write } from "./text.js";
+
+const OLD_S = 10;
+const TIMEOUT_MS = 5000;
+
+let surveyedAtMs = null;
+let failure = null;
+
+function showHead({ head, log_error, regions }, history) {
+  const story = history.find((story) => story.version === head?.version);
+  const total = (field) => regions.reduce((sum, region) => sum + region[field], 0);
+  const [atHead, workers] = [total("at_head"), total("workers")];
+  const committed = head?.age_s != null && `committed ${duration(head.age_s)} ago`;
+  write($("#head h2"), log_error ? "Head, as last seen" : "Head");
+  write($("#version"), head?.version ? `Version ${head.version}` : head ? "None yet" : "Unknown");
+  write($("#about"), join(head?.hash?.slice(0, 12), story && summary(story)));
+  write($("#reach"), join(`${count(atHead)} of ${plural(workers, "worker")} serve it`, committed));
+  $("#spread").value = workers && atHead / workers;
+}
+
+function showPromises({ risks, etcd, stores }) {
+  for (const tile of $("#promises dl").children) {
+    const details = risks.filter((risk) => risk.promise === tile.id).map((risk) => risk.detail);
+    tile.className = details.length ? "at-risk" : "";
+    write($("dd", tile), details.join("\n") || $("dd", tile).dataset.kept);
+  }
+  showNodes($("#core"), [...stores, ...etcd]);
+}
+
+/** Good news that is old is no news, so the verdict is withdrawn. */
+function showVerdict() {
+  const age_s = (performance.now() - surveyedAtMs) / 1000;
+  const isOld = Boolean(failure) || age_s > OLD_S;
+  const atRisk = document.querySelectorAll("#promises .at-risk").length;
+  const current = atRisk ? `${plural(atRisk, "promise")} at risk` : "No promise is at risk";
+  const verdict = isOld ? "Out of date" : current;
+  const since = surveyedAtMs === null ? "There is no survey" : `This is ${duration(age_s)} old`;
+  document.body.className = isOld ? "old" : atRisk ? "alarm" : "";
+  document.title = document.hidden ? "weightrelay" : `${verdict} · weightrelay`;
+  write($("#verdict"), verdict);
+  write($("#age"), isOld ? `${since}: ${failure ?? "the monitor's surveys are late"}` : "Live");
+}
+
+function show({ cluster, age_s, survey, history }) {
+  surveyedAtMs = performance.now() - 1000 * age_s;
+  $("main").hidden = false;
+  write($("#cluster"), cluster);
+  showHead(survey, history);
+  showPromises(survey);
+  showRegions(survey);
+  showList(survey);
+  showCharts(history);
+  showTip();
+}
+
+async function nextSurvey() {
+  // Unlike a relative address, this leaves out a password that was typed into the page's own.
+  const url = new URL("fleet", location.origin + location.pathname);
+  const reply = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
+    throw new Error("the monitor doesn't answer");
+  });
+  if (!reply.ok) throw new Error(`the monitor answers ${reply.status} ${reply.statusText}`);
+  return reply.json();
+}
+
+document.addEventListener("visibilitychange", showVerdict);
+for (;;) {
+  await new Promise(requestAnimationFrame); // which waits until the tab can be seen
+  try {
+    show(await nextSurvey());
+    failure = null;
+  } catch (error) {
+    failure = error.message;
+  }
+  showVerdict();
+  if (failure) await new Promise((resume) => setTimeout(resume, 1000));
+}
