@@ -8,7 +8,7 @@ from weightrelay.config import Cluster, RegionNode, Security, StoreNode, parse_c
 from weightrelay.errors import BadConfig
 from weightrelay.io.authority import Authority
 
-_PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402}
+_PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402, "monitor": 7403}
 
 
 def run(
@@ -18,6 +18,7 @@ def run(
     store: Annotated[list[str], typer.Option(help="HOST[:PORT]. Give three.")],
     relay: Annotated[list[str], typer.Option(help="REGION=HOST[:PORT]. Two for each region.")],
     worker: Annotated[list[str] | None, typer.Option(help="REGION=HOST[:PORT].")] = None,
+    monitor: Annotated[str | None, typer.Option(help="HOST[:PORT], for the page.")] = None,
 ) -> None:
     """Write the configuration and the keys for a cluster on real machines."""
     path = folder / "cluster.toml"
@@ -33,6 +34,7 @@ def run(
         ],
         relays=_in_regions("relay", relay),
         workers=_in_regions("worker", worker or []),
+        monitor=monitor and _address("monitor", monitor),
     ).to_toml()
     Authority(parse_cluster(text, path)).create()
     path.write_text(text)
