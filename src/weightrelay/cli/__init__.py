@@ -10,7 +10,7 @@ from weightrelay.errors import WeightRelayError
 
 VERBS = (
     *("up", "demo", "store", "relay", "worker", "monitor"),
-    *("publish", "export", "status", "restore", "init", "rotate"),
+    *("publish", "export", "status", "rollback", "restore", "init", "rotate"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )
 

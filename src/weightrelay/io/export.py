@@ -10,11 +10,10 @@ from weightrelay.errors import BadConfig, Missing, Unavailable
 from weightrelay.io import progress
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.rebuild import Rebuilder, Slot, find_route, fresh_slots, named_manifest
+from weightrelay.io.rebuild import Rebuilder, Slot, find_kept, fresh_slots
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import core_count, each, in_thread, logger, retry
 from weightrelay.io.tensorfile import output_file, write_at
-from weightrelay.protocol.catchup import newest_keyframe
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.header import encode_header
@@ -40,14 +39,9 @@ async def export(
         supply, state = stores.supply, await retry(lambda: _read_head(stores), timeout_s)
         if state.head is None:
             raise Missing("nothing has been published: publish first")
-        version = state.version if version is None else version
-        keyframe = newest_keyframe(state, version)
-        target = await named_manifest(supply, state.head)
-        while target.base and target.version > version:
-            target = await named_manifest(supply, target.base)
-        if target.version != version:
-            raise Missing(f"a restore skipped version {version}: choose another")
-        route = await find_route(supply, keyframe, target)
+        target, route = await find_kept(
+            supply, state, state.version if version is None else version
+        )
         with ThreadPoolExecutor(_THREADS) as pool, ExitStack() as outputs:
             places = _open_outputs(target.layout, path, as_folder, outputs)
             rebuilder = Rebuilder(supply, pool)

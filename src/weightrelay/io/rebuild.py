@@ -12,10 +12,10 @@ from typing import Protocol
 
 from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chunks, hash_chunks
 from weightrelay.codec.piece import Attempt, Piece
-from weightrelay.errors import Corrupt, WrongBase
+from weightrelay.errors import Corrupt, Missing, WrongBase
 from weightrelay.io.tasks import Budget, each, in_thread
-from weightrelay.protocol.catchup import Move, Route, Step, trace
-from weightrelay.protocol.log import Keyframe
+from weightrelay.protocol.catchup import Move, Route, Step, newest_keyframe, trace
+from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.weights.layout import Chunk
 
@@ -72,6 +72,18 @@ async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifes
     if isinstance(start, Manifest):
         return Route(start, steps)
     return Route(None, (Step(await named_manifest(supply, start.entry), start.folded), *steps))
+
+
+async def find_kept(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:
+    """A version, and the way to it from a keyframe. Raises Missing if it is not kept."""
+    keyframe = newest_keyframe(state, version)
+    assert state.head is not None
+    target = await named_manifest(supply, state.head)
+    while target.base and target.version > version:
+        target = await named_manifest(supply, target.base)
+    if target.version != version:
+        raise Missing(f"a restore skipped version {version}: choose another")
+    return target, await find_route(supply, keyframe, target)
 
 
 class Rebuilder:

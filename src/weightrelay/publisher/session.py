@@ -9,6 +9,7 @@ failed attempt for good, and only then is the log asked what the head is.
 import asyncio
 import contextlib
 import secrets
+from collections.abc import AsyncIterator
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
@@ -70,29 +71,40 @@ class Session:
                 logger.warning("sending a keyframe, as the chain can't be had: %s", error)
         return await self._attempt(tensors, labels, keyframe=True)
 
-    async def _attempt(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+    async def begin(self) -> LogState:
+        """The log, under a fence that this session holds and has not spent."""
         # Asked first, because failing later spoils the base, which then has to be fetched again.
         await self._witness_log()
         if self._fence_is_spent:
             await self._take_fence(self._timeout_s)
-        state = await self._check_fence()
-        head = await self._recall(state, keyframe)
+        return await self._check_fence()
 
+    @contextlib.asynccontextmanager
+    async def attempting(self, state: LogState) -> AsyncIterator[Attempt]:
+        """For the upload of the next version's pieces and manifest, which are then made safe."""
         self._fence_is_spent = True
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
-            manifest, changed = await self._upload(attempt, tensors, head, labels)
+            yield attempt
             await self._stores.secure(Secure(attempt))
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
                 await self._take_fence(_BRIEFLY_S)
             raise
+
+    async def finish(self, state: LogState, manifest: Manifest) -> None:
         progress.begin("waiting to commit")
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
         await self._commit(manifest)
         self._changed_at_s, self._fence_is_spent = now_s(), False
-
         await self._confirm(manifest)
+
+    async def _attempt(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+        state = await self.begin()
+        head = await self._recall(state, keyframe)
+        async with self.attempting(state) as attempt:
+            manifest, changed = await self._upload(attempt, tensors, head, labels)
+        await self.finish(state, manifest)
         size_bytes = manifest.size_bytes + len(manifest.encoded)
         raw_bytes = manifest.layout.size_bytes
         if head and (advice := surprise(head, manifest, changed, self._share.has_head_layout)):

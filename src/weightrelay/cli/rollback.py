@@ -1,0 +1,28 @@
+import asyncio
+from typing import Annotated
+
+import typer
+
+from weightrelay.cli.bar import showing_progress
+from weightrelay.cli.options import Config
+from weightrelay.config import load_cluster
+from weightrelay.io.tasks import core_count
+from weightrelay.publisher.rollback import roll_back
+
+
+def run(
+    version: Annotated[int, typer.Argument(help="The last good one. It must still be kept.")],
+    config: Config,
+    threads: Annotated[
+        int | None, typer.Option(min=1, help="Each takes up to 0.5 GB. By default, up to 16.")
+    ] = None,
+) -> None:
+    """Publish an earlier version's weights and files again. This fences off the trainer."""
+    threads = threads or min(16, core_count())
+    with showing_progress():
+        manifest = asyncio.run(roll_back(load_cluster(config), version, threads))
+    print(
+        f"published version {version} again as version {manifest.version} {manifest.hash}:"
+        f" a delta of {manifest.size_bytes:,} bytes"
+    )
+    print("the trainer is fenced off: it must load a good checkpoint before it publishes again")

@@ -1,0 +1,107 @@
+"""Publishes a kept version's bits again, as a delta on the head, without holding either whole."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import AsyncExitStack
+from dataclasses import dataclass
+
+from weightrelay.codec import envelope
+from weightrelay.codec.chunk import UNCHANGED, encode_chunk
+from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_delta_pieces
+from weightrelay.config import Cluster
+from weightrelay.io import progress
+from weightrelay.io.client import Client
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.rebuild import Rebuilder, Slot, find_kept, find_route
+from weightrelay.io.stores import Stores
+from weightrelay.io.tasks import each, in_thread, retry
+from weightrelay.protocol.catchup import Route
+from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.publisher.session import Session
+from weightrelay.weights.layout import Chunk
+
+
+async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
+    """Fences off the trainer, and returns the new version's manifest."""
+    timeout_s = cluster.settings.publish_timeout_s
+    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
+        stores, session = Stores(cluster, client), Session(cluster, client, threads=1)
+        stack.push_async_callback(stores.close)
+        stack.push_async_callback(session.close)
+        # Looked for first, so that a mistyped number fences nobody.
+        await find_kept(stores.supply, await stores.witness_log(timeout_s), version)
+        await session.open()
+        state = await session.begin()
+        good, to_good = await find_kept(stores.supply, state, version)
+        head, _ = await find_kept(stores.supply, state, state.version)
+        to_head = await find_route(stores.supply, good, head)
+        undo = _Undo(stores, client.keys.sign, threads, timeout_s, good, to_good, head, to_head)
+        async with session.attempting(state) as attempt:
+            manifest = await undo.upload(attempt)
+        await session.finish(state, manifest)
+        return manifest
+
+
+@dataclass(frozen=True)
+class _Undo:
+    """The delta from `head` to `good`. Each thread makes one piece's worth of both at a time."""
+
+    stores: Stores
+    sign: envelope.Sign
+    threads: int
+    timeout_s: float
+    good: Manifest
+    to_good: Route  # from a keyframe
+    head: Manifest
+    to_head: Route  # from `good`
+
+    async def upload(self, attempt: Attempt) -> Manifest:
+        good, head, runs = self.good, self.head, plan_delta_pieces(self.good.layout)
+        infos: dict[int, PieceInfo] = {}
+        stage = progress.begin("rolling back", good.layout.size_bytes)
+
+        async def put(index: int) -> None:
+            name, run = PieceName(attempt, index), runs[index]
+            coded = await retry(lambda: self._code(run, pool), self.timeout_s)
+            data = await in_thread(pool, encode_piece, name, run.start, coded, self.sign)
+            infos[index] = PieceInfo(len(run), len(data), envelope.checksum_of(data))
+            await self.stores.put(name, data)
+            stage.done_bytes += good.layout.span_bytes(run)
+
+        order = list(range(len(runs)))
+        alike = head.attempt if head.layout == good.layout else None
+        self.stores.announce(Draft(attempt, alike, order))
+        with ThreadPoolExecutor(self.threads) as pool:
+            await each(order, put, width=self.threads)
+        labels = {**good.labels, "rolled_back_to": str(good.version)}
+        pieces = [infos[index] for index in order]
+        manifest = Manifest.make(
+            attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign
+        )
+        await self.stores.put(attempt, manifest.encoded)
+        return manifest
+
+    async def _code(self, run: range, pool: ThreadPoolExecutor) -> list[bytes]:
+        good, head, rebuilder = self.good, self.head, Rebuilder(self.stores.supply, pool)
+        chunks = good.layout.chunks[run.start : run.stop]
+        wanted = [_slot(it) for it in chunks if head.hash_at(it.key) != good.chunk_hash(it.index)]
+        await rebuilder.fill(self.to_good, good, wanted)
+        bases = {
+            base.key: _slot(base, {good.chunk_hash(slot.chunk.index): slot.out})
+            for slot in wanted
+            if (base := head.layout.find(slot.chunk.key))
+        }
+        await rebuilder.fill(self.to_head, head, list(bases.values()))
+
+        def encode() -> list[bytes]:
+            coded = dict.fromkeys(run, UNCHANGED)
+            for slot in wanted:
+                base, dtype = bases.get(slot.chunk.key), slot.chunk.tensor.dtype
+                coded[slot.chunk.index] = encode_chunk(slot.out, base.out if base else None, dtype)
+            return list(coded.values())
+
+        return await in_thread(pool, encode)
+
+
+def _slot(chunk: Chunk, held: dict[bytes, memoryview] | None = None) -> Slot:
+    return Slot(chunk, memoryview(bytearray(chunk.size_bytes)), held or {})
