@@ -14,6 +14,7 @@ from weightrelay.errors import (
 
 if TYPE_CHECKING:
     from weightrelay.publisher import Publisher, Ranks, Rows, Version
+    from weightrelay.trust import worker_tls
     from weightrelay.worker.attachment import Weights, attach
 
 __all__ = [
@@ -29,6 +30,7 @@ __all__ = [
     "WeightRelayError",
     "Weights",
     "attach",
+    "worker_tls",
 ]
 
 # Imported on first use, so that a reader doesn't load the publisher, nor a command either of them.
@@ -39,6 +41,7 @@ _HOMES = {
     "Version": "publisher",
     "Weights": "worker.attachment",
     "attach": "worker.attachment",
+    "worker_tls": "trust",
 }
 
 

@@ -18,6 +18,8 @@ Seconds = Annotated[float, msgspec.Meta(gt=0, le=86_400)]
 Count = Annotated[int, msgspec.Meta(gt=0)]
 Folder = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+\Z")]
 
+PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402, "monitor": 7403}  # by default
+
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     pass
@@ -31,6 +33,8 @@ class Settings(_Section, frozen=True):
     pin_limit_s: Seconds = 60.0
     # or only this long once a still newer version is waiting for its buffer.
     drain_s: Seconds = 10.0
+    # How long a node that is told to stop lets its rollouts or transfers run on.
+    stop_timeout_s: Seconds = 30.0
     # How long `publish` waits for stores or the log while nothing moves.
     publish_timeout_s: Seconds = 30.0
     # Stores and relays fold a keyframe after this many versions,
@@ -78,7 +82,7 @@ class Node(_Section, frozen=True, kw_only=True):
     name: Name
     address: Address  # where others reach it
     listen: Address | None = None  # where it binds, if that differs
-    data_dir: Folder | None = None  # by default data/NAME, beside the configuration
+    data_dir: Folder | None = None  # by default NAME, in `data_root`
 
 
 class StoreNode(Node, frozen=True, kw_only=True):
@@ -117,6 +121,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     monitor: Address | None = None  # where browsers and Prometheus reach `weightrelay monitor`
     # Relative paths start here. By default, the folder that holds the configuration.
     root_dir: Folder = "."
+    data_root: Folder = "data"
     source: Source | None = None  # Set by `load_cluster`, for nodes to see when members change.
 
     @property
@@ -132,7 +137,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
         return [relay for relay in self.relays if relay.region == region]
 
     def data_dir(self, node: Node) -> Path:
-        return Path(self.root_dir, node.data_dir or f"data/{node.name}")
+        return Path(self.root_dir, node.data_dir or Path(self.data_root, node.name))
 
     def shm_dir(self, worker_name: str) -> Path:
         """Holds a worker's two buffers and the socket that readers attach to."""
@@ -143,11 +148,13 @@ class Cluster(_Section, frozen=True, kw_only=True):
         return tomli_w.dumps(msgspec.to_builtins(msgspec.structs.replace(self, source=None)))
 
 
-def load_cluster(path: str | Path) -> Cluster:
+def load_cluster(path: str | Path, data_root: Path | None = None) -> Cluster:
     path = Path(path)
     text = read_config(path)
     source = Source.of(path, text) if path.is_file() else None  # A pipe can be read only once.
-    return msgspec.structs.replace(parse_cluster(text, path), source=source)
+    cluster = parse_cluster(text, path)
+    root = str(data_root.absolute()) if data_root else cluster.data_root
+    return msgspec.structs.replace(cluster, source=source, data_root=root)
 
 
 def read_config(path: Path) -> str:
@@ -184,6 +191,10 @@ def addresses_of(nodes: Sequence[Node], but: Node | None = None) -> list[str]:
 def split_address(address: str) -> tuple[str, int]:
     host, _, port = address.rpartition(":")
     return host.strip("[]"), int(port)
+
+
+def join_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def _check(cluster: Cluster) -> None:

@@ -1,6 +1,7 @@
 """A small trainer, and the ways in which a test looks at a running cluster from outside."""
 
 import json
+import os
 import shutil
 import subprocess
 import sys
@@ -14,7 +15,8 @@ import numpy as np
 import numpy.typing as npt
 
 import weightrelay
-from weightrelay.config import Settings
+from tests.waiting import wait_until
+from weightrelay.config import PORTS, Settings, split_address
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
@@ -160,6 +162,22 @@ def flip_byte(path: Path, offset: int) -> None:
 def cli(*arguments: object) -> subprocess.CompletedProcess[str]:
     command = [sys.executable, "-m", "weightrelay", *map(str, arguments)]
     return subprocess.run(command, capture_output=True, text=True, timeout=120, check=False)
+
+
+@contextmanager
+def joined(local: LocalCluster, *options: str) -> Iterator[tuple[subprocess.Popen[bytes], Probe]]:
+    """A worker that nothing lists, on the relays' host, at the port that it takes by default."""
+    host = split_address(local.address("us-relay-1"))[0]
+    tls = weightrelay.worker_tls(local.dir / "keys/trust/ca.pem")
+    probe = Probe(f"{host}:{PORTS['worker']}", tls)
+    command = [sys.executable, "-m", "weightrelay", "worker", "--region=us", f"--address={host}"]
+    environment = os.environ | {"WEIGHTRELAY_CONFIG": str(local.config_path)}
+    with subprocess.Popen([*command, *options], env=environment) as worker:
+        try:
+            wait_until(probe.listens, "the worker to listen")
+            yield worker, probe
+        finally:
+            worker.terminate()
 
 
 def assert_one_clear_line(result: subprocess.CompletedProcess[str], words: str) -> None:

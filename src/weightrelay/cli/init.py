@@ -4,11 +4,9 @@ from typing import Annotated
 
 import typer
 
-from weightrelay.config import Cluster, RegionNode, Security, StoreNode, parse_cluster
+from weightrelay.config import PORTS, Cluster, RegionNode, Security, StoreNode, parse_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.io.authority import Authority
-
-_PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402, "monitor": 7403}
 
 
 def run(
@@ -43,7 +41,7 @@ def run(
 
 
 def _address(role: str, host: str) -> str:
-    return host if host.rpartition(":")[2].isdigit() else f"{host}:{_PORTS[role]}"
+    return host if host.rpartition(":")[2].isdigit() else f"{host}:{PORTS[role]}"
 
 
 def _in_regions(role: str, arguments: list[str]) -> list[RegionNode]:

@@ -5,5 +5,29 @@ from typing import Annotated
 
 import typer
 
-Config = Annotated[Path, typer.Option("--config", help="The cluster's cluster.toml.")]
+Config = Annotated[
+    Path, typer.Option("--config", envvar="WEIGHTRELAY_CONFIG", help="The cluster's cluster.toml.")
+]
 Name = Annotated[str, typer.Option("--name", help="This node's name in the configuration.")]
+DataRoot = Annotated[
+    Path | None,
+    typer.Option(help="Holds a folder for each node.", show_default="data, beside the file"),
+]
+
+# For a worker that joins, and so is in no configuration.
+Region = Annotated[
+    str | None, typer.Option(envvar="WEIGHTRELAY_REGION", help="Join this region, unlisted.")
+]
+OwnName = Annotated[
+    str | None,
+    typer.Option("--name", show_default="$WEIGHTRELAY_NAME, or the host's", help="The node's."),
+]
+OwnAddress = Annotated[
+    str | None,
+    typer.Option(
+        "--address",
+        envvar="WEIGHTRELAY_ADDRESS",
+        help="HOST:PORT, HOST or :PORT, where the region reaches a worker that joins.",
+        show_default="the one that faces the relays, port 7402",
+    ),
+]

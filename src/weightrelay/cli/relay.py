@@ -1,9 +1,9 @@
-from weightrelay.cli.options import Config, Name
+from weightrelay.cli.options import Config, DataRoot, Name
 from weightrelay.config import load_cluster
 from weightrelay.io.server import run_node
 from weightrelay.relay.node import run_relay
 
 
-def run(config: Config, name: Name) -> None:
+def run(config: Config, name: Name, data_root: DataRoot = None) -> None:
     """Run a relay, which brings each version into its region once."""
-    run_node(name, run_relay(load_cluster(config), name))
+    run_node(name, run_relay(load_cluster(config, data_root), name))

@@ -1,10 +1,11 @@
 import importlib
 from typing import TYPE_CHECKING
 
-from weightrelay.cli.options import Config, Name
+from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.io.server import run_node
+from weightrelay.joining import find_worker
 from weightrelay.worker.node import run_worker
 
 if TYPE_CHECKING:
@@ -18,11 +19,18 @@ _KINDS = {
 }
 
 
-def run(config: Config, name: Name) -> None:
+def run(
+    config: Config,
+    name: OwnName = None,
+    region: Region = None,
+    address: OwnAddress = None,
+    data_root: DataRoot = None,
+) -> None:
     """Run a worker, which serves the newest version to rollouts on this host."""
-    cluster = load_cluster(config)
+    cluster = load_cluster(config, data_root)
+    node = find_worker(cluster, name, region, address)
     make_engine = find_engine(cluster.engine.kind) if cluster.engine else None
-    run_node(name, run_worker(cluster, name, make_engine))
+    run_node(node.name, run_worker(cluster, node, make_engine))
 
 
 def find_engine(kind: str) -> "MakeEngine":

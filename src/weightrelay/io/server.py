@@ -30,6 +30,7 @@ from weightrelay.errors import BadConfig, Corrupt, Forbidden, Unavailable, Weigh
 from weightrelay.io.client import STATUS_OF, Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.logs import FORMAT, start_logging
+from weightrelay.io.stopping import Drains, run_and_drain
 from weightrelay.io.tasks import logger
 from weightrelay.io.transport import listening
 
@@ -63,12 +64,12 @@ class Service(Protocol):
         """Raises, with the reason, unless the node can do its job."""
 
 
-class Daemon(Service, Protocol):
-    async def run(self) -> None: ...
+class Daemon(Service, Drains, Protocol):
+    pass
 
 
 def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
-    """Runs `main` until it fails or the process is told to stop."""
+    """Runs `main` until it fails. Each signal to stop cancels it: see `io.stopping`."""
     start_logging(name)
     logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
@@ -91,7 +92,7 @@ async def run_service(
         async with Client(cluster, Keyring(cluster, role), node) as client:
             service = make(cluster, node, client)
             async with serving(cluster, node, client.keys, service):
-                await service.run()
+                await run_and_drain(service)
 
 
 def _share_one_heap() -> None:

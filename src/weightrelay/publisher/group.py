@@ -22,7 +22,7 @@ import msgspec
 from aiohttp import web
 
 from weightrelay import errors
-from weightrelay.config import Cluster, Node, split_address
+from weightrelay.config import Cluster, Node, join_address, split_address
 from weightrelay.errors import BadConfig, Corrupt, Unavailable, Uncertain, WeightRelayError
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Role
@@ -72,7 +72,7 @@ class Ranks:
             rank, count = int(os.environ["RANK"]), int(os.environ["WORLD_SIZE"])
             port = port or _agreed_port() or int(os.environ["MASTER_PORT"]) + 1
             local_count = int(os.environ.get("LOCAL_WORLD_SIZE", "1"))
-            leader = _address(os.environ["MASTER_ADDR"], port)
+            leader = join_address(os.environ["MASTER_ADDR"], port)
             return cls(rank, count, leader, local_count=local_count)
         except (KeyError, ValueError) as error:
             raise BadConfig(
@@ -120,9 +120,11 @@ class Group:
         host, port = split_address(self._ranks.leader)
         if self.rank != LEADER:
             host, port = _own_host(host, port), 0
-        node = Node(name=f"rank-{self.rank}", address=_address(_interface(host), port))
+        node = Node(name=f"rank-{self.rank}", address=join_address(_interface(host), port))
         async with serving(self._cluster, node, self._client.keys, self) as port:
-            own = Joiner(self.rank, self._ranks.count, _address(host, port), secrets.token_hex(8))
+            own = Joiner(
+                self.rank, self._ranks.count, join_address(host, port), secrets.token_hex(8)
+            )
             roster = await (self._await_others(own) if self.rank == LEADER else self._report(own))
             for address in roster.addresses:
                 self._client.introduce(address, Role.TRAINER)
@@ -334,10 +336,6 @@ def _agreed_port() -> int | None:
         with socket.create_server(("", 0)) as probe:
             store.set(key, str(probe.getsockname()[1]))
     return int(store.get(key))
-
-
-def _address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
 def _own_host(leader_host: str, port: int) -> str:

@@ -14,6 +14,7 @@ from weightrelay.io.depot import Depot
 from weightrelay.io.keyring import Role
 from weightrelay.io.remote import OFFER_PATHS, item_of
 from weightrelay.io.server import Routes, run_service
+from weightrelay.io.stopping import Errands
 from weightrelay.io.tasks import forever, together
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
@@ -34,6 +35,7 @@ class Relay:
         self._node = node
         settings = cluster.settings
         self._heads = Heads(cluster, node, client)
+        self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
         self._drafts = Drafts(self._heads)
         self._usher = Usher(settings)
         self._link = Link(cluster, node, client, self._drafts.is_due)
@@ -58,6 +60,10 @@ class Relay:
             self._ahead.run(),
         )
 
+    async def drain(self) -> None:
+        """Sends its workers to a sibling, and passes on what has already crossed the link."""
+        await self._errands.drain(self._stop_timeout_s)
+
     def status(self, ready: bool) -> dict[str, object]:
         return {
             "state": "up" if ready else "unready",
@@ -67,6 +73,7 @@ class Relay:
         }
 
     async def check_ready(self) -> None:
+        self._errands.check_staying()
         self._heads.check_ready()
 
     def routes(self) -> Routes:
@@ -81,7 +88,7 @@ class Relay:
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
         if "wait" in request.query:
             await self._drafts.until_due(item_of(request))
-        response = await self._depot.get_item(request)
+        response = await self._errands.counted(self._depot.get_item)(request)
         self._usher.note_sending()
         return response
 
@@ -95,6 +102,8 @@ class Relay:
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
+        if not query.urgent:  # One in a hurry may have no other relay.
+            self._errands.check_staying()
         draft = self._drafts.for_workers
         lacks_draft = draft is not None and draft.attempt != query.known_draft
         answer = await self._heads.answer(query, lacks_draft=lacks_draft)

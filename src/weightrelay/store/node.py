@@ -18,6 +18,7 @@ from weightrelay.io.etcd import Log
 from weightrelay.io.keyring import Role
 from weightrelay.io.remote import item_of, open_manifest, open_signed_piece
 from weightrelay.io.server import Routes, read_body, run_service
+from weightrelay.io.stopping import Errands
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import Budget, forever, in_thread, together
 from weightrelay.io.tethers import Tethers
@@ -71,6 +72,7 @@ class Store:
             draft_piece_bytes=lambda: MAX_SPAN_BYTES,
         )
         self._drafts = Drafts(self._witness)
+        self._errands = Errands()
         self._writing = Budget(_WRITING_BYTES)
         self._keeper = Keeper(cluster, client, self._depot, self._log, self._reader.read)
 
@@ -83,6 +85,10 @@ class Store:
             forever("fold a keyframe", lambda: self._on_change(self._keeper.fold)),
             forever("scrub", self._scrub),
         )
+
+    async def drain(self) -> None:
+        """Sees a publish through. Readers go to another store when this one hangs up."""
+        await self._errands.drain(self._settings.stop_timeout_s)
 
     async def _scrub(self) -> None:
         await self._witness.scrub()
@@ -103,22 +109,24 @@ class Store:
         }
 
     async def check_ready(self) -> None:
+        self._errands.check_staying()
         self._reader.check_ready()
 
     def routes(self) -> Routes:
+        errand = self._errands.counted
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
-                *self._depot.routes(self._get_item),
+                *self._depot.routes(errand(self._get_item)),
                 web.post("/head", self._head),
                 web.get(r"/news/{version:[0-9]{1,19}}", self._news),
                 web.get("/draft/{mark}", self._drafts.get),
             ],
-            (Role.TRAINER, Role.STORE): [web.post("/secure", self._secure)],
+            (Role.TRAINER, Role.STORE): [web.post("/secure", errand(self._secure))],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.put("/draft", self._drafts.put),
-                web.put("/pieces/{attempt}/{leaf}", self._put_piece),
-                web.put("/manifests/{attempt}", self._put_manifest),
+                web.put("/pieces/{attempt}/{leaf}", errand(self._put_piece)),
+                web.put("/manifests/{attempt}", errand(self._put_manifest)),
             ],
         }
 

@@ -32,6 +32,12 @@ class Admission:
         self._heads = heads
         self._buffers = buffers
         self._builder = builder
+        self.is_closed = False
+
+    def close(self) -> None:
+        """For good: the worker is stopping."""
+        self.is_closed = True
+        self._buffers.changes.announce()
 
     async def admit(self) -> Pin:
         with counted():
@@ -55,6 +61,8 @@ class Admission:
         """Raises Stale, or admits with None, or says how long to wait for a newer read."""
         read, manifest, now = self._heads.read, self._buffers.manifest, now_s()
         trouble = f" ({self._builder.trouble})" if self._builder.trouble else ""
+        if self.is_closed:
+            raise Stale("draining: this worker has been told to stop, so use another")
         if read is None:
             raise Stale(f"starting: {self._heads.trouble}")
         if manifest is None:

@@ -17,6 +17,7 @@ import numpy.typing as npt
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
 from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.joining import default_name
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
@@ -93,9 +94,9 @@ class Attachment:
             return self._mapped[path]
 
 
-def attach(config: str | Path, worker_name: str) -> Attachment:
-    """Reaches the worker of this name, which runs on this host."""
-    return Attachment(load_cluster(config), worker_name)
+def attach(config: str | Path, worker_name: str | None = None) -> Attachment:
+    """Reaches a worker on this host: by default, one that joined without being given a name."""
+    return Attachment(load_cluster(config), worker_name or default_name())
 
 
 def _map_tensors(path: Path) -> Tensors:

@@ -163,6 +163,13 @@ class Buffers:
             self._revoke(self._standby)
             await self.changes.until(lambda: not pins)
 
+    async def drain(self, timeout_s: float) -> None:
+        """Both, before the worker stops. An engine's own pin lasts to the end."""
+        both = [buffer for buffer in (self.active, self._standby) if buffer]
+        await self.changes.until(lambda: all(p.is_firm for b in both for p in b.pins), timeout_s)
+        for buffer in both:
+            self._revoke(buffer)
+
     async def claim_idle_standby(self) -> Buffer | None:
         """Once its pins have gone of their own accord, and only if it is like the active one."""
         standby, active = self._standby, self.active

@@ -37,12 +37,15 @@ class EngineWorker(Worker):
         finally:
             await self._engine.close()
 
+    async def _drain_rollouts(self, timeout_s: float) -> None:
+        await together(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
+
     def status(self, ready: bool) -> dict[str, object]:
         load = self._loader.last
         return super().status(ready) | {
             "version": self._loader.version,
             "hash": load.hash if load else None,
-            "state": "serving" if ready else "stale" if load else "starting",
+            "state": self._state(ready, has_served=load is not None),
             "buffer_version": self._buffers.version,
             "swap_pause_s": self._loader.swap_pause_s,
         }
@@ -51,4 +54,4 @@ class EngineWorker(Worker):
         await self._loader.check_ready()
 
     def routes(self) -> Routes:
-        return {**super().routes(), (API_KEY,): self._gateway.routes()}
+        return {**super().routes(), (API_KEY,): self._gateway.routes(self._errands)}

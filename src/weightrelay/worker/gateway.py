@@ -18,6 +18,7 @@ from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.io.client import STATUS_OF
 from weightrelay.io.server import openai_error, read_body
+from weightrelay.io.stopping import Errands
 from weightrelay.worker.admission import counted
 from weightrelay.worker.chunks import Tally, as_chunk, as_reply, encode, join
 from weightrelay.worker.engine import Engine, Json, Load, Request, Route
@@ -53,10 +54,12 @@ class Gateway:
         self._created = int(time.time())
         self._request_count = self._bodies_bytes = 0
 
-    def routes(self) -> list[web.RouteDef]:
+    def routes(self, errands: Errands) -> list[web.RouteDef]:
         return [
-            web.post("/v1/completions", partial(self._complete, "completions")),
-            web.post("/v1/chat/completions", partial(self._complete, "chat/completions")),
+            web.post("/v1/completions", errands.counted(partial(self._complete, "completions"))),
+            web.post(
+                "/v1/chat/completions", errands.counted(partial(self._complete, "chat/completions"))
+            ),
             web.get("/v1/models", self._list_models),
             web.get("/v1/models/{model:.+}", self._show_model),
             web.route("*", "/v1/{rest:.*}", _no_such_route),

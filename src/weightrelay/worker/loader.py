@@ -102,7 +102,8 @@ class Loader:
         while True:
             patience_s = arrived_at_s + self._settings.wait_s - now_s()
             await self._changes.until(
-                lambda: self._trouble or self._offers(min_version), patience_s
+                lambda: self._trouble or self._admission.is_closed or self._offers(min_version),
+                patience_s,
             )
             if not self._offers(min_version):
                 self._check(arrived_at_s)
@@ -112,6 +113,12 @@ class Loader:
                 )
             if turn := await self._take_turn(arrived_at_s):
                 return turn
+
+    async def drain(self, timeout_s: float) -> None:
+        """Before the worker stops, once it admits no more."""
+        if held := self._held:
+            await self._changes.until(lambda: not held.turns, timeout_s)
+            _cut(held)
 
     def suspect(self) -> None:
         """A request has failed, so the engine is asked now."""
@@ -137,7 +144,7 @@ class Loader:
 
         def ended(turn: Turn) -> None:
             held.turns.discard(turn)
-            if self._closed_at_s is not None and not held.turns:
+            if not held.turns and (self._closed_at_s is not None or self._admission.is_closed):
                 self._changes.announce()
 
         held.turns.add(turn := Turn(held.load, ended))

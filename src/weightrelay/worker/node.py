@@ -11,12 +11,13 @@ from typing import TYPE_CHECKING
 from aiohttp import web
 from prometheus_client import Gauge
 
-from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
+from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import BadConfig
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.server import API_KEY, Routes, own_folder, serving
-from weightrelay.io.tasks import forever, together
+from weightrelay.io.stopping import Errands, run_and_drain
+from weightrelay.io.tasks import first_of, forever, together
 from weightrelay.io.witness import Witness
 from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Buffers
@@ -31,9 +32,13 @@ if TYPE_CHECKING:
 
 ACTIVE_VERSION = Gauge("weightrelay_active_version", "The version in the active buffer.")
 
+_LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut short
 
-async def run_worker(cluster: Cluster, name: str, make_engine: "MakeEngine | None" = None) -> None:
-    node, shm_dir = find_node(cluster.workers, name), cluster.shm_dir(name)
+
+async def run_worker(
+    cluster: Cluster, node: RegionNode, make_engine: "MakeEngine | None" = None
+) -> None:
+    shm_dir = cluster.shm_dir(node.name)
     with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir):
         async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
             if make_engine is None:
@@ -46,7 +51,7 @@ async def run_worker(cluster: Cluster, name: str, make_engine: "MakeEngine | Non
                 serving(cluster, node, client.keys, worker),
                 serving_readers(shm_dir, worker.admission),
             ):
-                await worker.run()
+                await run_and_drain(worker)
 
 
 @contextlib.contextmanager
@@ -82,6 +87,7 @@ class Worker:
         self._swarm = Swarm(relays, self._heads, self._buffers)
         self._builder = Builder(settings, self._swarm, self._heads, witness, self._buffers)
         self.admission = Admission(self._heads, self._buffers, self._builder)
+        self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
         ACTIVE_VERSION.set_function(lambda: self._version)
 
     @property
@@ -92,10 +98,29 @@ class Worker:
         await together(
             forever("read the head", self._heads.read_in_turn),
             forever("confirm the head", self._heads.read_when_wanted),
-            forever("build the head", self._builder.work_once),
+            self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
         )
+
+    async def _build_until_closed(self) -> None:
+        """A new version would only cut short the rollouts that are being drained."""
+        is_closed = self._buffers.changes.until(lambda: self.admission.is_closed)
+        await first_of(forever("build the head", self._builder.work_once), is_closed)
+
+    async def drain(self) -> None:
+        """It feeds its peers to the end. Then it hangs up, which sends them to their spares."""
+        self.admission.close()
+        await self._drain_rollouts(self._stop_timeout_s)
+        await self._errands.drain(_LAST_REPLIES_S)
+
+    async def _drain_rollouts(self, timeout_s: float) -> None:
+        await self._buffers.drain(timeout_s)
+
+    def _state(self, ready: bool, *, has_served: bool) -> str:
+        if self.admission.is_closed:
+            return "draining"
+        return "serving" if ready else "stale" if has_served else "starting"
 
     def status(self, ready: bool) -> dict[str, object]:
         manifest, read = self._buffers.manifest, self._heads.read
@@ -104,7 +129,7 @@ class Worker:
             "url": self._url,
             "version": self._version,
             "hash": manifest.hash if manifest else None,
-            "state": "serving" if ready else "stale" if manifest else "starting",
+            "state": self._state(ready, has_served=manifest is not None),
             "head": read.version if read else None,
             "swap_pause_s": self._builder.swap_pause_s,
         }
@@ -113,7 +138,8 @@ class Worker:
         await self.admission.check_ready()
 
     def routes(self) -> Routes:
+        rollouts = Rollouts(self._node.name, self.admission)
         return {
-            (API_KEY,): [web.post("/rollout", Rollouts(self._node.name, self.admission).handle)],
+            (API_KEY,): [web.post("/rollout", self._errands.counted(rollouts.handle))],
             (Role.WORKER,): self._swarm.routes(),
         }

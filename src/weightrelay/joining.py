@@ -1,0 +1,68 @@
+"""The name and address of a worker that no configuration lists."""
+
+import hashlib
+import os
+import socket
+
+import msgspec
+
+from weightrelay.config import PORTS, Cluster, RegionNode, join_address, split_address
+from weightrelay.errors import BadConfig
+
+NAME_VARIABLE = "WEIGHTRELAY_NAME"
+
+_NAME_LENGTH = 40
+
+
+def default_name() -> str:
+    """The host's, without its domain. One that is too long keeps its start, and stays unique."""
+    name = os.environ.get(NAME_VARIABLE) or socket.gethostname().partition(".")[0]
+    if len(name) <= _NAME_LENGTH:
+        return name
+    return f"{name[: _NAME_LENGTH - 9]}-{hashlib.sha256(name.encode()).hexdigest()[:8]}"
+
+
+def find_worker(
+    cluster: Cluster, name: str | None, region: str | None, address: str | None
+) -> RegionNode:
+    """As the configuration lists it, if it does, and unless the arguments say otherwise."""
+    name = name or default_name()
+    listed = next((worker for worker in cluster.workers if worker.name == name), None)
+    if listed and not address and region in (None, listed.region):
+        return listed
+    if not (region := region or (listed.region if listed else None)):
+        raise BadConfig(f"the configuration has no {name!r}: give --region to join without that")
+    if not (relays := cluster.relays_of(region)):
+        regions = ", ".join(dict.fromkeys(relay.region for relay in cluster.relays)) or "none"
+        raise BadConfig(f"no relay is in region {region!r}: join one that has some ({regions})")
+    host, port = _host_and_port(address or "")
+    host = host or _host_facing([relay.address for relay in relays])
+    if any(node.name == name for node in (*cluster.stores, *cluster.relays)):
+        raise BadConfig(f"a store or a relay is called {name!r}: give the worker another --name")
+    joiner = {"name": name, "region": region, "address": join_address(host, port)}
+    try:
+        return msgspec.convert(joiner, RegionNode)
+    except msgspec.ValidationError as error:
+        raise BadConfig(f"fix --name or --address: {error}") from None
+
+
+def _host_and_port(address: str) -> tuple[str, int]:
+    """Of HOST:PORT, HOST or :PORT. Kubernetes gives an IPv6 host without brackets."""
+    has_port = (address.count(":") == 1 or "]:" in address) and address.split(":")[-1].isdigit()
+    host, port = split_address(address) if has_port else (address.strip("[]"), PORTS["worker"])
+    if host in ("0.0.0.0", "::") or not 0 < port < 65536:
+        raise BadConfig(f"other workers can't reach {address}: give --address as they know it")
+    return host, port
+
+
+def _host_facing(relays: list[str]) -> str:
+    """As the region knows this machine. A datagram socket connects without sending."""
+    for relay in relays:
+        try:
+            family, *_, place = socket.getaddrinfo(*split_address(relay))[0]
+            with socket.socket(family, socket.SOCK_DGRAM) as probe:
+                probe.connect(place)
+                return str(probe.getsockname()[0])
+        except OSError as error:
+            trouble = f"{relay}: {error.strerror}"
+    raise BadConfig(f"no way to a relay ({trouble}): check DNS and routes, or give --address")

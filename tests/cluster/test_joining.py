@@ -1,0 +1,122 @@
+"""Workers that no configuration lists."""
+
+import asyncio
+import json
+import shutil
+import ssl
+from pathlib import Path
+from urllib.request import HTTPSHandler, ProxyHandler, build_opener
+
+import aiohttp
+import pytest
+
+import weightrelay
+from tests.cluster.kit import Train, assert_one_clear_line, cli, flatten, joined, send
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.errors import BadConfig
+from weightrelay.io.keyring import Role
+from weightrelay.joining import default_name, find_worker
+from weightrelay.local.probe import Probe
+from weightrelay.trust import WORKER_HOST_NAME
+
+LISTED = RegionNode(name="listed", region="eu", address="w.lab:1")
+CLUSTER = Cluster(
+    cluster="lab",
+    etcd=[],
+    stores=[StoreNode(name="store", address="s.lab:1")],
+    relays=[RegionNode(name="relay", region="eu", address="127.0.0.1:1")],
+    workers=[LISTED],
+)
+
+
+@pytest.mark.parametrize(
+    ("given", "address"),
+    [
+        (None, "127.0.0.1:7402"),
+        (":9", "127.0.0.1:9"),
+        ("w.lab", "w.lab:7402"),
+        ("w.lab:9", "w.lab:9"),
+        ("fd00::7", "[fd00::7]:7402"),
+        ("[fd00::7]:9", "[fd00::7]:9"),
+    ],
+)
+def test_what_is_left_out_of_an_address_is_filled_in(given: str | None, address: str) -> None:
+    assert find_worker(CLUSTER, "new", "eu", given).address == address
+
+
+@pytest.mark.parametrize(
+    ("name", "region", "address", "words"),
+    [
+        ("new", None, None, "give --region"),
+        ("new", "mars", None, r"join one that has some \(eu\)"),
+        ("new", "eu", "0.0.0.0", "can't reach"),
+        ("new", "eu", "w.lab:70000", "can't reach"),
+        ("../new", "eu", None, "fix --name"),
+        ("relay", "eu", None, "another --name"),
+    ],
+)
+def test_a_worker_that_cannot_join_is_told_why(
+    name: str, region: str | None, address: str | None, words: str
+) -> None:
+    with pytest.raises(BadConfig, match=words):
+        find_worker(CLUSTER, name, region, address)
+
+
+def test_a_listed_worker_keeps_its_listing() -> None:
+    assert find_worker(CLUSTER, "listed", "eu", None) == LISTED
+
+
+def test_long_names_that_differ_only_at_the_end_stay_apart(monkeypatch: pytest.MonkeyPatch) -> None:
+    names = set()
+    for pod in "ab":
+        monkeypatch.setenv("WEIGHTRELAY_NAME", "worker-" * 8 + pod)
+        names.add(find_worker(CLUSTER, None, "eu", None).name)
+    assert len(names) == 2
+
+
+def test_a_worker_joins_and_a_later_one_takes_over_its_address(
+    launch: Launch, train: Train, tmp_path: Path
+) -> None:
+    local = launch()
+    trainer, config = train(local), local.config_path.read_bytes()
+    with joined(local, "--data-root", str(tmp_path)) as (first, probe):
+        version = trainer.publish().number
+        wait_until(lambda: probe.answers("/readyz"), "the worker to serve")
+        with weightrelay.attach(local.config_path).pin() as weights:
+            assert flatten(weights.tensors) == trainer.history[version].tobytes()
+        assert (tmp_path / default_name()).is_dir()
+        twin = cli("worker", "--config", local.config_path, "--region", "us", "--address", ":9")
+        assert_one_clear_line(twin, "already running")
+        first.kill()
+    shutil.rmtree(local.cluster.shm_dir(default_name()))
+    with joined(local, "--name", "later") as (_, probe):
+        version = trainer.publish().number
+        trainer.assert_served(version)
+        wait_until(lambda: probe.answers("/readyz"), "the later worker to serve")
+        body = json.dumps({"prompt": "hi"}).encode()
+        reply = send(probe, "POST", "/rollout", body, local.rollout_credentials()[1]).json
+        assert reply["worker"] == "later"
+        assert reply["tokens"] == trainer.expected_tokens(reply["version"], "hi", 16)
+    assert local.config_path.read_bytes() == config
+
+
+def test_clients_can_verify_a_worker_that_no_certificate_names(launch: Launch) -> None:
+    local = launch(workers=0)
+    authority = local.dir / "keys/trust/ca.pem"
+    tls = weightrelay.worker_tls(authority)
+    assert Role.WORKER.host_name == WORKER_HOST_NAME
+
+    async def ask_with_aiohttp(url: str) -> int:
+        async with aiohttp.ClientSession() as session, session.get(url, ssl=tls) as reply:
+            return reply.status
+
+    with joined(local) as (_, probe):
+        url = f"https://{probe.address}/healthz"
+        assert build_opener(ProxyHandler({}), HTTPSHandler(context=tls)).open(url).status == 200
+        assert asyncio.run(ask_with_aiohttp(url)) == 200
+    # It has a certificate for this very host, from the same authority.
+    relay = Probe(local.address("us-relay-1"), tls)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        send(relay, "GET", "/healthz")
