@@ -51,13 +51,14 @@ def main(
     regions: Annotated[int | None, Option(min=1, help="At most. The farthest stay.")] = None,
     story: Annotated[str, Option("--scenario", help=scenarios.HELP)] = "steady",
     beside: Annotated[str | None, Option("--compare", help=compare.HELP)] = None,
+    bucket: Annotated[bool, Option(help="Keep versions in a local SeaweedFS.")] = False,
     results: Annotated[Path, Option(help="The nodes' disks are here too.")] = Path("results"),
 ) -> None:
     """Measures time-to-fleet, and writes RESULTS/fleet-PROFILE[-SCENARIO].json."""
     if replay and (size or changed is not None):
         raise BadConfig("replayed files have their own size and changes: drop --size and --changed")
     scenario, machine = _named(SCENARIOS, story, "scenario"), report.machine()
-    profile = _override(_named(PROFILES, name, "profile"), workers=workers)
+    profile = _override(_named(PROFILES, name, "profile"), workers=workers, bucket=bucket)
     if regions:
         profile = replace(profile, round_trips_s=profile.round_trips_s[-regions:])
     profile = scenario.adapt(profile)
@@ -170,6 +171,7 @@ def _cluster(
             network,
             cores.of_host,
             profile.relays,
+            bucket="local" if profile.bucket else None,
         ) as cluster:
             yield cluster
 

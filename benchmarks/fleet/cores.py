@@ -21,7 +21,9 @@ class Cores:
 
 
 def plan_cores(profile: Profile, available: Sequence[int]) -> Cores:
-    hosts = plan_hosts(len(profile.round_trips_s), profile.workers, profile.relays)
+    hosts = plan_hosts(
+        len(profile.round_trips_s), profile.workers, profile.relays, bucket=profile.bucket
+    )
     counts = {host.name: profile.cores.get(host.role, 1) for host in hosts}
     wanted = sum(counts.values())
     if wanted < len(available):

@@ -9,7 +9,13 @@ from weightrelay.config import Settings
 from weightrelay.local.network import ROUND_TRIPS_S, Role
 
 # Each NIC's rate, as a multiple of a link's. At full size they are 25 and 100 Gbps.
-NIC_LINKS: dict[Role, float] = {"worker": 2.5, "relay": 2.5, "trainer": 10, "store": 10}
+NIC_LINKS: dict[Role, float] = {
+    "worker": 2.5,
+    "relay": 2.5,
+    "trainer": 10,
+    "store": 10,
+    "bucket": 10,
+}
 # A version comes about every 15 s and not every 90, so rollouts and their deadlines shrink alike.
 PACE = 15 / 90
 SETTINGS = Settings(
@@ -40,6 +46,7 @@ class Profile:
     sample_every_s: float = 0.5  # memory and disk
     shape_control: bool = True  # on NICs. It doesn't shrink with the model, and pieces do.
     frugal: bool = False  # with memory: nodes hand back what they free, at some cost in speed
+    bucket: bool = False  # An S3 server keeps the versions, in the trainer's region.
     churn: float = 0.0  # the share of the workers that is replaced at each version
     # Links and NICs are this much faster until the fleet has version 1, which is then no figure.
     first_speedup: float = 10.0

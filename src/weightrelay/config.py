@@ -1,11 +1,13 @@
 """`cluster.toml`: one file that describes the whole cluster, and is the same on every machine."""
 
+import ipaddress
 import tomllib
 import zlib
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
+from urllib.parse import urlsplit
 
 import msgspec
 import tomli_w
@@ -59,6 +61,18 @@ class Security(_Section, frozen=True):
     keys_dir: Folder | None = None
     # Without keys, nodes listen only on loopback, unless this says that the network is trusted.
     allow_plaintext: bool = False
+
+
+class BucketSettings(_Section, frozen=True):
+    # s3://NAME or s3://NAME/PREFIX. The cluster's own name is added to it.
+    url: Annotated[str, msgspec.Meta(pattern=r"^s3://[a-z0-9][a-z0-9.-]+(/[\w.=-]+)*/?\Z")]
+    # For a server that isn't Amazon's. Credentials come from the stores' environment.
+    endpoint: Annotated[str, msgspec.Meta(pattern=r"^https?://[^\s@]+\Z")] | None = None
+    region: Name | None = None
+
+    @property
+    def is_plaintext(self) -> bool:
+        return urlsplit(self.endpoint or "").scheme == "http"
 
 
 class EngineSettings(_Section, frozen=True):
@@ -115,6 +129,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     settings: Settings = Settings()
     security: Security = Security()
     engine: EngineSettings | None = None  # With one, each worker runs a gateway in front of it.
+    bucket: BucketSettings | None = None  # With one, the stores' disks are only caches.
     stores: list[StoreNode]
     relays: list[RegionNode] = []
     workers: list[RegionNode] = []
@@ -197,6 +212,13 @@ def join_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
+def is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 def _check(cluster: Cluster) -> None:
     nodes: list[Node] = [*cluster.stores, *cluster.relays, *cluster.workers]
     if not cluster.etcd:
@@ -213,6 +235,10 @@ def _check(cluster: Cluster) -> None:
     ]:
         if not 0 < split_address(address)[1] < 65536:
             raise BadConfig(f"the port of {address} is out of range")
+    if cluster.bucket and cluster.bucket.is_plaintext and not cluster.security.allow_plaintext:
+        host = urlsplit(cluster.bucket.endpoint or "").hostname or ""
+        if not is_loopback(host):
+            raise BadConfig(f"reach the bucket at {host} by https, or set allow_plaintext = true")
     for region in cluster.settings.link_limit_mbit_per_s:
         if not cluster.relays_of(region):
             raise BadConfig(f"link_limit_mbit_per_s names {region!r}, but no relay is there")

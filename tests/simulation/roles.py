@@ -36,7 +36,7 @@ from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
-from weightrelay.io.archive import Archive, write_file
+from weightrelay.io.archive import DiskArchive, write_file
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.witness import Witness
@@ -92,9 +92,9 @@ class RealFleet(Fleet):
             yield fleet
 
     def _stand_ins(self) -> dict[str, object]:
-        remove, serials = Archive.remove, itertools.count()
+        remove, serials = DiskArchive.remove, itertools.count()
 
-        def watched_remove(archive: Archive, attempt: Attempt) -> None:
+        def watched_remove(archive: DiskArchive, attempt: Attempt) -> None:
             if self.world.current.name in STORES:
                 self.ledger.deleted(self.world.current.name, attempt)
             remove(archive, attempt)
@@ -122,7 +122,7 @@ class RealFleet(Fleet):
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
-            "weightrelay.io.archive.Archive.remove": watched_remove,
+            "weightrelay.io.archive.DiskArchive.remove": watched_remove,
             "weightrelay.io.archive.write_file": write_unless_full,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,

@@ -2,11 +2,11 @@
 
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
-from weightrelay.config import Settings
+from weightrelay.config import BucketSettings, Settings
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Loopback, ShapedProxy
@@ -34,23 +34,39 @@ def run(
     tls: Annotated[
         bool, typer.Option(help="Use TLS, signatures and an API key, as real machines do.")
     ] = False,
+    bucket: Annotated[
+        str | None,
+        typer.Option(help="Keep versions in s3://NAME/PREFIX, or in a `local` SeaweedFS."),
+    ] = None,
+    bucket_endpoint: Annotated[
+        str | None, typer.Option(help="The bucket's server, unless it is Amazon's.")
+    ] = None,
 ) -> None:
     """Run a whole cluster on this machine until stopped. The same DIR resumes it."""
     if not 0 < cutoff <= 86_400:
         raise BadConfig("give --cutoff in seconds, above zero and at most a day")
     settings = Settings(cutoff_s=cutoff, shm_dir=str(shm_dir.absolute()))
     network = Loopback() if link_mbit is None else ShapedProxy(link_mbit * 1e6)
+    kept_in = _bucket(bucket, bucket_endpoint)
     try:
         with (
             interruptible(),
             LocalCluster(
-                folder, regions, workers, settings, network, tls=tls, monitor=True
+                folder, regions, workers, settings, network, tls=tls, monitor=True, bucket=kept_in
             ) as local,
         ):
             _introduce(local)
             _watch(local)
     except KeyboardInterrupt:
         typer.echo(f"stopped; the data is kept in {folder}")
+
+
+def _bucket(url: str | None, endpoint: str | None) -> BucketSettings | Literal["local"] | None:
+    if url in (None, "local") and endpoint:
+        raise BadConfig("--bucket-endpoint goes with --bucket s3://NAME")
+    if url == "local":
+        return "local"
+    return BucketSettings(url, endpoint) if url else None
 
 
 def _introduce(local: LocalCluster) -> None:

@@ -1,7 +1,6 @@
-"""Pieces and manifests on one node's disk: a folder for each attempt, a file for each piece.
+"""Where pieces and manifests are kept: a folder for each attempt, a file for each piece.
 
-A file appears by rename, whole. The disk is the only record of what is held. Every method blocks,
-and may be called from any thread.
+On a disk, or in a bucket (`io/bucket.py`). Every method blocks, and may be called from any thread.
 """
 
 import contextlib
@@ -10,6 +9,7 @@ import os
 import secrets
 import shutil
 import threading
+from abc import ABC, abstractmethod
 from collections.abc import Generator, Iterable
 from pathlib import Path
 
@@ -21,10 +21,72 @@ from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.tasks import logger
 from weightrelay.protocol.catchup import Step
 
+MANIFEST = "manifest"
 _BLOCK_BYTES = 2 << 20
 
 
-class Archive:
+class Archive(ABC):
+    """An item appears whole, and the place itself is the only record of what is held."""
+
+    @abstractmethod
+    def holds(self, item: Item) -> bool: ...
+
+    @abstractmethod
+    def length(self, item: Item) -> int: ...
+
+    @abstractmethod
+    def size_bytes(self, step: Step) -> int: ...
+
+    @abstractmethod
+    def put(self, item: Item, data: bytes | bytearray) -> None:
+        """The caller has checked `data`."""
+
+    @abstractmethod
+    def read(self, item: Item) -> bytes:
+        """Raises Missing for a damaged item too, which is then no longer held."""
+
+    @abstractmethod
+    def discard(self, item: Item) -> None:
+        """For one that is intact in itself, but not what belongs under its name."""
+
+    @abstractmethod
+    def remove(self, attempt: Attempt) -> None: ...
+
+    @abstractmethod
+    def _folders(self) -> list[str]: ...
+
+    @abstractmethod
+    def _leaves(self, attempt: Attempt) -> list[str]: ...
+
+    def attempts(self) -> list[Attempt]:
+        attempts = []
+        for name in self._folders():
+            with contextlib.suppress(Corrupt):
+                attempts.append(Attempt.parse(name))
+        return sorted(attempts)
+
+    def items(self, attempt: Attempt) -> list[Item]:
+        leaves = self._leaves(attempt)
+        items: list[Item] = [attempt] if MANIFEST in leaves else []
+        for leaf in leaves:
+            with contextlib.suppress(Corrupt):
+                items.append(PieceName.parse(str(attempt), leaf))
+        return items
+
+    def missing(self, step: Step) -> list[PieceName]:
+        return [item for item in self.lacks(step) if isinstance(item, PieceName)]
+
+    def lacks(self, step: Step) -> list[Item]:
+        """Of its manifest and its pieces."""
+        attempt = step.manifest.attempt
+        held = set(self._leaves(attempt))
+        pieces = (name for name in step.pieces() if name.leaf not in held)
+        return [*([] if MANIFEST in held else [attempt]), *pieces]
+
+
+class DiskArchive(Archive):
+    """One node's own. A file appears by rename."""
+
     def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:
         self._root = folder / "attempts"
         self._partial = folder / "partial"
@@ -37,25 +99,6 @@ class Archive:
     def holds(self, item: Item) -> bool:
         return os.access(self._name(item), os.F_OK)
 
-    def attempts(self) -> list[Attempt]:
-        attempts = []
-        for name in _names_in(self._root):
-            with contextlib.suppress(Corrupt):
-                attempts.append(Attempt.parse(name))
-        return sorted(attempts)
-
-    def items(self, attempt: Attempt) -> list[Item]:
-        items: list[Item] = [attempt] if self.holds(attempt) else []
-        for name in _names_in(self._root / str(attempt)):
-            with contextlib.suppress(Corrupt):
-                items.append(PieceName.parse(str(attempt), name))
-        return items
-
-    def missing(self, step: Step) -> list[PieceName]:
-        held = set(_names_in(self._root / str(step.manifest.attempt)))
-        names = step.pieces()
-        return [name for name in names if name.leaf not in held]
-
     def size_bytes(self, step: Step) -> int:
         names = step.pieces()
         return sum(self._path(name).stat().st_size for name in names)
@@ -67,7 +110,7 @@ class Archive:
             raise Missing(f"{item} is not held") from None
 
     def put(self, item: Item, data: bytes | bytearray, share: float = 1.0) -> None:
-        """The caller has checked `data`. It may fill only `share` of the archive's limit."""
+        """It may fill only `share` of the archive's limit."""
         partial = self._partial / secrets.token_hex(8)
         if self.used_bytes + len(data) > self._limit_bytes * share:
             raise NoSpace(f"{self._root} has reached its limit: raise disk_limit_bytes")
@@ -140,6 +183,12 @@ class Archive:
         with self._lock:
             self.used_bytes -= size_bytes
 
+    def _folders(self) -> list[str]:
+        return _names_in(self._root)
+
+    def _leaves(self, attempt: Attempt) -> list[str]:
+        return _names_in(self._root / str(attempt))
+
     def _place(self, item: Item, data: bytes | bytearray, partial: Path) -> None:
         write_file(partial, data, durable=self.durable)
         with self._lock:
@@ -152,9 +201,11 @@ class Archive:
 
     def _name(self, item: Item) -> str:
         """For what is done to every piece, where making a Path costs more than the system call."""
-        return (
-            f"{self._root}/{item}/manifest" if isinstance(item, Attempt) else f"{self._root}/{item}"
-        )
+        return f"{self._root}/{key_of(item)}"
+
+
+def key_of(item: Item) -> str:
+    return f"{item}/{MANIFEST}" if isinstance(item, Attempt) else str(item)
 
 
 def write_file(path: Path, data: bytes | bytearray, *, durable: bool) -> None:

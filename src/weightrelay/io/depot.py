@@ -9,8 +9,8 @@ import contextlib
 import math
 import threading
 from collections import deque
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import partial
 from typing import Protocol, TypeVar
 
@@ -24,7 +24,7 @@ from weightrelay.codec.piece import (
     encode_piece,
 )
 from weightrelay.errors import Corrupt, Missing, NoSpace
-from weightrelay.io.archive import Archive
+from weightrelay.io.archive import Archive, DiskArchive
 from weightrelay.io.client import Sources
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.rebuild import (
@@ -87,6 +87,18 @@ class Peers:
         return False
 
 
+async def scrub(
+    archive: Archive, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
+) -> None:
+    """Reads everything once, slowly."""
+    for attempt in await in_thread(pool, archive.attempts):
+        for item in await in_thread(pool, archive.items, attempt):
+            began_s = now_s()
+            with contextlib.suppress(Missing):
+                await read(item)
+            await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
+
+
 class _Spill:
     """The last few items that found the disk full. A relay can still pass them on."""
 
@@ -107,7 +119,7 @@ class _Spill:
 class Depot:
     def __init__(
         self,
-        archive: Archive,
+        archive: DiskArchive,
         keys: Keyring,
         upstream: Upstream,
         state: Callable[[], LogState],
@@ -179,19 +191,21 @@ class Depot:
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
         await self._remove(lambda attempt: is_garbage(attempt, state, None))
-        if state.head is not None:
-            head = await named_manifest(self, state.head)
-            chain = {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
+        if chain := await self.chain(state):
             await self._remove(lambda attempt: is_garbage(attempt, state, chain))
 
+    async def chain(self, state: LogState) -> set[Attempt] | None:
+        """The attempts from the floor to the head, if there is one."""
+        if state.head is None:
+            return None
+        head = await named_manifest(self, state.head)
+        return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
+
     async def scrub(self, pause_s: float) -> None:
-        """Reads everything once, slowly, which drops whatever has rotted."""
-        for attempt in await in_thread(None, self.archive.attempts):
-            for item in await in_thread(None, self.archive.items, attempt):
-                began_s = now_s()
-                with contextlib.suppress(Missing):
-                    await in_thread(None, deque, self.archive.blocks(item), 0)
-                await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
+        """Reading a file drops it, if it has rotted."""
+        await scrub(
+            self.archive, None, lambda item: in_thread(None, deque, self.archive.blocks(item), 0)
+        )
         await asyncio.sleep(pause_s)
 
     async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:

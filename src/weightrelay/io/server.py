@@ -5,7 +5,6 @@ import base64
 import contextlib
 import ctypes
 import fcntl
-import ipaddress
 import logging
 import os
 import signal
@@ -25,7 +24,7 @@ import prometheus_client
 from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
-from weightrelay.config import Cluster, Node, split_address
+from weightrelay.config import Cluster, Node, is_loopback, split_address
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Unavailable, WeightRelayError
 from weightrelay.io.client import STATUS_OF, Client
 from weightrelay.io.keyring import Keyring, Role
@@ -130,7 +129,8 @@ async def serving(
 ) -> AsyncIterator[int]:
     """Gives the port, for a node that asked for any."""
     address = node.listen or node.address
-    if not (keys.is_secure or cluster.security.allow_plaintext or _is_loopback(address)):
+    is_local = is_loopback(split_address(address)[0])
+    if not (keys.is_secure or cluster.security.allow_plaintext or is_local):
         raise BadConfig(
             f"won't listen on {address} without TLS: make keys with `weightrelay init`,"
             " or set allow_plaintext = true under [security]"
@@ -230,14 +230,6 @@ def _ask_for_api_key(request: web.Request, keys: Keyring) -> web.Response:
     is_monitor = keys.role is Role.OPERATOR
     refusal.headers["WWW-Authenticate"] = 'Basic realm="weightrelay"' if is_monitor else "Bearer"
     return refusal
-
-
-def _is_loopback(address: str) -> bool:
-    host = split_address(address)[0]
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"
 
 
 async def read_body(request: web.Request, limit_bytes: int, stalled_s: float = 60.0) -> bytes:

@@ -5,35 +5,48 @@ from collections.abc import Callable
 from pathlib import Path
 
 from weightrelay.codec import envelope
-from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.errors import BadConfig, Corrupt, Unavailable
 from weightrelay.io.archive import sync_folder, write_file
 from weightrelay.io.tasks import Changes, Trouble, in_thread, logger
 from weightrelay.protocol import messages
 from weightrelay.protocol.log import LogState, check_follows
 
+_MARK_WAIT_S = 2.0
+
 
 class Witness:
-    def __init__(self, cluster_name: str, folder: Path) -> None:
+    def __init__(self, cluster_name: str, folder: Path, *, has_bucket: bool = False) -> None:
         self._path = folder / "seen"
         self._trouble = Trouble(f"write {self._path}")
         self._saving = asyncio.Lock()
         self.changes = Changes()
         self.seen = self._load() or LogState(cluster_name)
         self._saved: LogState | None = self.seen
+        # How far the bucket says that the log went. Without a past of its own, a store must know.
+        self.mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
         if self.seen.cluster != cluster_name:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
             )
+
+    def heed(self, mark: LogState) -> None:
+        self.mark = mark
+        self.changes.announce()
+
+    async def until_informed(self) -> None:
+        if self.mark is None and not await self.changes.until(lambda: self.mark, _MARK_WAIT_S):
+            raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
 
     def expect(self) -> Callable[[LogState], LogState]:
         """Call it as a read of the log is issued, and pass the answer through what it returns.
 
         Reads overtake each other, so each must follow only from what had been seen by its start.
         """
-        before = self.seen
+        before, mark = self.seen, self.mark
 
         def accept(state: LogState) -> LogState:
             check_follows(state, before)
+            check_follows(state, mark or before)
             if state.is_after(self.seen):
                 self.seen = state
                 self.changes.announce()

@@ -11,32 +11,35 @@ import time
 from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
-from typing import Any, Self
+from typing import Any, Literal, Self
 
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, EngineSettings, Node, Settings, load_cluster
+from weightrelay.config import BucketSettings, Cluster, EngineSettings, Node, Settings, load_cluster
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.io.authority import Authority
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.local import etcd
+from weightrelay.local import etcd, s3
 from weightrelay.local.network import Loopback, Network
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
-from weightrelay.local.topology import MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
+from weightrelay.local.topology import BUCKET, MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
 
 NAME_PREFIX = "local-"
 START_TIMEOUT_S = 90.0
 POLL_S = 0.05
 # Long enough for a killed launcher's janitor to finish.
 LOCK_TIMEOUT_S = 4.0
+# A worker is ready only once it serves, and there may be no version yet.
+_READY_PATHS = {"etcd": "/health", "worker": "/healthz", "bucket": "/healthz"}
 
 
 class LocalCluster:
     """Runs from `__enter__` to `__exit__`, and carries on from whatever data `dir` holds.
 
     `workers` and `relays` count each region's. `cpus` maps a node's name to the cores it may use.
-    Nodes are named like etcd-1, store-1, eu-relay-1, eu-worker-1 and monitor.
+    Nodes are named like etcd-1, store-1, eu-relay-1, eu-worker-1 and monitor. A `bucket` that is
+    "local" is served by one more node, of that name.
     """
 
     cluster: Cluster
@@ -53,17 +56,21 @@ class LocalCluster:
         tls: bool = True,
         engine: EngineSettings | None = None,
         monitor: bool = False,
+        bucket: BucketSettings | Literal["local"] | None = None,
     ) -> None:
         self.dir = Path(dir).absolute()
         self.config_path = self.dir / "cluster.toml"
         self.network = network or Loopback()
-        self.hosts = {host.name: host for host in plan_hosts(regions, workers, relays, monitor)}
+        hosts = plan_hosts(regions, workers, relays, monitor, bucket == "local")
+        self.hosts = {host.name: host for host in hosts}
         self.names = [host.name for host in self.hosts.values() if host.role != "trainer"]
         self.regions = list(dict.fromkeys(h.region for h in self.hosts.values() if h.region))
         self.paused: set[str] = set()
         self._settings = settings or Settings()
         self._tls = tls
         self._engine = engine
+        self._bucket = bucket
+        self._s3: s3.Server | None = None
         self._cpus = cpus or {}
         # Members of a new log that have yet to start. Any other with no data has lost its disk.
         self._founders: set[str] = set()
@@ -76,10 +83,12 @@ class LocalCluster:
             name = _cluster_name(self.config_path)
             self.placements = stack.enter_context(self.network.open(name, [*self.hosts.values()]))
             self._configure(name)
+            if self._s3:
+                stack.callback(self._s3.remove_sockets)
             shared = [self.cluster.shm_dir(worker.name) for worker in self.cluster.workers]
             self._processes = stack.enter_context(Processes(self.dir / "logs", shared, lock_fd))
-            # etcd is left to be killed: asked nicely, it waits for a successor that never comes.
-            stack.callback(self._processes.stop, self._nodes)
+            # etcd and S3 are left to be killed: asked nicely, they take their time.
+            stack.callback(self._processes.stop, self._nodes.keys() - {BUCKET})
             self._start_all()
             self._stack = stack.pop_all()
         return self
@@ -129,10 +138,12 @@ class LocalCluster:
         return (self._members.get(self._known(name)) or self._nodes[name]).address
 
     def url(self, name: str) -> str:
-        return f"{'https' if self._tls else 'http'}://{self.address(name)}"
+        return f"{'https' if self._tls and name != BUCKET else 'http'}://{self.address(name)}"
 
     def probe(self, name: str) -> Probe:
         """Speaks with the trainer's credentials."""
+        if name == BUCKET:
+            return Probe(self.address(name))
         peer = Role.ETCD if name in self._members else Role.WORKER  # Only etcd's differs.
         return Probe(self.address(name), self._keys.client_context(peer))
 
@@ -155,6 +166,8 @@ class LocalCluster:
         return self._processes.last_words(self._known(name))
 
     def node_command(self, name: str) -> list[str]:
+        if self._s3 and name == BUCKET:
+            return self._s3.command(self.data_dir(name))
         config = self._config_of.get(name, self.config_path)
         command = [sys.executable, "-m", "weightrelay", self.hosts[name].role]
         return [*command, "--config", str(config), *([] if name == MONITOR else ["--name", name])]
@@ -200,7 +213,7 @@ class LocalCluster:
         cluster, members = plan_cluster(
             name, hosts, self.placements, self._settings, self.dir, self._tls
         )
-        cluster = replace(cluster, engine=self._engine)
+        cluster = replace(cluster, engine=self._engine, bucket=self._plan_bucket(name))
         _write(self.config_path, cluster)
         self.cluster = load_cluster(self.config_path)
         self._make_keys()
@@ -210,6 +223,8 @@ class LocalCluster:
         }
         if cluster.monitor:
             self._nodes[MONITOR] = Node(name=MONITOR, address=cluster.monitor)
+        if self._s3:
+            self._nodes[BUCKET] = Node(name=BUCKET, address=self._s3.address)
         # Relays that reach the stores by other addresses get a copy that names those.
         self._config_of: dict[str, Path] = {}
         for region in self.regions:
@@ -222,6 +237,12 @@ class LocalCluster:
                 _write(path, replace(cluster, stores=stores))
                 self._config_of |= {relay.name: path for relay in cluster.relays_of(region)}
 
+    def _plan_bucket(self, name: str) -> BucketSettings | None:
+        if self._bucket != "local":
+            return self._bucket
+        self._s3 = s3.Server.plan(name, self.placements[BUCKET].ip)
+        return self._s3.bucket
+
     def _make_keys(self) -> None:
         if self.cluster.keys_dir and self.cluster.keys_dir.exists():
             Authority(self.cluster).issue()  # The fleet may have been resized.
@@ -232,14 +253,16 @@ class LocalCluster:
     def _start_all(self) -> None:
         # If a member lost its disk, the others must be up to let it back in.
         members = sorted(self._members, key=lambda name: not self.data_dir(name).exists())
-        for name in (*members, *self._nodes):
+        if self._s3:
+            self._spawn(BUCKET)
+            self._wait_until(BUCKET, "ready", self._s3.has_bucket)
+        for name in (*members, *(name for name in self._nodes if name != BUCKET)):
             self._spawn(name)
         for name in self.names:
             self._wait_until_ready(name)
 
     def _wait_until_ready(self, name: str) -> None:
-        # A worker is ready only once it serves, and there may be no version yet.
-        path = {"etcd": "/health", "worker": "/healthz"}.get(self.hosts[name].role, "/readyz")
+        path = _READY_PATHS.get(self.hosts[name].role, "/readyz")
         self._wait_until(name, "ready", lambda: self.probe(name).answers(path), watching=self.names)
 
     def _wait_until(
@@ -267,7 +290,7 @@ class LocalCluster:
         command = self._etcd_command(name) if name in self._members else self.node_command(name)
         # etcd takes its settings from these as well, and refuses any that a flag repeats.
         env = {key: value for key, value in os.environ.items() if not key.startswith("ETCD_")}
-        self._run(name, command, self._cpus.get(name), env)
+        self._run(name, command, self._cpus.get(name), env | (s3.CREDENTIALS if self._s3 else {}))
 
     def _run(
         self,

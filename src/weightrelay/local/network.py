@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple, Protocol
 from weightrelay.errors import BadConfig
 from weightrelay.local.link import Link
 
-Role = Literal["trainer", "etcd", "store", "relay", "worker", "monitor"]
+Role = Literal["trainer", "etcd", "store", "relay", "worker", "monitor", "bucket"]
 
 ROUND_TRIPS_S = (0.040, 0.090, 0.150)
 

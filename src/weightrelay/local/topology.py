@@ -15,13 +15,18 @@ STORES = 3
 RELAYS_PER_REGION = 2
 MONITOR = "monitor"
 MONITOR_PORT = 7403
+BUCKET = "bucket"
 # Below the range that the kernel hands to outgoing connections, so that none of those can take
 # the port of a node while it restarts.
 PORTS = range(21_000, 32_768)
 
 
 def plan_hosts(
-    regions: int, workers: int, relays: int = RELAYS_PER_REGION, monitor: bool = False
+    regions: int,
+    workers: int,
+    relays: int = RELAYS_PER_REGION,
+    monitor: bool = False,
+    bucket: bool = False,
 ) -> list[Host]:
     """The trainer's region comes first, so its ports stay the same when the fleet is resized."""
     most = len(PORTS) - 2 * ETCD_MEMBERS - STORES
@@ -31,6 +36,7 @@ def plan_hosts(
     hosts += [Host(f"etcd-{n + 1}", "etcd") for n in range(ETCD_MEMBERS)]
     hosts += [Host(f"store-{n + 1}", "store") for n in range(STORES)]
     hosts += [Host(MONITOR, "monitor")] if monitor else []
+    hosts += [Host(BUCKET, "bucket")] if bucket else []
     for index in range(regions):
         region = REGIONS[index] if index < len(REGIONS) else f"region{index + 1}"
         hosts += [Host(f"{region}-relay-{n + 1}", "relay", region) for n in range(relays)]

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, find_node
 from weightrelay.errors import Declined, Missing
-from weightrelay.io.archive import Archive
+from weightrelay.io.archive import DiskArchive
 from weightrelay.io.client import Client
 from weightrelay.io.depot import Depot
 from weightrelay.io.keyring import Role
@@ -40,7 +40,7 @@ class Relay:
         self._usher = Usher(settings)
         self._link = Link(cluster, node, client, self._drafts.is_due)
         self._depot = Depot(
-            Archive(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
+            DiskArchive(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
             self._link,
             lambda: self._heads.state,

@@ -1,12 +1,13 @@
-"""Keeps two copies of everything that the head needs, and the chain short."""
+"""Keeps everything that the head needs safe, and the chain short."""
 
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, attempt_of
 from weightrelay.config import Cluster
-from weightrelay.errors import Missing, WeightRelayError
+from weightrelay.errors import Corrupt, Missing
+from weightrelay.io.archive import Archive
 from weightrelay.io.client import Client
 from weightrelay.io.depot import FOLD_THREADS, Depot
 from weightrelay.io.etcd import Log
@@ -17,9 +18,9 @@ from weightrelay.io.tasks import SingleFlight, each, in_thread, logger
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import Keyframe, LogState, begin_fold, record_keyframe
 from weightrelay.protocol.messages import Inventory, Progress, Secure
+from weightrelay.store.vault import Vault
 
 _SECURE_HOLD_S = 1.0
-_REPAIR_WIDTH = 8
 
 
 class Keeper:
@@ -30,6 +31,7 @@ class Keeper:
         depot: Depot,
         log: Log,
         read_log: Callable[[], Awaitable[LogState]],
+        vault: Vault,
     ) -> None:
         self._settings = cluster.settings
         self._keys = client.keys
@@ -39,14 +41,14 @@ class Keeper:
         self._log = log
         self._read_log = read_log
         self._securing = SingleFlight[Secure, None]()
-        self.whole_version = 0
+        self._vault = vault
 
     async def secure(self, wish: Secure) -> Progress:
-        """No missing pieces means that the version and its chain are fsynced on this machine."""
+        """No missing pieces means that the version and its chain are in the vault."""
         target = await self._depot.manifest(wish.attempt)
         keyframe = wish.keyframe
         if keyframe is None:
-            state = await self._read_log()  # which refuses a log that has gone backwards
+            state = await self._vault.read_log()
             keyframe = state.keyframes[-1] if state.keyframes and target.base else None
         if keyframe is not None:
             route = await find_route(self._depot, keyframe, target)
@@ -54,36 +56,37 @@ class Keeper:
             route = Route(None, (Step(target),))
         else:
             raise Missing("the log names no keyframe for this delta")
-        if missing := await self._missing(route):
-            fetching = self._securing.start(wish, lambda: self._obtain(missing))
-            await asyncio.wait([fetching], timeout=_SECURE_HOLD_S)
-            if fetching.done():
-                fetching.result()
-            missing = await self._missing(route)
+        if missing := await self._vault.missing(route.steps):
+            filling = self._securing.start(wish, lambda: self._vault.fill(missing))
+            await asyncio.wait([filling], timeout=_SECURE_HOLD_S)
+            if filling.done():
+                filling.result()
+            lacking = set(map(attempt_of, missing))
+            steps = [step for step in route.steps if step.manifest.attempt in lacking]
+            missing = await self._vault.missing(steps)
         if not missing:
-            await self._sync(route)
+            await self._vault.sync(route.steps)
         return Progress(len(missing))
 
-    async def collect(self, state: LogState) -> None:
+    async def collect(self, vault: Vault, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
         await self._stores.witness_log(self._settings.publish_timeout_s)
-        await self._depot.collect(state)
+        await vault.collect(state)
 
-    async def repair(self, state: LogState) -> None:
-        """Fetches what this store lacks: first what the head needs, then the older chain."""
+    async def repair(self, vault: Vault, state: LogState) -> None:
+        """Supplies what it lacks: first what the head needs, then the older chain."""
         if state.head is None:
             return
         head = await named_manifest(self._depot, state.head)
         route = await find_route(self._depot, state.keyframes[-1], head)
-        if missing := await self._missing(route):
-            self.whole_version = 0
-            await self._obtain(missing)
-        await self._sync(route)
-        self.whole_version = head.version
+        if missing := await vault.missing(route.steps):
+            vault.whole_version = 0
+            await vault.fill(missing)
+        await vault.sync(route.steps)
+        vault.whole_version = head.version
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
-            await self._obtain(
-                await self._missing(await find_route(self._depot, state.keyframes[0], head))
-            )
+            older = await find_route(self._depot, state.keyframes[0], head)
+            await vault.fill(await vault.missing([s for s in older.steps if s not in route.steps]))
 
     async def fold(self, state: LogState) -> None:
         every = self._settings.keyframe_every
@@ -103,33 +106,22 @@ class Keeper:
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
             logger.info("folded a keyframe", extra={"version": keyframe.version})
 
-    async def inventory(self, seen: LogState) -> Inventory:
-        attempts = await in_thread(None, self._archive.attempts)
-        inventory = Inventory(seen, attempts, [], [])
-        for attempt in attempts:
-            with contextlib.suppress(WeightRelayError):
-                await in_thread(None, self._list, attempt, inventory)
-        return inventory
+    async def take_stock(self, vault: Vault, inventory: Inventory) -> None:
+        """Adds what it holds. One that doesn't answer must not pass for one that holds less."""
 
-    def _list(self, attempt: Attempt, inventory: Inventory) -> None:
-        manifest = open_manifest(self._keys, attempt, self._archive.read(attempt))
-        if not self._archive.missing(Step(manifest)):
+        async def add(attempt: Attempt) -> None:
+            with contextlib.suppress(Missing, Corrupt):
+                await in_thread(vault.pool, self._list, vault.archive, attempt, inventory)
+
+        attempts = await in_thread(vault.pool, vault.archive.attempts)
+        inventory.attempts.extend(attempts)
+        await each(attempts, add, width=vault.width)
+
+    def _list(self, archive: Archive, attempt: Attempt, inventory: Inventory) -> None:
+        manifest = open_manifest(self._keys, attempt, archive.read(attempt))
+        if not archive.missing(Step(manifest)):
             inventory.whole.append(attempt)
         step = Step(manifest, folded=manifest.base is not None)
-        if not self._archive.missing(step):
-            size_bytes = self._archive.size_bytes(step)
+        if not archive.missing(step):
+            size_bytes = archive.size_bytes(step)
             inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.folded))
-
-    async def _missing(self, route: Route) -> list[Item]:
-        def look() -> list[Item]:
-            attempts = [step.manifest.attempt for step in route.steps]
-            manifests = [attempt for attempt in attempts if not self._archive.holds(attempt)]
-            return [*manifests, *(n for step in route.steps for n in self._archive.missing(step))]
-
-        return await in_thread(None, look)
-
-    async def _sync(self, route: Route) -> None:
-        await in_thread(None, self._archive.sync, [step.manifest.attempt for step in route.steps])
-
-    async def _obtain(self, items: list[Item]) -> None:
-        await each(items, self._depot.obtain, width=_REPAIR_WIDTH)

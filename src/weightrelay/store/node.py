@@ -1,17 +1,19 @@
 """A store's routes and loops.
 
-It vouches for a version only while its own disk holds the whole chain back to a keyframe, so one
+It vouches for a version only while its vault holds the whole chain back to a keyframe, so one
 that comes back old or empty has to catch up before it counts.
 """
 
 from collections.abc import Awaitable, Callable
+from typing import NoReturn
 
 from aiohttp import web
+from msgspec.structs import replace
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, PieceName
+from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import Corrupt, NoSpace
-from weightrelay.io.archive import Archive
+from weightrelay.io.archive import DiskArchive
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
 from weightrelay.io.etcd import Log
@@ -38,8 +40,10 @@ from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.store.drafts import Drafts
 from weightrelay.store.keeper import Keeper
 from weightrelay.store.reader import Reader
+from weightrelay.store.vault import BucketVault, Shelf, Vault
 
 _LOOK_AGAIN_S = 5.0
+_BUCKET_PAUSES = 3  # Each look at a bucket is paid for, so it rests this many of a scrub's pauses.
 _NEWS_HOLD_S = 20.0
 # The trainer may fill only this share of the disk limit. The rest is for the fold that frees it.
 _TRAINER_SHARE = 0.7
@@ -57,15 +61,17 @@ class Store:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._keys = client.keys
         self._log = Log(cluster, client, first=cluster.stores.index(node))
-        self._witness = Witness(cluster.cluster, folder)
+        self._witness = Witness(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
         self._reader = Reader(
             cluster.settings, self._log, self._witness, Stores(cluster, client), self._tethers
         )
+        peers = Peers(Sources(client, lambda now: addresses_of(now.stores, but=node)))
+        shelf = Shelf(cluster, peers) if cluster.bucket else None
         self._depot = Depot(
-            Archive(folder, cluster.settings.disk_limit_bytes, durable=True),
+            DiskArchive(folder, cluster.settings.disk_limit_bytes, durable=True),
             client.keys,
-            Peers(Sources(client, lambda now: addresses_of(now.stores, but=node))),
+            shelf or peers,
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than folding.
             may_fold=lambda state, version: version > state.keyframes[-1].version,
@@ -74,16 +80,32 @@ class Store:
         self._drafts = Drafts(self._witness)
         self._errands = Errands()
         self._writing = Budget(_WRITING_BYTES)
-        self._keeper = Keeper(cluster, client, self._depot, self._log, self._reader.read)
+        read_log = self._reader.read
+        self._disk = Vault(self._depot, read_log)
+        self._bucket = shelf and BucketVault(
+            self._depot, read_log, shelf, self._witness, client, node.address
+        )
+        vault = self._bucket or self._disk
+        self._keeper = Keeper(cluster, client, self._depot, self._log, read_log, vault)
 
     async def run(self) -> None:
+        disk, keeper = self._disk, self._keeper
         await together(
             forever("read the log", self._reader.poll),
             self._tethers.keep(),
-            forever("collect garbage", lambda: self._on_change(self._keeper.collect)),
-            forever("repair", lambda: self._on_change(self._keeper.repair)),
-            forever("fold a keyframe", lambda: self._on_change(self._keeper.fold)),
+            self._on_change("collect garbage", disk, keeper.collect),
+            self._on_change("repair", disk, keeper.repair),
+            self._on_change("fold a keyframe", disk, lambda _, state: keeper.fold(state)),
             forever("scrub", self._scrub),
+            *([self._tend(self._bucket)] if self._bucket else []),
+        )
+
+    async def _tend(self, bucket: BucketVault) -> None:
+        rest_s = _BUCKET_PAUSES * self._settings.scrub_pause_s
+        await together(
+            self._on_change("collect the bucket's garbage", bucket, self._keeper.collect, rest_s),
+            self._on_change("repair the bucket", bucket, self._keeper.repair, rest_s),
+            forever("scrub the bucket", lambda: bucket.scrub(rest_s)),
         )
 
     async def drain(self) -> None:
@@ -94,18 +116,29 @@ class Store:
         await self._witness.scrub()
         await self._depot.scrub(self._settings.scrub_pause_s)
 
-    async def _on_change(self, work: Callable[[LogState], Awaitable[None]]) -> None:
+    async def _on_change(
+        self,
+        what: str,
+        vault: Vault,
+        work: Callable[[Vault, LogState], Awaitable[None]],
+        rest_s: float = _LOOK_AGAIN_S,
+    ) -> NoReturn:
         """Works from a fresh read, then rests until the log changes or it is time to look again."""
-        state = await self._reader.read()
-        await work(state)
-        await self._witness.changes.until(lambda: self._witness.seen.is_after(state), _LOOK_AGAIN_S)
+
+        async def once() -> None:
+            state = await vault.read_log()
+            await work(vault, state)
+            await self._witness.changes.until(lambda: self._witness.seen.is_after(state), rest_s)
+
+        await forever(what, once)
 
     def status(self, ready: bool) -> dict[str, object]:
         return {
             "state": "up" if ready else "unready",
             "head": self._witness.seen.version,
-            "version": self._keeper.whole_version,
+            "version": self._disk.whole_version,
             "disk_bytes": self._depot.archive.used_bytes,
+            **(self._bucket.status() if self._bucket else {}),
         }
 
     async def check_ready(self) -> None:
@@ -122,6 +155,7 @@ class Store:
                 web.get("/draft/{mark}", self._drafts.get),
             ],
             (Role.TRAINER, Role.STORE): [web.post("/secure", errand(self._secure))],
+            (Role.STORE,): self._bucket.routes() if self._bucket else [],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.put("/draft", self._drafts.put),
@@ -158,7 +192,13 @@ class Store:
         return await self._depot.get_item(request)
 
     async def _inventory(self, _: web.Request) -> web.Response:
-        return web.Response(body=messages.encode(await self._keeper.inventory(self._witness.seen)))
+        inventory = messages.Inventory(self._witness.seen, [], [], [])
+        await self._keeper.take_stock(self._disk, inventory)
+        if self._bucket:
+            await self._keeper.take_stock(self._bucket, inventory)
+            seen = inventory.seen.or_later(await self._bucket.read_mark())
+            inventory = replace(inventory, seen=seen)
+        return web.Response(body=messages.encode(inventory))
 
     async def _put_piece(self, request: web.Request) -> web.Response:
         name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
@@ -171,17 +211,22 @@ class Store:
         try:
             await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
         except NoSpace:  # What a trainer left when it died may not have been collected yet.
-            await self._keeper.collect(await self._reader.read())
+            await self._keeper.collect(self._disk, await self._reader.read())
             await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
-        self._drafts.note(name, len(data))
+        self._note(name, len(data))
 
     async def _put_manifest(self, request: web.Request) -> web.Response:
         attempt = Attempt.parse(request.match_info["attempt"])
         data = await read_body(request, MAX_MANIFEST_BYTES)
         await in_thread(None, open_manifest, self._keys, attempt, data)
         await in_thread(None, self._depot.archive.put, attempt, data)
-        self._drafts.note(attempt, 0)
+        self._note(attempt, 0)
         return web.Response()
+
+    def _note(self, item: Item, size_bytes: int) -> None:
+        self._drafts.note(item, size_bytes)
+        if self._bucket:
+            self._bucket.note(item)
 
     async def _secure(self, request: web.Request) -> web.Response:
         wish = messages.decode(await request.read(), messages.Secure)

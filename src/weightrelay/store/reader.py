@@ -75,8 +75,9 @@ class Reader:
         return accept(await self._tethers.read(broken_at_s, 2 * _SECOND_TIMEOUT_S))
 
     async def _read(self) -> LogState:
-        accept, asked_at_s = self._witness.expect(), now_s()
         try:
+            await self._witness.until_informed()
+            accept, asked_at_s = self._witness.expect(), now_s()
             state = accept(await self._log.read())
         except WeightRelayError as error:
             self._trouble = str(error)

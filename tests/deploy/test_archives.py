@@ -1,0 +1,219 @@
+"""One contract for every archive: a disk, and a bucket on a real S3 server."""
+
+import secrets
+import subprocess
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+from typing import NamedTuple
+
+import pytest
+from msgspec.structs import replace
+
+from tests.deploy.programs import program
+from tests.waiting import wait_until
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.config import Cluster, Settings
+from weightrelay.errors import Forbidden, Missing, Unavailable
+from weightrelay.io.archive import Archive, DiskArchive, key_of
+from weightrelay.io.bucket import Bucket, BucketArchive, Marks, try_bucket
+from weightrelay.local import s3
+from weightrelay.local.network import loopback_ip
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
+
+FIRST, TENTH = Attempt(1, 1, 7), Attempt(10, 1, 7)
+PIECE = PieceName(FIRST, 0)
+
+
+class Place(NamedTuple):
+    open: Callable[[], Archive]  # as a node that has just started would
+    plant: Callable[[str, bytes], object]  # writes behind the archive's back
+
+
+def sealed(size_bytes: int = 1000) -> bytes:
+    return envelope.seal([secrets.token_bytes(size_bytes)])
+
+
+@contextmanager
+def running(server: s3.Server, folder: Path) -> Iterator[None]:
+    with (folder / "log").open("wb") as log:
+        process = subprocess.Popen(server.command(folder), stderr=log, env=s3.CREDENTIALS)
+    try:
+        wait_until(server.has_bucket, "the S3 server")
+        yield
+    finally:
+        process.kill()
+        process.wait()
+        server.remove_sockets()
+
+
+@pytest.fixture(scope="module")
+def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[s3.Server]:
+    program("weed")
+    name = secrets.token_hex(8)
+    server = s3.Server.plan(name, loopback_ip(name))
+    with running(server, tmp_path_factory.mktemp("s3")):
+        yield server
+
+
+@pytest.fixture
+def cluster(server: s3.Server, monkeypatch: pytest.MonkeyPatch) -> Cluster:
+    for variable, value in s3.CREDENTIALS.items():
+        monkeypatch.setenv(variable, value)
+    return Cluster(cluster=secrets.token_hex(4), etcd=[], stores=[], bucket=server.bucket)
+
+
+@pytest.fixture(params=["disk", "bucket"])
+def place(request: pytest.FixtureRequest, tmp_path: Path) -> Place:
+    if request.param == "bucket":
+        bucket = Bucket(request.getfixturevalue("cluster"))
+        return Place(
+            lambda: BucketArchive(bucket), lambda key, data: bucket.put(f"attempts/{key}", data)
+        )
+
+    def plant(key: str, data: bytes) -> None:
+        (path := tmp_path / "attempts" / key).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
+
+    return Place(lambda: DiskArchive(tmp_path, 1 << 30, durable=True), plant)
+
+
+def test_an_empty_one_holds_nothing(place: Place) -> None:
+    archive = place.open()
+    assert (archive.attempts(), archive.items(FIRST), archive.holds(PIECE)) == ([], [], False)
+    for ask in (archive.read, archive.length):
+        with pytest.raises(Missing):
+            ask(PIECE)
+    archive.remove(FIRST)
+
+
+@pytest.mark.parametrize("item", [FIRST, PIECE, PieceName(FIRST, 0, folded=True)], ids=str)
+def test_what_is_put_is_there_at_once_and_after_a_restart(place: Place, item: Item) -> None:
+    archive, data = place.open(), sealed(9 << 20)
+    assert not archive.holds(item)
+    archive.put(item, bytearray(data))
+    for each in (archive, place.open()):
+        assert (each.attempts(), each.items(FIRST), each.holds(item)) == ([FIRST], [item], True)
+        assert each.length(item) == len(data)
+        assert each.read(item) == data
+
+
+def test_it_says_what_a_version_lacks(place: Place) -> None:
+    layout = Layout([Tensor("w", DTYPES["U8"], (3 * CHUNK_BYTES,))])
+    pieces = [PieceInfo(1, 1096, bytes(32))] * 3
+    step = Step(Manifest.make(FIRST, None, layout, bytes(96), pieces, {}, envelope.unsigned))
+    archive, names = place.open(), step.pieces()
+    archive.put(names[1], sealed())
+    archive.put(PieceName(FIRST, 0, folded=True), sealed())
+    assert archive.lacks(step) == [FIRST, names[0], names[2]]
+    assert archive.missing(step) == [names[0], names[2]]
+    for item in archive.lacks(step):
+        archive.put(item, sealed())
+    assert (archive.lacks(step), archive.size_bytes(step)) == ([], 3 * 1096)
+
+
+def test_more_pieces_than_fit_a_page_are_listed_and_removed(place: Place) -> None:
+    archive, names = place.open(), {PieceName(FIRST, index) for index in range(1100)}
+    with ThreadPoolExecutor(8) as pool:
+        list(pool.map(lambda name: place.plant(key_of(name), b"x"), names))
+    assert set(archive.items(FIRST)) == names
+    archive.remove(FIRST)
+    assert (archive.attempts(), archive.items(FIRST)) == ([], [])
+
+
+def test_removing_an_attempt_touches_nothing_else(place: Place) -> None:
+    archive, alike = place.open(), Attempt(1, 1, 8)
+    for item in (TENTH, alike, FIRST, PIECE):
+        archive.put(item, sealed())
+    place.plant("notes/p0", b"not ours")
+    place.plant(f"{TENTH}/notes", b"not ours")
+    archive.remove(FIRST)
+    assert (archive.attempts(), archive.items(TENTH)) == ([alike, TENTH], [TENTH])
+    archive.put(PIECE, sealed())  # It came late, and must be seen to be collected.
+    assert archive.attempts() == [FIRST, alike, TENTH]
+
+
+@pytest.mark.parametrize(
+    "spoil",
+    [lambda data: b"?" + data[1:-1] + b"!?", lambda data: data[:-1], lambda _: b""],
+    ids=["changed", "cut short", "emptied"],
+)
+def test_damage_is_never_returned_and_is_put_right(
+    place: Place, spoil: Callable[[bytes], bytes]
+) -> None:
+    archive, data = place.open(), sealed()
+    place.plant(key_of(PIECE), spoil(data))
+    with pytest.raises(Missing, match="damaged"):
+        archive.read(PIECE)
+    assert (archive.holds(PIECE), archive.items(FIRST)) == (False, [])
+    archive.put(PIECE, data)
+    assert (archive.holds(PIECE), archive.read(PIECE)) == (True, data)
+
+
+def test_what_is_discarded_is_not_held(place: Place) -> None:
+    archive = place.open()
+    archive.put(PIECE, sealed())
+    archive.discard(PIECE)
+    assert (archive.holds(PIECE), archive.items(FIRST)) == (False, [])
+
+
+def test_a_reader_gets_one_writers_bytes_whole(place: Place) -> None:
+    archive, rivals = place.open(), [sealed(5 << 20) for _ in range(4)]
+
+    def put_and_read(data: bytes) -> bool:
+        archive.put(PIECE, data)
+        return archive.read(PIECE) in rivals
+
+    with ThreadPoolExecutor(4) as pool:
+        assert all(pool.map(put_and_read, rivals * 2))
+
+
+# What only a shared place needs.
+
+
+def test_a_bad_read_deletes_nothing_from_a_bucket(cluster: Cluster) -> None:
+    archive, data = BucketArchive(Bucket(cluster)), sealed()
+    archive.put(PIECE, data)
+    archive.discard(PIECE)
+    assert archive.read(PIECE) == data
+    assert archive.holds(PIECE)
+
+
+def test_clusters_that_share_a_bucket_see_only_their_own(cluster: Cluster) -> None:
+    ours = BucketArchive(Bucket(cluster))
+    theirs = BucketArchive(Bucket(replace(cluster, cluster=f"{cluster.cluster}-2")))
+    theirs.put(PIECE, sealed())
+    assert ours.attempts() == []
+    ours.remove(FIRST)
+    assert theirs.holds(PIECE)
+
+
+def test_the_newest_intact_mark_counts_whatever_came_last(cluster: Cluster) -> None:
+    marks = Marks(bucket := Bucket(cluster))
+    assert marks.newest() is None
+    for revision in range(12, 0, -1):
+        marks.add(LogState("c", 0, revision))
+    marks.prune()
+    assert marks.newest() == LogState("c", 0, 12)
+    marks.add(LogState("c", 1, 2))
+    assert marks.newest() == LogState("c", 1, 2)
+    bucket.put(f"seen/{max(bucket.sizes_in('seen'))}", b"rot")
+    assert marks.newest() == LogState("c", 0, 12)
+
+
+def test_a_trial_tells_a_good_bucket_from_wrong_keys_and_a_dead_server(
+    cluster: Cluster, server: s3.Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    try_bucket(cluster)
+    dead = replace(cluster, bucket=s3.Server(server.ip, 9).bucket, settings=Settings())
+    with pytest.raises(Unavailable, match=r"^the bucket s3://\S+ fails: .{1,80}$"):
+        BucketArchive(Bucket(dead)).holds(PIECE)
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
+    with pytest.raises(Forbidden, match="SignatureDoesNotMatch"):
+        try_bucket(cluster)

@@ -1,0 +1,165 @@
+"""A running cluster whose versions are kept in a bucket, on a real S3 server."""
+
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+import weightrelay
+from tests.cluster.kit import Trainer, cli, metric, rollout
+from tests.deploy.programs import program
+from tests.waiting import wait_until
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.config import Settings
+from weightrelay.errors import BadLog
+from weightrelay.io.archive import key_of
+from weightrelay.io.bucket import Bucket, BucketArchive, Marks
+from weightrelay.local import s3
+from weightrelay.local.launcher import LocalCluster
+
+STORES = ("store-1", "store-2", "store-3")
+MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
+WORKER = "us-worker-1"
+SETTINGS = Settings(cutoff_s=2.0, publish_timeout_s=9.0, keyframe_every=4, scrub_pause_s=0.3)
+
+
+class Lab:
+    def __init__(self, local: LocalCluster) -> None:
+        self.local = local
+        self.trainer = Trainer(local)
+        self.bucket = Bucket(local.cluster)
+
+    def versions(self) -> list[int]:
+        return [attempt.version for attempt in BucketArchive(self.bucket).attempts()]
+
+    def key(self, version: int, index: int) -> str:
+        attempts = BucketArchive(self.bucket).attempts()
+        [attempt] = (each for each in attempts if each.version == version)
+        return f"attempts/{key_of(PieceName(attempt, index))}"
+
+    def lose(self, *names: str) -> None:
+        for name in names:
+            self.local.wipe(name)
+
+    def start(self, *names: str) -> None:
+        for name in names:
+            self.local.start(name, wait=False)
+        wait_until(lambda: all(self.local.probe(name).listens() for name in names))
+
+    def wait_for_stores(self, key: str, words: object) -> None:
+        def agree() -> bool:
+            return all(str(words) in str(self.local.status(name)[key]) for name in STORES)
+
+        wait_until(agree, f"{key} to say {words}")
+
+    def assert_exported(self, version: weightrelay.Version) -> None:
+        path = self.local.dir / "exported.safetensors"
+        exported = cli("export", "--config", self.local.config_path, "--output", path)
+        assert exported.returncode == 0, exported.stderr
+        assert version.hash in cli("hash", path).stdout
+
+
+@pytest.fixture
+def lab(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
+    program("weed")
+    for variable, value in s3.CREDENTIALS.items():
+        monkeypatch.setenv(variable, value)
+    with LocalCluster(tmp_path, 1, 1, SETTINGS, relays=1, bucket="local") as local:
+        yield (lab := Lab(local))
+        lab.trainer.publisher.close()
+
+
+def test_each_item_is_uploaded_once_and_garbage_goes(lab: Lab) -> None:
+    lab.trainer.publish(3)
+    archive = BucketArchive(lab.bucket)
+    held = sum(archive.length(item) for each in archive.attempts() for item in archive.items(each))
+    uploaded = [metric(lab.local, name, "weightrelay_uploaded_bytes_total") for name in STORES]
+    assert held <= sum(uploaded) < 1.5 * held  # A store that is short of CPU may be stood in for.
+    assert all(uploaded)
+
+    while lab.versions()[0] == 1:
+        head = lab.trainer.publish()
+    archive.put(PieceName(Attempt(1, 1, 5), 0), envelope.seal([b"an upload that landed late"]))
+    wait_until(lambda: lab.versions()[0] > 1, "garbage to go")
+    lab.lose(*STORES)
+    lab.start(*STORES)
+    lab.wait_for_stores("version", head.number)
+    lab.assert_exported(head)
+
+
+def test_what_was_published_survives_every_disk_but_the_buckets(lab: Lab) -> None:
+    lab.local.kill("store-3")  # The others upload its share.
+    head = lab.trainer.publish(3)
+    lab.lose(*STORES, "us-relay-1", WORKER)
+    lab.start(*STORES, "us-relay-1", WORKER)
+    lab.trainer.assert_served(head.number)
+    lab.trainer.restart()
+    assert not lab.trainer.publish().keyframe
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
+    lab: Lab, is_rolled_back: bool
+) -> None:
+    local, backups = lab.local, MEMBERS if is_rolled_back else ()
+    lab.trainer.publish(2)
+    for name in backups:
+        local.pause(name)
+    for name in backups:
+        shutil.copytree(local.data_dir(name), local.dir / name)
+        local.resume(name)
+    head = lab.trainer.publish()
+    marks = Marks(lab.bucket)
+    wait_until(lambda: (mark := marks.newest()) and mark.version == head.number, "its mark")
+    lab.lose(*STORES, *MEMBERS)
+    for name in backups:
+        (local.dir / name).rename(local.data_dir(name))
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    with pytest.raises(BadLog):
+        weightrelay.Publisher(local.config_path)
+    assert lab.versions() == [1, 2, 3]
+    restored = cli("restore", "--config", local.config_path)
+    assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
+    lab.trainer.restart()
+    lab.trainer.assert_served(lab.trainer.publish().number)
+
+
+def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) -> None:
+    local = lab.local
+    for fail, heal in ((local.kill, local.start), (local.pause, local.resume)):
+        head = lab.trainer.publish()
+        fail("bucket")
+        with pytest.raises(weightrelay.Unavailable, match="the bucket s3://"):
+            lab.trainer.publish()
+        lab.wait_for_stores("bucket_trouble", "fails")
+        lab.trainer.assert_served(head.number)
+        assert rollout(local, WORKER).json["version"] == head.number
+        heal("bucket")
+        lab.wait_for_stores("bucket_trouble", None)
+    lab.trainer.assert_served(lab.trainer.publish().number)
+
+
+def test_what_the_bucket_spoils_is_mended_from_a_cache_or_by_a_keyframe(lab: Lab) -> None:
+    lab.trainer.publish(2)
+    lost, rotten = lab.key(1, 1), lab.key(2, 0)
+    good = {key: lab.bucket.get(key) for key in (lost, rotten)}
+    lab.bucket.delete([lost])
+    lab.bucket.put(rotten, good[rotten][::-1])
+    head = lab.trainer.publish()
+    assert not head.keyframe
+    assert lab.bucket.get(lost) == good[lost]  # or `publish` would not have returned
+    wait_until(lambda: lab.bucket.get(rotten) == good[rotten], "the scrub")
+
+    lab.lose(*STORES)
+    lab.bucket.put(rotten, good[rotten][::-1])
+    lab.start(*STORES)
+    wait_until(lambda: all("damaged" in lab.local.log_path(n).read_text() for n in STORES))
+    wait_until(lambda: all(lab.local.probe(name).answers("/readyz") for name in STORES))
+    while not (head := lab.trainer.publish()).keyframe:
+        assert head.number < 10
+    lab.trainer.assert_served(head.number)
+    lab.assert_exported(head)
