@@ -24,7 +24,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.manifest import Manifest
 
-ROLES = {"trainer", "store", "relay", "worker", "operator"}
+ROLES = {"trainer", "store", "relay", "worker", "operator", "prometheus"}
 ETCD_IDENTITIES = {"trainer/etcd.pem", "store/etcd.pem", "etcd/tls.pem"}
 IDENTITIES = {f"{role}/tls.pem" for role in ROLES} | ETCD_IDENTITIES
 STRANGERS = {"nobody", "api key", "wrong api key", *(f"foreign {name}" for name in IDENTITIES)}

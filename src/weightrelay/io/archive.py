@@ -18,6 +18,7 @@ from blake3 import blake3
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Corrupt, Missing, NoSpace
+from weightrelay.io import metrics
 from weightrelay.io.tasks import logger
 from weightrelay.protocol.catchup import Step
 
@@ -95,6 +96,8 @@ class DiskArchive(Archive):
         self._lock = threading.Lock()
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self._root)
+        metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
+        metrics.DISK_LIMIT_BYTES.set(limit_bytes)
 
     def holds(self, item: Item) -> bool:
         return os.access(self._name(item), os.F_OK)
@@ -164,6 +167,7 @@ class DiskArchive(Archive):
 
     def discard(self, item: Item) -> None:
         version = (item if isinstance(item, Attempt) else item.attempt).version
+        metrics.DAMAGED_FILES.inc()
         logger.warning("dropping %s, which is damaged on disk", item, extra={"version": version})
         with self._lock, contextlib.suppress(FileNotFoundError):
             size_bytes = self._path(item).stat().st_size

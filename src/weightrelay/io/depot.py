@@ -24,6 +24,7 @@ from weightrelay.codec.piece import (
     encode_piece,
 )
 from weightrelay.errors import Corrupt, Missing, NoSpace
+from weightrelay.io import metrics
 from weightrelay.io.archive import Archive, DiskArchive
 from weightrelay.io.client import Sources
 from weightrelay.io.keyring import Keyring
@@ -38,7 +39,6 @@ from weightrelay.io.rebuild import (
 from weightrelay.io.recent import Recent
 from weightrelay.io.remote import (
     ITEM_PATHS,
-    SENT_BYTES,
     get_item,
     item_of,
     open_manifest,
@@ -335,14 +335,14 @@ class Depot:
         with contextlib.closing(self.archive.blocks(item)) as blocks:
             block = await in_thread(None, next, blocks)
             if len(block) == left_bytes:
-                SENT_BYTES.inc(len(block))
+                metrics.SENT_BYTES.inc(len(block))
                 return web.Response(body=block)
             response = web.StreamResponse(headers={"Content-Length": str(left_bytes)})
             await response.prepare(request)
             with contextlib.suppress(Missing, OSError):
                 while block:
                     await response.write(block)
-                    SENT_BYTES.inc(len(block))
+                    metrics.SENT_BYTES.inc(len(block))
                     left_bytes -= len(block)
                     block = await in_thread(None, next, blocks, b"")
         if left_bytes:  # Once begun, a reply can only be cut short.

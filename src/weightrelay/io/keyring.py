@@ -28,6 +28,7 @@ class Role(StrEnum):
     RELAY = "relay"
     WORKER = "worker"
     OPERATOR = "operator"  # may look, export, and run the monitor
+    PROMETHEUS = "prometheus"  # may only look
     ETCD = "etcd"
 
     @property

@@ -6,7 +6,6 @@ from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
-from prometheus_client import Counter
 
 from weightrelay.codec.chunk import decode_chunk
 from weightrelay.codec.piece import (
@@ -19,6 +18,7 @@ from weightrelay.codec.piece import (
     decode_piece,
 )
 from weightrelay.errors import Corrupt
+from weightrelay.io import metrics
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.tasks import SingleFlight, in_thread
@@ -28,8 +28,6 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 
 T = TypeVar("T")
-
-SENT_BYTES = Counter("weightrelay_sent_bytes", "Bytes of pieces and manifests served.")
 
 _RECENT_BYTES = 128 << 20
 
@@ -111,7 +109,7 @@ def limit_of(item: Item) -> int:
 
 async def send_bytes(request: web.Request, data: bytes | bytearray) -> web.StreamResponse:
     """TLS encrypts all that it is given at once, so much is given a block at a time."""
-    SENT_BYTES.inc(len(data))
+    metrics.SENT_BYTES.inc(len(data))
     if len(data) <= _BLOCK_BYTES:
         return web.Response(body=data)
     response = web.StreamResponse(headers={"Content-Length": str(len(data))})

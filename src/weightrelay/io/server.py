@@ -26,6 +26,7 @@ from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node, is_loopback, split_address
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Unavailable, WeightRelayError
+from weightrelay.io import metrics
 from weightrelay.io.client import STATUS_OF, Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.logs import FORMAT, start_logging
@@ -35,12 +36,9 @@ from weightrelay.io.transport import listening
 
 N = TypeVar("N", bound=Node)
 
-REQUESTS = prometheus_client.Counter(
-    "weightrelay_requests", "Requests from callers with a certificate.", ["caller"]
-)
-
 _SMALL_BODY_BYTES = 1 << 20
 _M_ARENA_MAX = -8
+_METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _BAD_HTTP = (HttpProcessingError, web.RequestPayloadError)
 
 
@@ -70,6 +68,7 @@ class Daemon(Service, Drains, Protocol):
 def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     """Runs `main` until it fails. Each signal to stop cancels it: see `io.stopping`."""
     start_logging(name)
+    prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
     logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
     _share_one_heap()
@@ -135,7 +134,8 @@ async def serving(
             f"won't listen on {address} without TLS: make keys with `weightrelay init`,"
             " or set allow_plaintext = true under [security]"
         )
-    FORMAT.version = lambda: service.status(ready=True).get("version")
+    if keys.role is not Role.TRAINER:
+        FORMAT.version = lambda: service.status(ready=True).get("version")
     runner = web.AppRunner(
         make_app(node, keys, service),
         access_log=None,
@@ -165,29 +165,34 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
         return await healthz(request)
 
     async def status(_: web.Request) -> web.Response:
-        reason = None
-        try:
-            await service.check_ready()
-        except WeightRelayError as error:
-            reason = str(error)
+        reason = await _why_unready(service)
         details = service.status(ready=reason is None)
         return web.json_response({"name": node.name, "reason": reason, **details})
 
-    async def metrics(_: web.Request) -> web.Response:
-        headers = {"Content-Type": prometheus_client.CONTENT_TYPE_LATEST}
-        return web.Response(body=prometheus_client.generate_latest(), headers=headers)
+    async def scrape(_: web.Request) -> web.Response:
+        metrics.READY.set(await _why_unready(service) is None)
+        text = prometheus_client.generate_latest(metrics.REGISTRIES[keys.role])
+        return web.Response(body=text, headers={"Content-Type": _METRICS_TYPE})
 
     app = web.Application(middlewares=[_errors_as_statuses], client_max_size=_SMALL_BODY_BYTES)
     app.on_response_prepare.append(_drop_idle_headers)
     common: Routes = {
         (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
-        WATCHERS: [web.get("/status", status), web.get("/metrics", metrics)],
+        WATCHERS: [web.get("/status", status), web.get("/metrics", scrape)],
     }
     for callers, routes in [*common.items(), *service.routes().items()]:
         for route in routes:
             handler = _guarded(keys, callers, cast(Handler, route.handler))
             app.router.add_route(route.method, route.path, handler)
     return app
+
+
+async def _why_unready(service: Service) -> str | None:
+    try:
+        await service.check_ready()
+    except WeightRelayError as error:
+        return str(error)
+    return None
 
 
 async def _drop_idle_headers(request: web.Request, response: web.StreamResponse) -> None:
@@ -204,7 +209,7 @@ def _guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handl
         role = keys.role_of(request.get_extra_info("peercert"))
         has_key = keys.knows_api_key(_api_key_of(request))
         if role:
-            REQUESTS.labels(role).inc()
+            metrics.REQUESTS.labels(role).inc()
         if role in callers or (has_key and API_KEY in callers):
             return await handler(request)
         if API_KEY in callers:

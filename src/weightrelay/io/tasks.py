@@ -11,6 +11,7 @@ from concurrent.futures import Executor, ThreadPoolExecutor
 from typing import Any, Generic, NoReturn, TypeVar
 
 from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
+from weightrelay.io import metrics
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -121,15 +122,17 @@ async def retry(work: Callable[[], Awaitable[T]], timeout_s: float) -> T:
 class Trouble:
     """Work that goes on failing is logged once for each kind of error, and then when it succeeds.
 
+    `what` is a few fixed words, since it is a metric's label too.
     A node that is out of reach for a moment, as in any restart, is not worth a line.
     """
 
     def __init__(self, what: str) -> None:
-        self._what = what.replace("%", "%%")
+        self._what = what
         self._began_s: float | None = None
         self._said: set[type[Exception]] = set()
 
     def note(self, error: Exception) -> None:
+        metrics.FAILURES.labels(self._what, type(error).__name__).inc()
         self._began_s = self._began_s or now_s()
         is_passing = isinstance(error, Unavailable) and now_s() - self._began_s < _MOMENT_S
         if not (is_passing or type(error) in self._said):

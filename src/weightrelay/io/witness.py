@@ -17,7 +17,7 @@ _MARK_WAIT_S = 2.0
 class Witness:
     def __init__(self, cluster_name: str, folder: Path, *, has_bucket: bool = False) -> None:
         self._path = folder / "seen"
-        self._trouble = Trouble(f"write {self._path}")
+        self._trouble = Trouble("save the log's state")
         self._saving = asyncio.Lock()
         self.changes = Changes()
         self.seen = self._load() or LogState(cluster_name)

@@ -5,18 +5,21 @@ A version spreads in seconds, so it surveys quickly, but only while a page is as
 
 import asyncio
 import math
+from collections.abc import Iterable
 
 import msgspec
 from aiohttp import web
+from prometheus_client import Metric
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Unavailable
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.metrics import REGISTRIES
 from weightrelay.io.server import WATCHERS, Routes, serving
 from weightrelay.io.survey import Surveyor
 from weightrelay.io.tasks import Changes, forever, now_s, together
-from weightrelay.monitor import page
+from weightrelay.monitor import metrics, page
 from weightrelay.protocol.fleet import Survey
 from weightrelay.protocol.history import Story
 
@@ -30,6 +33,7 @@ _VERSIONS_SHOWN = 60
 async def run_monitor(cluster: Cluster, address: str) -> None:
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         monitor = Monitor(cluster, Surveyor(cluster, client))
+        REGISTRIES[Role.OPERATOR].register(monitor)
         async with serving(cluster, Node(name="monitor", address=address), client.keys, monitor):
             await monitor.run()
 
@@ -56,7 +60,11 @@ class Monitor:
             raise Unavailable("the first survey is under way")
 
     def routes(self) -> Routes:
-        return {WATCHERS: [*page.routes(), web.get("/fleet", self._get_fleet)]}
+        targets = web.get("/targets/{role:store|relay|worker}", self._get_targets)
+        return {WATCHERS: [*page.routes(), web.get("/fleet", self._get_fleet), targets]}
+
+    def collect(self) -> Iterable[Metric]:
+        return metrics.gauges(self.found, self.history) if self.found else ()
 
     async def _survey(self) -> None:
         began_at_s = now_s()
@@ -88,3 +96,8 @@ class Monitor:
             "history": self.history,
         }
         return page.reply(msgspec.json.encode(view), "application/json")
+
+    async def _get_targets(self, request: web.Request) -> web.Response:
+        await self.check_ready()  # After an error, Prometheus keeps the list that it has.
+        assert self.found is not None
+        return web.json_response(metrics.targets(self.found, request.match_info["role"]))

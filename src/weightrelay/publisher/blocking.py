@@ -22,6 +22,7 @@ from weightrelay.publisher.files import SmallFiles, WithFiles
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.group import ALONE, LEADER, Group, Ranks
 from weightrelay.publisher.letters import Version
+from weightrelay.publisher.metrics import measured
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.tensors import Arrays, Files, Tensors
 
@@ -123,7 +124,7 @@ class Publisher:
     ) -> Future[Version]:
         if self._loop.is_closed():
             raise BadConfig("this publisher is closed: open another")
-        call = partial(self._group.call, next(self._calls))
+        start = partial(self._start_call, next(self._calls))
         recorded = {str(key): str(value) for key, value in (labels or {}).items()}
         if step is not None:
             recorded["step"] = str(step)
@@ -132,10 +133,8 @@ class Publisher:
             if files is not None and self._group.rank == LEADER:
                 tensors = WithFiles(tensors, files)
         except BadWeights as error:  # The other ranks are to hear of it too.
-            return self._start(partial(call, partial(_fail, error)))
-        future = self._start(
-            partial(call, partial(self._role.publish, tensors, recorded, keyframe))
-        )
+            return start(partial(_fail, error))
+        future = start(partial(self._role.publish, tensors, recorded, keyframe))
         future.add_done_callback(lambda _: tensors.released.set())
         try:
             tensors.released.wait()
@@ -157,6 +156,9 @@ class Publisher:
     async def _close(self) -> None:
         await self._resources.aclose()
         await cancel(asyncio.all_tasks() - {asyncio.current_task()})
+
+    def _start_call(self, number: int, work: Callable[[], Awaitable[Version]]) -> Future[Version]:
+        return self._start(partial(measured, partial(self._group.call, number, work)))
 
     def _start(self, work: Callable[[], Awaitable[T]]) -> Future[T]:
         async def alone() -> T:

@@ -12,6 +12,7 @@ from collections.abc import Awaitable, Callable
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Missing, Unavailable
+from weightrelay.io import metrics
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
 from weightrelay.io.rebuild import manifests_after, named_manifest
@@ -125,3 +126,5 @@ class Ahead:
         with contextlib.suppress(*(() if may_cross else (Missing, Unavailable))):
             await each(missing, lambda item: self._depot.obtain(item, upstream), width=width)
             self._fetched.add(key)
+            if may_cross and not step.folded:
+                metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))

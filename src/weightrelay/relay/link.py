@@ -17,19 +17,16 @@ import contextlib
 import math
 from collections.abc import Awaitable, Callable, Iterator
 
-from prometheus_client import Counter
-
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Missing, Unavailable, WeightRelayError
+from weightrelay.io import metrics
 from weightrelay.io.client import Client, Sources, rotated
 from weightrelay.io.remote import get_item
 from weightrelay.io.tasks import Budget, cancel, logger, now_s
 from weightrelay.protocol.patience import Debt, LinkRate, RightOfWay
 from weightrelay.protocol.window import RateLimit
 from weightrelay.relay.lane import Lane, Turn
-
-LINK_BYTES = Counter("weightrelay_link_bytes", "Bytes fetched over the region's link.", ["kind"])
 
 _SIBLING_BYTES = 48 << 20
 _SIBLING_REQUESTS = 16
@@ -198,7 +195,7 @@ class Link:
         folded = _is_folded(item)
 
         def count_and_take(data: bytearray) -> None:
-            LINK_BYTES.labels("keyframe" if folded else "version").inc(len(data))
+            metrics.LINK_BYTES.labels("keyframe" if folded else "version").inc(len(data))
             take(data)
 
         lane, is_early = self._lanes[folded], not self._is_due(item)

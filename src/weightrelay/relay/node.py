@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, find_node
 from weightrelay.errors import Declined, Missing
+from weightrelay.io import metrics
 from weightrelay.io.archive import DiskArchive
 from weightrelay.io.client import Client
 from weightrelay.io.depot import Depot
@@ -50,6 +51,7 @@ class Relay:
             draft_piece_bytes=self._drafts.typical_piece_bytes,
         )
         self._ahead = Ahead(cluster, node, client, self._heads, self._drafts, self._depot)
+        metrics.HEAD_VERSION.set_function(lambda: self._heads.state.version)
 
     async def run(self) -> None:
         await together(

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import Corrupt, NoSpace
+from weightrelay.io import metrics
 from weightrelay.io.archive import DiskArchive
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
@@ -87,6 +88,8 @@ class Store:
         )
         vault = self._bucket or self._disk
         self._keeper = Keeper(cluster, client, self._depot, self._log, read_log, vault)
+        metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
+        metrics.WHOLE_VERSION.set_function(lambda: vault.whole_version)
 
     async def run(self) -> None:
         disk, keeper = self._disk, self._keeper

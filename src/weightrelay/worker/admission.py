@@ -3,16 +3,13 @@
 import contextlib
 from collections.abc import Iterator
 
-from prometheus_client import Counter
-
 from weightrelay.errors import Stale
+from weightrelay.io import metrics
 from weightrelay.io.tasks import now_s
 from weightrelay.protocol.freshness import Verdict, judge
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.builder import Builder
 from weightrelay.worker.heads import Heads
-
-ROLLOUTS = Counter("weightrelay_rollouts", "Rollouts that asked to be admitted.", ["outcome"])
 
 _PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.
 
@@ -22,9 +19,9 @@ def counted() -> Iterator[None]:
     try:
         yield
     except Stale:
-        ROLLOUTS.labels("refused").inc()
+        metrics.ROLLOUTS.labels("refused").inc()
         raise
-    ROLLOUTS.labels("admitted").inc()
+    metrics.ROLLOUTS.labels("admitted").inc()
 
 
 class Admission:

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from weightrelay.config import Settings
 from weightrelay.errors import NoSpace
+from weightrelay.io import metrics
 from weightrelay.io.tasks import Changes, in_thread, now_s
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.header import encode_header
@@ -222,6 +223,7 @@ class Buffers:
     def _revoke(self, buffer: Buffer | None) -> None:
         for pin in [p for p in buffer.pins if p.unsound or not p.is_firm] if buffer else ():
             pin.buffer.pins.remove(pin)
+            metrics.CUT_ROLLOUTS.inc(not pin.is_firm)  # An engine counts its own.
             pin.revoked.set()
             pin.on_revoked()
         self.changes.announce()

@@ -16,6 +16,7 @@ from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, Item, Piece, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, Corrupt, NoSpace, WeightRelayError, WrongBase
+from weightrelay.io import metrics
 from weightrelay.io.rebuild import Rebuilder, Slot, find_route, make_chunks, named_manifest
 from weightrelay.io.tasks import core_count, each, first_of, in_thread, logger, now_s, together
 from weightrelay.io.witness import Witness
@@ -206,6 +207,8 @@ class Builder:
         mended = await self._rebuilder.fill(route, target, slots)
         # Mending can take long, and comes after the other chunks were hashed.
         standby.close(span, list(map(target.chunk_hash, span)), began_s if mended else now_s())
+        if mended:
+            metrics.BAD_CHUNKS.labels("build").inc(len(mended))
         # Their base may have rotted, and rollouts are reading it.
         if mended and (active := self._buffers.active):
             await self.scrubber.check(active, (slot.chunk.key for slot in mended))

@@ -1,8 +1,7 @@
 """A worker with an engine. It serves and reports the engine's version, not its buffers'."""
 
-from prometheus_client import Gauge
-
 from weightrelay.config import Cluster, RegionNode
+from weightrelay.io import metrics
 from weightrelay.io.client import Client
 from weightrelay.io.server import API_KEY, Routes
 from weightrelay.io.tasks import together
@@ -10,8 +9,6 @@ from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.gateway import Gateway
 from weightrelay.worker.loader import Loader
 from weightrelay.worker.node import Worker
-
-ENGINE_VERSION = Gauge("weightrelay_engine_version", "The version that the engine last loaded.")
 
 
 class EngineWorker(Worker):
@@ -29,7 +26,9 @@ class EngineWorker(Worker):
             self._engine, settings, drain_s, self.admission, self._heads, self._buffers
         )
         self._gateway = Gateway(self._engine, self._loader, settings)
-        ENGINE_VERSION.set_function(lambda: self._loader.version)
+        for metric in metrics.OF_ENGINE:
+            metrics.REGISTRIES["worker"].register(metric)
+        metrics.ACTIVE_VERSION.set_function(lambda: self._loader.version)
 
     async def run(self) -> None:
         try:

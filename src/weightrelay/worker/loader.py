@@ -11,20 +11,14 @@ import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-from prometheus_client import Counter, Histogram
-
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
+from weightrelay.io import metrics
 from weightrelay.io.tasks import first_of, logger, now_s
 from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.heads import Heads
-
-_BUCKETS_S = (0.01, 0.03, 0.1, 0.3, 1, 3, 10, 30, 100, 300)
-DRAINS = Histogram("weightrelay_engine_drain_seconds", "Before each load.", buckets=_BUCKETS_S)
-LOADS = Histogram("weightrelay_engine_load_seconds", "Loads that succeeded.", buckets=_BUCKETS_S)
-FAILURES = Counter("weightrelay_engine_failures", "Loads that failed, or were lost afterwards.")
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
@@ -206,7 +200,7 @@ class Loader:
         if held.is_rotten:
             return False
         self._load_s = now_s() - began_s
-        LOADS.observe(self._load_s)
+        metrics.ENGINE_LOADS.observe(self._load_s)
         if self.last and self._closed_at_s:
             self.swap_pause_s = now_s() - self._closed_at_s
         say = logger.info if self._trouble else logger.debug
@@ -228,7 +222,7 @@ class Loader:
         _cut(held)
         if not await self._changes.until(lambda: not held.turns, _STOP_S):
             logger.warning("the engine has not let go of %d requests", len(held.turns))
-        DRAINS.observe(now_s() - began_s)
+        metrics.ENGINE_DRAINS.observe(now_s() - began_s)
 
     async def _watch(self, load: Load) -> bool:
         """Ends once the engine has lost it."""
@@ -255,7 +249,7 @@ class Loader:
     def _fail(self, trouble: str) -> None:
         if trouble != self._trouble:
             logger.error("%s", trouble, extra={"version": self._held and self._held.load.version})
-        FAILURES.inc()
+        metrics.ENGINE_FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._changes.announce()
 
@@ -265,6 +259,7 @@ def _cut(held: _Held) -> None:
         turn.unsound = held.is_rotten
         if not turn.is_cut:
             turn.is_cut = True
+            metrics.CUT_ROLLOUTS.inc()
             turn.on_cut()
 
 

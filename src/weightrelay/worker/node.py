@@ -9,10 +9,10 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 from aiohttp import web
-from prometheus_client import Gauge
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import BadConfig
+from weightrelay.io import metrics
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.server import API_KEY, Routes, own_folder, serving
@@ -30,7 +30,6 @@ from weightrelay.worker.swarm import Swarm
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
 
-ACTIVE_VERSION = Gauge("weightrelay_active_version", "The version in the active buffer.")
 
 _LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut short
 
@@ -88,7 +87,8 @@ class Worker:
         self._builder = Builder(settings, self._swarm, self._heads, witness, self._buffers)
         self.admission = Admission(self._heads, self._buffers, self._builder)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
-        ACTIVE_VERSION.set_function(lambda: self._version)
+        metrics.HEAD_VERSION.set_function(lambda: self._heads.version)
+        metrics.ACTIVE_VERSION.set_function(lambda: self._version)
 
     @property
     def _version(self) -> int:

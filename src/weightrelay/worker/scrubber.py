@@ -7,6 +7,7 @@ import asyncio
 from collections.abc import Callable, Iterable
 
 from weightrelay.codec.piece import MAX_SPAN_BYTES
+from weightrelay.io import metrics
 from weightrelay.io.tasks import in_thread, logger, now_s
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import ChunkKey
@@ -68,5 +69,6 @@ class Scrubber:
             buffer.scrubbed_at_s = now_s()
 
     def _condemn(self, buffer: Buffer, chunk_index: int | None) -> None:
+        metrics.BAD_CHUNKS.labels("scrub").inc()
         self._buffers.condemn(buffer, chunk_index)
         self._on_rot()

@@ -1,0 +1,32 @@
+"""A library opens no port. These are in prometheus_client's default registry, so they appear beside
+the trainer's own metrics, or after `prometheus_client.start_http_server(PORT)`.
+
+Each rank of a sharded trainer counts the whole publish, so one is enough to scrape.
+"""
+
+from collections.abc import Awaitable, Callable
+
+from prometheus_client import Counter, Gauge, Histogram
+
+from weightrelay.io.metrics import SECONDS
+from weightrelay.io.tasks import now_s
+from weightrelay.publisher.letters import Version
+
+FAILURES = Counter("weightrelay_publish_failures", "Calls that raised.")
+TIMES = Histogram("weightrelay_publish_seconds", "Calls that succeeded.", buckets=SECONDS)
+BYTES = Counter("weightrelay_published_bytes", "Pieces and manifests committed.", ["kind"])
+DELTA_BYTES, KEYFRAME_BYTES = BYTES.labels("delta"), BYTES.labels("keyframe")
+VERSION = Gauge("weightrelay_published_version", "The last that this process committed.")
+CHANGED = Gauge("weightrelay_published_changed_ratio", "Of the weights, in the last delta.")
+
+
+async def measured(publish: Callable[[], Awaitable[Version]]) -> Version:
+    began_s = now_s()
+    with FAILURES.count_exceptions():
+        version = await publish()
+    TIMES.observe(now_s() - began_s)
+    (KEYFRAME_BYTES if version.keyframe else DELTA_BYTES).inc(version.size_bytes)
+    VERSION.set(version.number)
+    if version.changed is not None:
+        CHANGED.set(version.changed)
+    return version
