@@ -10,7 +10,8 @@ from weightrelay.errors import WeightRelayError
 
 VERBS = (
     *("up", "demo", "store", "relay", "worker", "monitor"),
-    *("publish", "export", "status", "rollback", "restore", "init", "rotate"),
+    *("publish", "export", "status", "log", "explain"),
+    *("rollback", "restore", "init", "rotate"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )
 

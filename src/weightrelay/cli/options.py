@@ -9,6 +9,7 @@ Config = Annotated[
     Path, typer.Option("--config", envvar="WEIGHTRELAY_CONFIG", help="The cluster's cluster.toml.")
 ]
 Name = Annotated[str, typer.Option("--name", help="This node's name in the configuration.")]
+AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 DataRoot = Annotated[
     Path | None,
     typer.Option(help="Holds a folder for each node.", show_default="data, beside the file"),

@@ -1,36 +1,170 @@
+"""`weightrelay status`"""
+
 import asyncio
+import contextlib
+import re
+import textwrap
+from collections import defaultdict
+from collections.abc import Iterator
 from typing import Annotated
 
-import msgspec
 import typer
-from rich.console import Console
+from rich.console import Group, RenderableType
+from rich.live import Live
 from rich.table import Table
+from rich.text import Text
 
-from weightrelay.cli.options import Config
-from weightrelay.config import load_cluster
-from weightrelay.errors import Unavailable
-from weightrelay.io.survey import survey
-from weightrelay.protocol.fleet import Survey
+from weightrelay.cli.options import AsJson, Config
+from weightrelay.cli.tables import UNKNOWN, console, seconds, show, show_json, size, table
+from weightrelay.config import Cluster, load_cluster
+from weightrelay.io.survey import survey, surveying
+from weightrelay.protocol.fleet import NodeReport, RegionReport, Survey, WorkerReport
+
+_WATCH_S = 1.0
+_MOST_GROUPS = 6
+_SLOWEST = 3
+_SLOW_S = 2.0  # Reports are a second or so old.
+_REASON_CHARACTERS = 100
+_WORST_FIRST = ("stale", "unreachable", "serving", "starting", "unknown", "draining", "stopped")
 
 
 def run(
     config: Config,
-    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
+    as_json: AsJson = False,
+    watch: Annotated[bool, typer.Option("--watch", help="Look again every second.")] = False,
+    every: Annotated[bool, typer.Option("--all", help="List every node.")] = False,
 ) -> None:
-    """Show the head, and the version and state of every node."""
-    found = asyncio.run(survey(load_cluster(config)))
+    """Show how the fleet stands. Exits with 1 if a promise is at risk."""
+    cluster = load_cluster(config)
+    if watch:
+        with contextlib.suppress(KeyboardInterrupt):
+            asyncio.run(_watch(cluster, as_json, every))
+        return
+    found = asyncio.run(survey(cluster))
     if as_json:
-        print(msgspec.json.format(msgspec.json.encode(found)).decode())
+        show_json(found)
     else:
-        _show(found)
-    if found.log_error:
-        raise Unavailable(found.log_error)
+        show(screen(found, every))
+    raise typer.Exit(1 if found.risks else 0)
 
 
-def _show(found: Survey) -> None:
-    if found.head:
-        print(f"head: version {found.head.version} {found.head.hash or '(nothing published)'}")
-    table = Table("node", "region", "version", "state", "reason", box=None, pad_edge=False)
-    for node in [*found.stores, *found.relays, *found.workers]:
-        table.add_row(node.name, node.region, str(node.version), node.state, node.reason)
-    Console(markup=False).print(table)
+async def _watch(cluster: Cluster, as_json: bool, every: bool) -> None:
+    """Redraws a terminal. Anything else is given one survey after another, JSON one a line."""
+    live = Live(console=console(), auto_refresh=False)
+    redraws = live.console.is_terminal and not as_json
+    async with surveying(cluster) as surveyor:
+        with live if redraws else contextlib.nullcontext():
+            while True:
+                found = await surveyor.survey()
+                if redraws:
+                    live.update(screen(found, every), refresh=True)
+                elif as_json:
+                    show_json(found, indent=-1)
+                else:
+                    show(screen(found, every), "")
+                await asyncio.sleep(_WATCH_S)
+
+
+def screen(found: Survey, every: bool = False) -> Group:
+    parts = [_verdict(found), _summary(found), _regions(found), _nodes(found, every)]
+    parts += [] if every else [_slowest(found)]
+    shown = [part for part in parts if not isinstance(part, Table) or part.row_count]
+    return Group(*[each for part in shown for each in ("", part)][1:])
+
+
+def _verdict(found: Survey) -> RenderableType:
+    if not found.risks:
+        return Text("OK: no promise is at risk", "bold green")
+    rows = Table.grid(padding=(0, 2))
+    for risk in found.risks:
+        rows.add_row(Text("AT RISK", "bold red"), risk.promise, risk.detail)
+    return rows
+
+
+def _summary(found: Survey) -> Table:
+    rows = Table.grid(padding=(0, 2))
+    rows.add_row("head", _head(found))
+    if found.head and found.head.version:
+        kept = f"versions {found.floor} to {found.head.version}"
+        rows.add_row("copies", f"{kept} are each on {found.copies} machines")
+    groups = ("etcd", found.etcd), ("stores", found.stores), ("relays", found.relays)
+    counts = (f"{kind} {sum(n.state == 'up' for n in its)}/{len(its)}" for kind, its in groups)
+    rows.add_row("up", ", ".join(counts))
+    return rows
+
+
+def _head(found: Survey) -> str:
+    if found.head is None:
+        return "unknown: no store answers"
+    if found.head.hash is None:
+        return "nothing is published"
+    age = "" if found.head_age_s is None else f", committed {seconds(found.head_age_s)} ago"
+    doubt = ", as the stores last saw it" if found.log_error else ""
+    return f"version {found.head.version} ({found.head.hash[:12]}){age}{doubt}"
+
+
+def _regions(found: Survey) -> Table:
+    rows = table("region", ">workers", ">serving", ">at head", "lag", ">link", ">head's cost")
+    for region in found.regions:
+        counts = map(str, (region.workers, region.serving, region.at_head))
+        link = f"{region.link_bytes_per_s * 8e-6:,.2f} Mbit/s", size(region.head_link_bytes)
+        is_dark = all(r.state == "unreachable" for r in found.relays if r.region == region.name)
+        is_followed = any(w.is_following for w in found.workers if w.region == region.name)
+        lag = _lag(region) if is_followed and found.head else UNKNOWN
+        rows.add_row(region.name, *counts, lag, *((UNKNOWN, UNKNOWN) if is_dark else link))
+    return rows
+
+
+def _lag(behind: RegionReport | WorkerReport) -> str:
+    count = behind.lag_versions
+    return f"{count} version{'s' * (count > 1)}, {seconds(behind.lag_s)}" if count else "none"
+
+
+def _nodes(found: Survey, every: bool) -> Table:
+    """Those that need looking at. Nodes with like reasons share a row, which shows the worst."""
+    rows = table("node", "state", ">version", "reason")
+    groups = [[node] for node in _all(found)] if every else _alike(found)
+    for node, *others in groups if every else groups[:_MOST_GROUPS]:
+        name = f"{node.name} +{len(others)}" if others else node.name
+        reason = _reason(node) if every else textwrap.shorten(_reason(node), _REASON_CHARACTERS)
+        style = "red" if node.state in ("stale", "unreachable", "unready") else ""
+        rows.add_row(name, Text(node.state, style), str(node.version or UNKNOWN), reason)
+    if not every and (more := sum(map(len, groups[_MOST_GROUPS:]))):
+        rows.add_row("...", "", "", f"and {more} more, which --all lists")
+    return rows
+
+
+def _reason(node: NodeReport) -> str:
+    if isinstance(node, WorkerReport) and node.state == "serving" and node.lag_versions:
+        return f"{seconds(node.lag_s)} behind: {node.reason or 'it has not heard of the head'}"
+    return (node.reason or "").removeprefix(f"{node.state}: ")
+
+
+def _all(found: Survey) -> list[NodeReport]:
+    return [*found.etcd, *found.stores, *found.relays, *found.workers]
+
+
+def _alike(found: Survey) -> list[list[NodeReport]]:
+    groups = defaultdict[object, list[NodeReport]](list)
+    for node in _notable(found):
+        groups[type(node), node.region, node.state, _gist(node.reason or "")].append(node)
+    return list(groups.values())
+
+
+def _notable(found: Survey) -> Iterator[NodeReport]:
+    yield from (node for node in [*found.etcd, *found.stores, *found.relays] if node.state != "up")
+    workers = (w for w in found.workers if w.state != "serving" or w.lag_s > _SLOW_S)
+    yield from sorted(workers, key=lambda w: (_WORST_FIRST.index(w.state), -w.lag_s))
+
+
+def _gist(reason: str) -> str:
+    """Without its numbers, and the names that have one in them."""
+    return " ".join(word for word in reason.split() if not re.search(r"\d", word))
+
+
+def _slowest(found: Survey) -> Table:
+    rows = table("slowest", ">version", ">since commit", "mostly")
+    timed = [worker for worker in found.workers if worker.took_s and worker.state == "serving"]
+    for worker in sorted(timed, key=lambda worker: -(worker.took_s or 0))[:_SLOWEST]:
+        rows.add_row(worker.name, str(worker.version), seconds(worker.took_s), worker.slowest)
+    return rows

@@ -4,6 +4,7 @@ The usual client libraries wait for ever on a frozen member. Here every request 
 the members, which is safe for writes too: each is a compare-and-swap, so only one copy can land.
 """
 
+import asyncio
 import base64
 import json
 from collections.abc import Awaitable, Callable
@@ -17,6 +18,7 @@ from weightrelay.errors import BadLog, Unavailable, WeightRelayError
 from weightrelay.io.client import Client, Post, Sources
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
 from weightrelay.protocol.manifest import Entry, Natural
+from weightrelay.protocol.reports import NO_MAJORITY
 
 T = TypeVar("T")
 
@@ -72,6 +74,26 @@ class Log:
         """What was committed under this number, if it is recent."""
         pairs = await self._get(_history_key(version))
         return _decode(pairs[0].value, Entry) if pairs else None
+
+    async def troubles(self, timeout_s: float) -> dict[str, str | None]:
+        """For each member, why it can't give a linearizable read."""
+
+        async def trouble(address: str, *, serializable: bool) -> str | None:
+            post = partial(self._members.client.request, address, "POST", timeout_s=timeout_s)
+            query = {"key": self._key("state"), "serializable": serializable}
+            try:
+                await _call(post, "range", query, _Range)
+            except Unavailable as error:
+                return str(error)
+            return None
+
+        async def ask(address: str) -> tuple[str, str | None]:
+            alone, agreed = await asyncio.gather(
+                trouble(address, serializable=True), trouble(address, serializable=False)
+            )
+            return address, agreed and (alone or NO_MAJORITY)
+
+        return dict(await asyncio.gather(*map(ask, self._members.addresses)))
 
     async def _read(self) -> tuple[LogState, str]:
         pairs = await self._get("state")

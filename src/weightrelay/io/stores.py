@@ -8,6 +8,8 @@ from collections.abc import Awaitable, Callable
 from functools import reduce
 from typing import Any
 
+from msgspec.structs import replace
+
 from weightrelay.codec.piece import Item
 from weightrelay.config import Cluster, addresses_of
 from weightrelay.errors import BadLog, Forbidden, Missing, NoSpace, Unavailable, WeightRelayError
@@ -19,9 +21,11 @@ from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.protocol.reports import Publication
 
 COPIES = 2
 _READ_TIMEOUT_S = 4.0
+_LAST_WORD_S = 1.0
 # Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
 _STRAGGLING_BYTES = 32 << 20
 _STRAGGLER_MIN_BYTES = 1 << 20
@@ -33,6 +37,7 @@ class Stores:
         self._timeout_s = cluster.settings.publish_timeout_s
         self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
         self._sources = Sources(client, lambda now: addresses_of(now.stores))
+        self._recording: asyncio.Future[None] | None = None
         self.supply = Remote(self._sources)
 
     @property
@@ -46,6 +51,16 @@ class Stores:
                 address, "PUT", "/draft", messages.encode(draft), timeout_s=_READ_TIMEOUT_S
             )
             self._let_straggle(asyncio.ensure_future(told), 0)
+
+    def record(self, publication: Publication) -> None:
+        """For the history. Only `close` waits for it."""
+
+        async def tell(address: str) -> None:
+            body = messages.encode(publication)
+            await self._client.request(address, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
+
+        self._recording = asyncio.ensure_future(self._on_two(tell))
+        self._let_straggle(self._recording, 0)
 
     async def put(self, item: Item, data: bytes) -> None:
         async def write(address: str) -> None:
@@ -93,6 +108,8 @@ class Stores:
         return state
 
     async def close(self) -> None:
+        if self._recording:
+            await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
         await cancel(task for task, _ in self._stragglers)
 
     async def _secure_on(self, address: str, wish: Secure) -> None:
@@ -158,7 +175,7 @@ async def ask_head(
     query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
     reply = await client.request(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
     head = messages.decode(reply, SignedHead)
-    head = SignedHead(head.state or known, head.root, head.signature)
+    head = replace(head, state=head.state or known)
     return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
 
 

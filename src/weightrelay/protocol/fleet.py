@@ -4,16 +4,18 @@ These records are the JSON of `weightrelay status`. Their text comes from nodes 
 bounded and printable, and has yet to be escaped.
 """
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
 
-PROMISED_S = 30.0  # for a connected worker to serve a version,
-JOINING_S = 90.0  # and for one that has just started, or come back
+LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
+JOINING_S = 90.0  # for one that has just started, or come back
+SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
+_SETTLING_S = 5.0  # Two machines vouch for a version before its commit, and say so a little after.
 COPIES = 2
 
-# `stopped` has said goodbye. Nobody has heard of an `unknown` one, and it wasn't asked.
+# `stopped` has said goodbye. `unknown` has not joined yet, or has no relay to speak for it.
 WORKER_STATES = ("serving", "starting", "stale", "draining", "stopped", "unreachable", "unknown")
 # Guarantees 1, 5 and 6 of docs/guarantees.md, and that versions can be published at all.
 Promise = Literal["safe", "fresh", "timely", "publishable"]
@@ -47,14 +49,25 @@ class RelayReport(NodeReport, kw_only=True):
 
 
 class WorkerReport(NodeReport, kw_only=True):
-    """`reason` is why it refuses, or else what keeps it from the head, or else what was slowest."""
+    """`reason` is why it refuses, and what keeps it from the head."""
 
     staging: bool = False  # It is building a version that has not been committed yet.
     lag_versions: int = 0
     lag_s: float = 0.0  # since the commit of the oldest version that it lacks
     took_s: float | None = None  # from the commit of its version until it served it
-    # For how long it has been in its state, if that is starting, or else connected and serving.
-    connected_s: float | None = None
+    slowest: str | None = None  # what most of that time went on
+    connected_s: int = 0  # since it joined, or was last cut off
+
+    @property
+    def is_following(self) -> bool:
+        return self.state in ("serving", "stale")
+
+    @property
+    def is_late(self) -> bool:
+        if self.state == "serving" and self.connected_s + 1 >= self.lag_s:
+            return self.lag_s > LATE_S
+        has_had_long = min(self.lag_s, self.connected_s) > JOINING_S
+        return has_had_long and self.state in ("serving", "starting")
 
 
 class RegionReport(msgspec.Struct, kw_only=True):
@@ -88,11 +101,75 @@ class Survey(msgspec.Struct, kw_only=True):
     workers: list[WorkerReport] = []
 
 
+def conclude(survey: Survey, ages_s: Mapping[int, float]) -> Survey:
+    """Fills in what follows from the nodes' reports, given the ages of the last few versions."""
+    head = survey.head.version if survey.head else 0
+    for worker in survey.workers:
+        if worker.state not in ("stopped", "unknown") and worker.version < head:
+            worker.lag_versions = head - worker.version
+            lacked_s = (age_s for version, age_s in ages_s.items() if version > worker.version)
+            worker.lag_s = round(max(lacked_s, default=0.0), 1)
+    for region in survey.regions:
+        _sum_up(region, [worker for worker in survey.workers if worker.region == region.name], head)
+    settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
+    survey.copies = _copies(survey.stores, range(max(1, survey.floor), min(settled, head) + 1))
+    survey.risks = risks(survey)
+    return survey
+
+
 def risks(survey: Survey) -> list[Risk]:
-    """Empty for a healthy fleet, also while a version spreads and while workers start."""
-    return list(_risks(survey))
+    """A promise is at risk if it is broken, or soon will be, or the spare behind it is gone.
+
+    Empty for a healthy fleet, also while a version spreads and while workers start.
+    """
+    return [*_risks_to_versions(survey), *_risks_to_workers(survey)]
 
 
-def _risks(survey: Survey) -> Iterator[Risk]:
+def _sum_up(region: RegionReport, workers: list[WorkerReport], head: int) -> None:
+    following = [worker for worker in workers if worker.is_following]
+    region.workers = sum(worker.state != "stopped" for worker in workers)
+    region.serving = sum(worker.state == "serving" for worker in workers)
+    region.at_head = sum(worker.version >= head for worker in following)
+    region.lag_versions = max((worker.lag_versions for worker in following), default=0)
+    region.lag_s = max((worker.lag_s for worker in following), default=0.0)
+
+
+def _copies(stores: list[StoreReport], versions: range) -> int:
+    answering = [store for store in stores if store.state != "unreachable"]
+    return min(
+        (len({s.machine for s in answering if s.oldest <= v <= s.version}) for v in versions),
+        default=len({store.machine for store in answering}),
+    )
+
+
+def _risks_to_versions(survey: Survey) -> Iterator[Risk]:
+    if survey.copies < COPIES:
+        yield Risk("safe", f"a version is known to be on {survey.copies} machines, not {COPIES}")
     if survey.log_error:
-        yield Risk("publishable", survey.log_error)
+        yield Risk("publishable", f"the log can't be read: {survey.log_error}")
+    for kind, nodes in ("etcd members", survey.etcd), ("stores", survey.stores):
+        if down := [node for node in nodes if node.state not in ("up", "unknown")]:
+            yield Risk("publishable", f"{len(down)} of {len(nodes)} {kind} are out: {_names(down)}")
+
+
+def _risks_to_workers(survey: Survey) -> Iterator[Risk]:
+    for region in survey.regions:
+        relays = [relay for relay in survey.relays if relay.region == region.name]
+        down = [relay for relay in relays if relay.state != "up"]
+        if len(down) == len(relays):
+            yield Risk("fresh", f"{region.name} has no relay that works, so it is being cut off")
+        elif down:
+            yield Risk("timely", f"{region.name} is short of a relay: {_names(down)}")
+    troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
+        ("fresh", "stale, and refusing", (w for w in survey.workers if w.state == "stale")),
+        ("timely", "not answering", (w for w in survey.workers if w.state == "unreachable")),
+        ("timely", "late", (w for w in survey.workers if w.is_late)),
+    ]
+    for promise, what, found in troubles:
+        if workers := list(found):
+            count = f"{len(workers)} workers are" if workers[1:] else "1 worker is"
+            yield Risk(promise, f"{count} {what}: {_names(workers)}")
+
+
+def _names(nodes: Sequence[NodeReport]) -> str:
+    return ", ".join(node.name for node in nodes[:3]) + (", ..." if nodes[3:] else "")

@@ -22,6 +22,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.fanout import Address, Guide
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.reports import Ages, Report
 
 NONCE_BYTES = 32
 PUBLIC_NONCE = bytes(NONCE_BYTES)
@@ -40,12 +41,14 @@ class HeadQuery(msgspec.Struct, frozen=True, array_like=True):
     known_draft: Attempt | None = None
     # Word of a later version or of another draft will do for an answer.
     takes_news: bool = False
+    report: Report | None = None
 
 
-class SignedHead(msgspec.Struct, frozen=True, array_like=True):
+class SignedHead(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True):
     state: bytes  # as encoded by the store, since the signature covers these very bytes
     root: Nonce
     signature: bytes
+    ages_s: Ages = {}  # of the last few versions: unsigned, and only for reports
 
 
 class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):

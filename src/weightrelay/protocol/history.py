@@ -1,6 +1,10 @@
 """What became of each version: the JSON of `weightrelay log` and `weightrelay explain`."""
 
+from collections.abc import Mapping, Sequence
+
 import msgspec
+
+from weightrelay.protocol.reports import Publication, Spread, Spreads, charged, describe, printable
 
 
 class Stage(msgspec.Struct, frozen=True):
@@ -10,6 +14,7 @@ class Stage(msgspec.Struct, frozen=True):
     node: str
     ended_s: float  # since `publish` was called
     took_s: float
+    detail: str = ""
 
 
 class RegionStory(msgspec.Struct, kw_only=True):
@@ -35,4 +40,104 @@ class Story(msgspec.Struct, kw_only=True):
     time_to_fleet_s: float | None = None  # None also while a connected worker lacks it
     last_worker: str | None = None
     regions: list[RegionStory] = []
+    unheard: list[str] = []  # relays that didn't answer, whose workers are left out
     stages: list[Stage] = []  # on the way to the last worker: they add up to the time-to-fleet
+
+
+class Account(msgspec.Struct, frozen=True):
+    """What one relay remembers."""
+
+    relay: str
+    region: str
+    told: Spreads
+
+    def spread(self, version: int) -> Spread:
+        return next((it for it in self.told.spreads if it.version == version), Spread(version))
+
+    def waiting(self, version: int) -> int:
+        told = self.told
+        return told.connected if version > told.head else told.waiting.get(version, 0)
+
+
+def tell(
+    version: int,
+    publication: Publication | None,
+    accounts: Sequence[Account],
+    names: Mapping[str, str],
+) -> Story:
+    """Joins the publisher's times to the relays' at the commit. `names` are by address."""
+    story = _begin(publication) if publication else Story(version=version)
+    commit_s = publication.ended_s.get("commit") if publication else None
+    spreads = [(account, account.spread(version)) for account in accounts]
+    for name in dict.fromkeys(account.region for account in accounts):
+        story.regions.append(_region(name, [p for p in spreads if p[0].region == name], commit_s))
+    if publication:
+        story.stages = _stages(publication, spreads, names)
+    timed = [region for region in story.regions if region.time_s is not None]
+    if timed and not any(region.waiting for region in story.regions):
+        last = max(timed, key=lambda region: region.time_s or 0.0)
+        story.time_to_fleet_s, story.last_worker = last.time_s, last.last_worker
+    return story
+
+
+def _begin(publication: Publication) -> Story:
+    return Story(
+        version=publication.version,
+        hash=printable(publication.hash),
+        step=publication.step and printable(publication.step),
+        published_at=publication.published_at,
+        keyframe=publication.keyframe,
+        changed=publication.changed,
+        size_bytes=publication.size_bytes,
+        raw_bytes=publication.raw_bytes,
+    )
+
+
+def _region(name: str, pairs: list[tuple[Account, Spread]], commit_s: float | None) -> RegionStory:
+    last = _last(pairs)
+    return RegionStory(
+        name=name,
+        workers=sum(spread.workers for _, spread in pairs),
+        waiting=sum(account.waiting(spread.version) for account, spread in pairs),
+        link_bytes=sum(spread.link_bytes for _, spread in pairs),
+        time_s=round(commit_s + last[1].served_s, 4) if last and commit_s is not None else None,
+        last_worker=printable(str(last[1].last_worker)) if last else None,
+    )
+
+
+def _last(pairs: list[tuple[Account, Spread]]) -> tuple[Account, Spread] | None:
+    served = (pair for pair in pairs if pair[1].last_worker)
+    return max(served, key=lambda pair: pair[1].served_s, default=None)
+
+
+def _stages(
+    publication: Publication, pairs: list[tuple[Account, Spread]], names: Mapping[str, str]
+) -> list[Stage]:
+    ended_s, feeder = dict(publication.ended_s), None
+    nodes, commit_s = dict.fromkeys(ended_s, "publisher"), ended_s.get("commit", 0.0)
+    if last := _last(pairs):
+        account, spread = last
+        feeder = spread.feeder and names.get(spread.feeder, spread.feeder)
+        # Each of the region's relays takes some of the pieces across.
+        crossings = [
+            (other.relay, {"cross": its.relay_s["cross"]})
+            for other, its in pairs
+            if other.region == account.region and "cross" in its.relay_s
+        ]
+        for node, times_s in [
+            (account.relay, spread.relay_s),
+            *sorted(crossings, key=lambda crossing: crossing[1]["cross"]),
+            (str(spread.last_worker), spread.worker_s),
+        ]:
+            for stage, after_s in times_s.items():
+                ended_s[stage], nodes[stage] = commit_s + min(after_s, spread.served_s), node
+    return [
+        Stage(
+            printable(stage),
+            printable(nodes[stage]),
+            round(ended_s[stage], 4),
+            round(took_s, 4),
+            printable(describe(stage, feeder)),
+        )
+        for stage, took_s in charged(ended_s).items()
+    ]

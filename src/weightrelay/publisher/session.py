@@ -9,6 +9,7 @@ failed attempt for good, and only then is the log asked what the head is.
 import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator
 
 from weightrelay.codec.piece import Attempt
@@ -25,6 +26,7 @@ from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Secure
+from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.retention import fold_has_stalled
 from weightrelay.publisher.group import Group
 from weightrelay.publisher.letters import Offer, Version
@@ -53,6 +55,8 @@ class Session:
         self._next_token = secrets.randbits(63)
         self._fence_is_spent = True
         self._changed_at_s = 0.0
+        self._called_at_s = now_s()
+        self._ended_s: dict[str, float] = {}  # each stage of this publish
 
     async def open(self) -> None:
         await self._witness_log()
@@ -63,6 +67,7 @@ class Session:
         self._share.close()
 
     async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+        self._called_at_s, self._ended_s = now_s(), {}
         await self._team.muster(Offer(labels.get("step"), tensors.holdings))
         if not keyframe:
             try:
@@ -86,25 +91,33 @@ class Session:
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
             yield attempt
+            self._mark("code")
             await self._stores.secure(Secure(attempt))
+            self._mark("secure")
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
                 await self._take_fence(_BRIEFLY_S)
             raise
 
-    async def finish(self, state: LogState, manifest: Manifest) -> None:
+    async def finish(
+        self, state: LogState, manifest: Manifest, changed: float | None = None
+    ) -> None:
         progress.begin("waiting to commit")
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
+        self._mark("spacing")
         await self._commit(manifest)
+        self._mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest)
+        self._stores.record(Publication.of(manifest, changed, time.time(), self._ended_s))
 
     async def _attempt(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
         state = await self.begin()
         head = await self._recall(state, keyframe)
+        self._mark("prepare")
         async with self.attempting(state) as attempt:
             manifest, changed = await self._upload(attempt, tensors, head, labels)
-        await self.finish(state, manifest)
+        await self.finish(state, manifest, changed if head else None)
         size_bytes = manifest.size_bytes + len(manifest.encoded)
         raw_bytes = manifest.layout.size_bytes
         if head and (advice := surprise(head, manifest, changed, self._share.has_head_layout)):
@@ -119,6 +132,9 @@ class Session:
             keyframe=head is None,
             changed=changed if head else None,
         )
+
+    def _mark(self, stage: str) -> None:
+        self._ended_s[stage] = round(now_s() - self._called_at_s, 4)
 
     async def _witness_log(self) -> None:
         self._seen = self._seen.or_later(await self._stores.witness_log(self._timeout_s))

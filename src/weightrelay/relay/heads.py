@@ -11,6 +11,7 @@ from collections import deque
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.client import Client, Sources
+from weightrelay.io.recent import Recent
 from weightrelay.io.stores import ask_head
 from weightrelay.io.tasks import Changes, first_of, now_s
 from weightrelay.protocol import messages
@@ -30,6 +31,7 @@ _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
 _HURRIED_GAP_S = 0.3
 _NEWS_TIMEOUT_S = 25.0
+_COMMITS = 16
 
 
 class Heads:
@@ -49,6 +51,7 @@ class Heads:
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
         self.state = LogState(cluster.cluster)
         self.first_version = 0  # the head when this relay first read the log
+        self.committed_at_s = Recent[int, float](_COMMITS)  # by this relay's clock
         self.changes = Changes()
 
     @property
@@ -148,6 +151,9 @@ class Heads:
         return head, state
 
     def _learn(self, state: LogState, news: HeadAnswer) -> None:
+        for version, age_s in news.head.ages_s.items():
+            at_s = now_s() - age_s - self.round_trip_s / 2  # A slow reply makes it seem later.
+            self.committed_at_s[version] = min(at_s, self.committed_at_s.get(version, at_s))
         if not self.state.is_after(state):  # News overtakes reads.
             has_moved = state.version > self.state.version
             self.state, self._news = state, news

@@ -27,6 +27,7 @@ from weightrelay.io.tasks import Budget, cancel, logger, now_s
 from weightrelay.protocol.patience import Debt, LinkRate, RightOfWay
 from weightrelay.protocol.window import RateLimit
 from weightrelay.relay.lane import Lane, Turn
+from weightrelay.relay.meter import Meter
 
 _SIBLING_BYTES = 48 << 20
 _SIBLING_REQUESTS = 16
@@ -91,6 +92,7 @@ class Link:
             for held in (False, True)
         }
         self._taken_on: set[Item] = set()
+        self.meter = Meter()
         self._rate = LinkRate()
         self._open_crossings = 0
         self._metered_at_s = 0.0
@@ -199,14 +201,16 @@ class Link:
             take(data)
 
         lane, is_early = self._lanes[folded], not self._is_due(item)
-        await self._metered(lane.cross(turn, item, count_and_take, is_early=is_early))
+        await self._metered(item, lane.cross(turn, item, count_and_take, is_early=is_early))
 
-    async def _metered(self, crossing: Awaitable[int]) -> None:
+    async def _metered(self, item: Item, crossing: Awaitable[int]) -> None:
         if not self._open_crossings:
             self._metered_at_s = now_s()
         self._open_crossings += 1
         try:
-            self._rate.add(await crossing, now_s() - self._metered_at_s)
+            size_bytes = await crossing
+            self._rate.add(size_bytes, now_s() - self._metered_at_s)
+            self.meter.add(item, size_bytes)
             self._metered_at_s = now_s()
         finally:
             self._open_crossings -= 1

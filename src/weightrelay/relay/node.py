@@ -10,6 +10,7 @@ from weightrelay.config import Cluster, RegionNode, find_node
 from weightrelay.errors import Declined, Missing
 from weightrelay.io import metrics
 from weightrelay.io.archive import DiskArchive
+from weightrelay.io.chronicle import HISTORY_PATH, SURVEYORS
 from weightrelay.io.client import Client
 from weightrelay.io.depot import Depot
 from weightrelay.io.keyring import Role
@@ -24,6 +25,7 @@ from weightrelay.relay.ahead import Ahead
 from weightrelay.relay.drafts import Drafts
 from weightrelay.relay.heads import Heads
 from weightrelay.relay.link import Link
+from weightrelay.relay.roll import Roll
 from weightrelay.relay.usher import Usher
 
 
@@ -50,6 +52,7 @@ class Relay:
             ),
             draft_piece_bytes=self._drafts.typical_piece_bytes,
         )
+        self._roll = Roll(cluster.data_dir(node), self._heads, self._link.meter)
         self._ahead = Ahead(cluster, node, client, self._heads, self._drafts, self._depot)
         metrics.HEAD_VERSION.set_function(lambda: self._heads.state.version)
 
@@ -59,6 +62,8 @@ class Relay:
             forever("wait for news", self._heads.await_news),
             forever("follow the draft", self._drafts.follow),
             forever("watch siblings", self._link.watch_siblings),
+            forever("time the versions", self._roll.follow),
+            forever("save the history", self._roll.chronicle.save_changes),
             self._ahead.run(),
         )
 
@@ -84,7 +89,12 @@ class Relay:
                 *self._depot.routes(self._get_item),
                 *(web.get(path, self._get_offer) for path in OFFER_PATHS),
                 web.post("/head", self._head),
-            ]
+            ],
+            (Role.WORKER,): [web.post("/goodbye", self._roll.post_goodbye)],
+            SURVEYORS: [
+                web.get("/report", self._roll.get_report),
+                web.get(HISTORY_PATH, self._roll.get_history),
+            ],
         }
 
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
@@ -108,7 +118,8 @@ class Relay:
             self._errands.check_staying()
         draft = self._drafts.for_workers
         lacks_draft = draft is not None and draft.attempt != query.known_draft
-        answer = await self._heads.answer(query, lacks_draft=lacks_draft)
+        with self._roll.attending(query.address, query.report):
+            answer = await self._heads.answer(query, lacks_draft=lacks_draft)
         guide = self._usher.seat(query, self._heads.state.version)
         return web.Response(
             body=messages.encode(replace(answer, guide=guide, draft=self._drafts.for_workers))

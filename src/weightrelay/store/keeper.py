@@ -80,13 +80,16 @@ class Keeper:
         head = await named_manifest(self._depot, state.head)
         route = await find_route(self._depot, state.keyframes[-1], head)
         if missing := await vault.missing(route.steps):
-            vault.whole_version = 0
+            vault.whole_version, vault.oldest_version = 0, state.keyframes[-1].version
             await vault.fill(missing)
         await vault.sync(route.steps)
         vault.whole_version = head.version
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
             older = await find_route(self._depot, state.keyframes[0], head)
-            await vault.fill(await vault.missing([s for s in older.steps if s not in route.steps]))
+            if missing := await vault.missing([s for s in older.steps if s not in route.steps]):
+                vault.oldest_version = state.keyframes[-1].version
+                await vault.fill(missing)
+            vault.oldest_version = state.floor
 
     async def fold(self, state: LogState) -> None:
         every = self._settings.keyframe_every

@@ -15,6 +15,7 @@ from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import Corrupt, NoSpace
 from weightrelay.io import metrics
 from weightrelay.io.archive import DiskArchive
+from weightrelay.io.chronicle import HISTORY_PATH, SURVEYORS, Chronicle, packed
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.depot import Depot, Peers
 from weightrelay.io.etcd import Log
@@ -27,17 +28,18 @@ from weightrelay.io.tasks import Budget, forever, in_thread, together
 from weightrelay.io.tethers import Tethers
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.heads import (
     NONCE_BYTES,
     PUBLIC_NONCE,
     Batch,
-    SignedHead,
     sign_head,
     state_tag,
     unvouched,
 )
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
+from weightrelay.protocol.reports import MAX_TEXT, LogReport, Publication
 from weightrelay.store.drafts import Drafts
 from weightrelay.store.keeper import Keeper
 from weightrelay.store.reader import Reader
@@ -46,6 +48,7 @@ from weightrelay.store.vault import BucketVault, Shelf, Vault
 _LOOK_AGAIN_S = 5.0
 _BUCKET_PAUSES = 3  # Each look at a bucket is paid for, so it rests this many of a scrub's pauses.
 _NEWS_HOLD_S = 20.0
+_MEMBER_TIMEOUT_S = 1.2
 # The trainer may fill only this share of the disk limit. The rest is for the fold that frees it.
 _TRAINER_SHARE = 0.7
 # A piece is read only once there is room, however many ranks send and however slow the disk.
@@ -80,6 +83,7 @@ class Store:
         )
         self._drafts = Drafts(self._witness)
         self._errands = Errands()
+        self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
         read_log = self._reader.read
         self._disk = Vault(self._depot, read_log)
@@ -100,6 +104,7 @@ class Store:
             self._on_change("repair", disk, keeper.repair),
             self._on_change("fold a keyframe", disk, lambda _, state: keeper.fold(state)),
             forever("scrub", self._scrub),
+            forever("save the history", self._chronicle.save_changes),
             *([self._tend(self._bucket)] if self._bucket else []),
         )
 
@@ -140,6 +145,7 @@ class Store:
             "state": "up" if ready else "unready",
             "head": self._witness.seen.version,
             "version": self._disk.whole_version,
+            "oldest": self._disk.oldest_version,
             "disk_bytes": self._depot.archive.used_bytes,
             **(self._bucket.status() if self._bucket else {}),
         }
@@ -157,11 +163,13 @@ class Store:
                 web.get(r"/news/{version:[0-9]{1,19}}", self._news),
                 web.get("/draft/{mark}", self._drafts.get),
             ],
+            SURVEYORS: [web.get("/report", self._report), web.get(HISTORY_PATH, self._history)],
             (Role.TRAINER, Role.STORE): [web.post("/secure", errand(self._secure))],
             (Role.STORE,): self._bucket.routes() if self._bucket else [],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.put("/draft", self._drafts.put),
+                web.put("/history", self._put_publication),
                 web.put("/pieces/{attempt}/{leaf}", errand(self._put_piece)),
                 web.put("/manifests/{attempt}", errand(self._put_manifest)),
             ],
@@ -177,8 +185,12 @@ class Store:
         else:
             state = await self._reader.vouch()
         head = sign_head(state, root, self._keys.sign)
+        ages_s = self._reader.ages_s(1 + MAX_BEHIND)
         if request.query.get("known") == state_tag(head.state):
-            head = SignedHead(b"", head.root, head.signature)
+            # They are said again for a while, in case the first reply was held up on the link.
+            ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._settings.cutoff_s}
+            head = replace(head, state=b"")
+        head = replace(head, ages_s=ages_s)
         return web.Response(body=messages.encode(head))
 
     async def _news(self, request: web.Request) -> web.Response:
@@ -187,7 +199,22 @@ class Store:
         if not await witness.changes.until(lambda: witness.seen.version > known, _NEWS_HOLD_S):
             return web.Response()
         head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._keys.sign)
+        head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
         return web.Response(body=messages.encode(head))
+
+    async def _report(self, _: web.Request) -> web.Response:
+        troubles = await self._log.troubles(_MEMBER_TIMEOUT_S)
+        members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
+        seen, reader = self._witness.seen, self._reader
+        head = seen.version, seen.head.hash if seen.head else None, seen.floor
+        return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))
+
+    async def _history(self, request: web.Request) -> web.Response:
+        return packed(self._chronicle.asked_for(request))
+
+    async def _put_publication(self, request: web.Request) -> web.Response:
+        self._chronicle.put(messages.decode(await request.read(), Publication))
+        return web.Response()
 
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
         if "held" not in request.query:

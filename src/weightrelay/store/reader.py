@@ -12,6 +12,7 @@ import math
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.etcd import Log
+from weightrelay.io.recent import Recent
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import SingleFlight, first_of, now_s
 from weightrelay.io.tethers import Tethers
@@ -20,6 +21,7 @@ from weightrelay.protocol.freshness import Vigil, read_period_s
 from weightrelay.protocol.log import LogState
 
 _READY_S = 5.0
+_AGES = 64
 _SECOND_TIMEOUT_S = 2.0
 _SECOND_HEAD_START_S = 0.1  # Its word is the better, as it assumes nothing of etcd.
 
@@ -37,6 +39,9 @@ class Reader:
         self._mending = SingleFlight[int, LogState]()
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
+        # A publisher has the stores read the log as soon as it has committed.
+        self._first_read_at_s = Recent[int, float](_AGES)
+        self.first_version = 0
 
     async def read(self) -> LogState:
         """On return it is on this store's disk."""
@@ -56,6 +61,11 @@ class Reader:
     async def poll(self) -> None:
         await self.vouch()
         await asyncio.sleep(self._period_s)
+
+    def ages_s(self, count: int = _AGES) -> dict[int, float]:
+        """Since the commits of the last few versions."""
+        latest = list(self._first_read_at_s.items())[-count:]
+        return {version: now_s() - at_s for version, at_s in latest}
 
     def check_ready(self) -> None:
         if now_s() - self._read_at_s > _READY_S:
@@ -82,6 +92,10 @@ class Reader:
         except WeightRelayError as error:
             self._trouble = str(error)
             raise
-        self._read_at_s = now_s()
+        if self._read_at_s == -math.inf:
+            self.first_version = state.version
+        self._read_at_s, self._trouble = now_s(), "etcd is not answering"
+        if state.head and state.version not in self._first_read_at_s:
+            self._first_read_at_s[state.version] = self._read_at_s
         self._vigil.note(state, asked_at_s, self._read_at_s)
         return state

@@ -42,6 +42,7 @@ class Vault:
         self.archive: Archive = depot.archive
         self.pool: Executor | None = None
         self.whole_version = 0
+        self.oldest_version = 0  # from which it holds them all
         self._depot = depot
         self._read_log = read_log
 

@@ -145,6 +145,10 @@ class Buffers:
     def size_bytes(self) -> int:
         return self.active.layout.size_bytes if self.active else 0
 
+    @property
+    def standby_pins(self) -> set[Pin]:
+        return self._standby.pins if self._standby else set()
+
     def holding(self, manifest: Manifest, span: range) -> Buffer | None:
         both = filter(None, (self.active, self._standby))
         return next((buffer for buffer in both if buffer.has(manifest, span)), None)

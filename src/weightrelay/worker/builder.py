@@ -66,7 +66,10 @@ class Builder:
         if not self._is_needed() and (draft := self._draft_to_stage()):
             await first_of(self._stage(draft), self._until_over(draft))
             return
+        was_pinned = bool(self._buffers.standby_pins)
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
+        if was_pinned:
+            self._heads.timeline.mark(self._heads.version, "drain")
         try:
             await self._activate()
             self.trouble = None
@@ -77,6 +80,21 @@ class Builder:
             if isinstance(error, NoSpace) and self._buffers.manifest is None:
                 raise BadConfig(str(error)) from None
             raise
+
+    @property
+    def is_staging(self) -> bool:
+        return self._draft is not None and self._draft == self._heads.draft
+
+    def delay(self) -> str | None:
+        """What keeps the buffers from the head."""
+        if self._heads.version <= self._buffers.version:
+            return None
+        trouble = f" ({self.trouble})" if self.trouble else ""
+        if pins := self._buffers.standby_pins:
+            return f"draining a pin: {len(pins)} still reading version {next(iter(pins)).version}"
+        if feeders := self._swarm.late_feeders:
+            return f"waiting for pieces from {', '.join(feeders)}"
+        return f"building version {self._heads.version}{trouble}"
 
     def _is_needed(self) -> bool:
         return self._heads.version > self._buffers.version or self._buffers.damaged
@@ -168,9 +186,12 @@ class Builder:
         await build_all_but_fresh()
         await self._witness.save()
         await build_all_but_fresh()
-        swapped_s = now_s()
+        swapped_s, held_nothing = now_s(), self._buffers.manifest is None
         self._buffers.swap(target)
         self.swap_pause_s = now_s() - swapped_s
+        self._heads.timeline.mark(target.version, "build")
+        if held_nothing and target.version > 1:  # A joiner counts as connected from here.
+            self._heads.connected_at_s = now_s()
         self._joiner.forget()
         self._swarm.forget(up_to_version=target.version - _VERSIONS_KEPT)
         way = "a chain" if route.origin else "a keyframe and chain"

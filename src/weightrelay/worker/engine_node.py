@@ -1,10 +1,12 @@
 """A worker with an engine. It serves and reports the engine's version, not its buffers'."""
 
+from typing import Any
+
 from weightrelay.config import Cluster, RegionNode
 from weightrelay.io import metrics
 from weightrelay.io.client import Client
 from weightrelay.io.server import API_KEY, Routes
-from weightrelay.io.tasks import together
+from weightrelay.io.tasks import now_s, together
 from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.gateway import Gateway
 from weightrelay.worker.loader import Loader
@@ -39,7 +41,7 @@ class EngineWorker(Worker):
     async def _drain_rollouts(self, timeout_s: float) -> None:
         await together(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
 
-    def status(self, ready: bool) -> dict[str, object]:
+    def status(self, ready: bool) -> dict[str, Any]:
         load = self._loader.last
         return super().status(ready) | {
             "version": self._loader.version,
@@ -47,10 +49,14 @@ class EngineWorker(Worker):
             "state": self._state(ready, has_served=load is not None),
             "buffer_version": self._buffers.version,
             "swap_pause_s": self._loader.swap_pause_s,
+            "delay": self._loader.delay() or self._builder.delay(),
         }
 
     async def check_ready(self) -> None:
         await self._loader.check_ready()
+
+    def _check_now(self) -> None:
+        self._loader.check(now_s())
 
     def routes(self) -> Routes:
         return {**super().routes(), (API_KEY,): self._gateway.routes(self._errands)}

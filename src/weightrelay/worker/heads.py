@@ -8,7 +8,7 @@ from collections.abc import Callable
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.client import Sources
-from weightrelay.io.tasks import Changes, first_of, now_s
+from weightrelay.io.tasks import Changes, first_of, now_s, together
 from weightrelay.io.witness import Witness
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft, may_commit
@@ -16,8 +16,11 @@ from weightrelay.protocol.fanout import Guide, is_current
 from weightrelay.protocol.freshness import Read, read_period_s
 from weightrelay.protocol.heads import NONCE_BYTES, PUBLIC_NONCE, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.reports import Condition
+from weightrelay.worker.timeline import Timeline
 
 _SEED_TIMEOUT_S = 1.0
+_GOODBYE_TIMEOUT_S = 0.5
 _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 
 
@@ -29,9 +32,11 @@ class Heads:
         relays: Sources,
         witness: Witness,
         active_version: Callable[[], int],
+        condition: Callable[[], Condition],
     ) -> None:
         self._address = address
         self._active_version = active_version
+        self._condition = condition
         self._relays = relays
         self._witness = witness
         self._cutoff_s = cluster.settings.cutoff_s
@@ -49,6 +54,8 @@ class Heads:
         # The latest advice from a relay.
         self.guide = Guide()
         self._draft: Draft | None = None
+        self.timeline = Timeline()
+        self.connected_at_s = now_s()  # when it joined, or was last cut off
 
     @property
     def version(self) -> int:
@@ -58,6 +65,10 @@ class Heads:
     def is_current(self) -> bool:
         """If not, it is a joiner."""
         return is_current(self._active_version(), self.version)
+
+    @property
+    def is_cut_off(self) -> bool:
+        return self.read is not None and now_s() - self.read.asked_at_s >= self.read.cutoff_s
 
     @property
     def draft(self) -> Draft | None:
@@ -107,11 +118,22 @@ class Heads:
         with contextlib.suppress(WeightRelayError):
             await self._read(urgent=True)
 
+    async def say_goodbye(self, condition: Condition) -> None:
+        """Or the relays would take its silence for a failure."""
+
+        async def tell(relay: str) -> None:
+            ask, body = self._relays.client.ask, messages.encode(condition)
+            with contextlib.suppress(WeightRelayError):
+                await ask(relay, "POST", "/goodbye", body, timeout_s=_GOODBYE_TIMEOUT_S)
+
+        await together(*map(tell, self._relays.addresses))
+
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
 
         async def ask(relay: str) -> tuple[LogState, float, str, HeadAnswer]:
             accept, asked_at_s, hurries = self._witness.expect(), now_s(), urgent or relay != first
+            condition = self._condition()
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
                 self.read.version if self.read else 0,
@@ -120,8 +142,10 @@ class Heads:
                 self._active_version(),
                 self._draft.attempt if self._draft else None,
                 takes_news=not hurries and self._is_fresh(),
+                report=self.timeline.report(condition),
             )
             answer = await self._ask(relay, query, self._timeout_s)
+            self.timeline.told_version = max(self.timeline.told_version, condition.version)
             is_news = answer.is_news and query.takes_news
             nonce = PUBLIC_NONCE if is_news else query.nonce
             state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
@@ -136,6 +160,9 @@ class Heads:
             self.trouble = str(error)
             raise
         read = Read.of(state, asked_at_s, self._cutoff_s)
+        if self.is_cut_off:
+            self.connected_at_s = now_s()
+        self.timeline.mark(state.version, "hear")
         self.read = self.read.merged(read) if self.read else read
         if self.state is None or state.is_after(self.state):
             self.state = state

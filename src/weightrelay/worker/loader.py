@@ -87,12 +87,12 @@ class Loader:
     # What requests see.
 
     async def check_ready(self) -> None:
-        self._check(now_s())
+        self.check(now_s())
         await self._admission.check_ready(self.version)
 
     async def admit(self, min_version: int) -> Turn:
         arrived_at_s = now_s()
-        self._check(arrived_at_s)
+        self.check(arrived_at_s)
         while True:
             patience_s = arrived_at_s + self._settings.wait_s - now_s()
             await self._changes.until(
@@ -100,7 +100,7 @@ class Loader:
                 patience_s,
             )
             if not self._offers(min_version):
-                self._check(arrived_at_s)
+                self.check(arrived_at_s)
                 raise Stale(
                     f"waited {self._settings.wait_s:g} s for version"
                     f" {max(min_version, self._buffers.version)}, and has {self.version}"
@@ -114,12 +114,20 @@ class Loader:
             await self._changes.until(lambda: not held.turns, timeout_s)
             _cut(held)
 
+    def delay(self) -> str | None:
+        """What keeps the engine from the buffers' version."""
+        if self._held is None or self._closed_at_s is None:
+            return None
+        if self._held.load is self.last:
+            return f"waiting for {len(self._held.turns)} rollouts to finish in the engine"
+        return f"the engine is loading version {self._held.load.version}"
+
     def suspect(self) -> None:
         """A request has failed, so the engine is asked now."""
         self._is_suspect = True
         self._changes.announce()
 
-    def _check(self, arrived_at_s: float) -> None:
+    def check(self, arrived_at_s: float) -> None:
         self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
         if self._trouble:
             raise Stale(self._trouble)
@@ -186,6 +194,7 @@ class Loader:
 
     async def _load(self, held: _Held) -> bool:
         load, began_s = held.load, now_s()
+        self._heads.timeline.mark(load.version, "finish")
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
                 await self._engine.load(load)
@@ -201,6 +210,7 @@ class Loader:
             return False
         self._load_s = now_s() - began_s
         metrics.ENGINE_LOADS.observe(self._load_s)
+        self._heads.timeline.mark(load.version, "load")
         if self.last and self._closed_at_s:
             self.swap_pause_s = now_s() - self._closed_at_s
         say = logger.info if self._trouble else logger.debug

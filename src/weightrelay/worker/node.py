@@ -6,19 +6,21 @@ import shutil
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Any
 
 from aiohttp import web
+from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, Stale
 from weightrelay.io import metrics
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.server import API_KEY, Routes, own_folder, serving
 from weightrelay.io.stopping import Errands, run_and_drain
-from weightrelay.io.tasks import first_of, forever, together
+from weightrelay.io.tasks import first_of, forever, now_s, together
 from weightrelay.io.witness import Witness
+from weightrelay.protocol.reports import Condition
 from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.builder import Builder
@@ -50,7 +52,10 @@ async def run_worker(
                 serving(cluster, node, client.keys, worker),
                 serving_readers(shm_dir, worker.admission),
             ):
-                await run_and_drain(worker)
+                try:
+                    await run_and_drain(worker)
+                finally:
+                    await worker.say_goodbye()
 
 
 @contextlib.contextmanager
@@ -82,7 +87,9 @@ class Worker:
         )
         witness = Witness(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
-        self._heads = Heads(cluster, node.address, relays, witness, lambda: self._version)
+        self._heads = Heads(
+            cluster, node.address, relays, witness, lambda: self._version, self._condition
+        )
         self._swarm = Swarm(relays, self._heads, self._buffers)
         self._builder = Builder(settings, self._swarm, self._heads, witness, self._buffers)
         self.admission = Admission(self._heads, self._buffers, self._builder)
@@ -122,8 +129,8 @@ class Worker:
             return "draining"
         return "serving" if ready else "stale" if has_served else "starting"
 
-    def status(self, ready: bool) -> dict[str, object]:
-        manifest, read = self._buffers.manifest, self._heads.read
+    def status(self, ready: bool) -> dict[str, Any]:
+        heads, manifest, read = self._heads, self._buffers.manifest, self._heads.read
         return {
             "region": self._node.region,
             "url": self._url,
@@ -132,6 +139,9 @@ class Worker:
             "state": self._state(ready, has_served=manifest is not None),
             "head": read.version if read else None,
             "swap_pause_s": self._builder.swap_pause_s,
+            "delay": self._builder.delay(),
+            "staging": self._builder.is_staging,
+            "connected_s": 0 if heads.is_cut_off else int(now_s() - heads.connected_at_s),
         }
 
     async def check_ready(self) -> None:
@@ -143,3 +153,20 @@ class Worker:
             (API_KEY,): [web.post("/rollout", self._errands.counted(rollouts.handle))],
             (Role.WORKER,): self._swarm.routes(),
         }
+
+    async def say_goodbye(self) -> None:
+        if self.admission.is_closed:  # Otherwise it has failed, and ought to be missed.
+            last = replace(self._condition(), state="stopped", reason=None)
+            await self._heads.say_goodbye(last)
+
+    def _check_now(self) -> None:
+        """Raises Stale if a rollout is sure to be refused."""
+        self.admission.check(now_s())
+
+    def _condition(self) -> Condition:
+        refusal = None
+        try:
+            self._check_now()
+        except Stale as error:
+            refusal = str(error)
+        return Condition.of(self._node.name, self.status(ready=refusal is None), refusal)

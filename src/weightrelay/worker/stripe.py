@@ -105,9 +105,12 @@ class Stripe(Generic[T]):
                 await self._look_elsewhere(want)
 
     @property
+    def late_feeders(self) -> set[str]:
+        return {feeder for want in self._late(fanout.TICK_S) for feeder in want.asks}
+
+    @property
     def late_peers(self) -> set[str]:
-        late = self._late(fanout.TICK_S)
-        return {feeder for want in late for feeder in want.asks} - {*self._relays.addresses}
+        return self.late_feeders - {*self._relays.addresses}
 
     def _late(self, after_s: float) -> list[Want[T]]:
         """Not what only peers asked for. It may be an invention, and they have their own spares."""

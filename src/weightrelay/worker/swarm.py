@@ -80,6 +80,10 @@ class Swarm:
         if (active := self._buffers.manifest) and not self._flights and not self._heads.draft:
             await self._lines.greet(self._heads.guide, active.attempt)
 
+    @property
+    def late_feeders(self) -> list[str]:
+        return sorted({feeder for stripe in self._stripes for feeder in stripe.late_feeders})
+
     def routes(self) -> list[web.RouteDef]:
         return [
             *(web.get(path, self._get_item) for path in ITEM_PATHS),
@@ -173,6 +177,7 @@ class Swarm:
         opened = await in_thread(None, check) if step or len(data) > _INLINE_BYTES else check()
         if attempt_of(item).version >= self._heads.version and not self._is_bulk(item):
             self._delta_at_s = now_s()
+        self._heads.timeline.mark_received(attempt_of(item).version, feeder)
         return self._keep(item, data, opened)
 
     def _open(self, item: Item, step: Step | None, data: bytearray) -> Piece | Manifest:

@@ -1,0 +1,174 @@
+"""What nodes say of themselves. It is advice: nothing that is served depends on it.
+
+A worker adds a report to each question for the head, and its relay keeps them in a roll. Times
+travel as ages, which the receiver subtracts from its own clock, so no two clocks are ever compared.
+"""
+
+from collections.abc import Mapping
+from typing import Annotated, Any
+
+import msgspec
+
+from weightrelay.protocol.fanout import MAX_SEATS, Address
+from weightrelay.protocol.manifest import Manifest, Natural
+
+MAX_TEXT = 300
+MAX_WORD = 64
+NO_MAJORITY = "it answers, but has no majority"
+HISTORY_VERSIONS = 1000  # a day, at one every 90 s
+
+Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
+Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
+Span = Annotated[float, msgspec.Meta(ge=-1e9, le=1e9)]  # in seconds
+Stages = Annotated[dict[Word, Span], msgspec.Meta(max_length=8)]  # a time for each of some STAGES
+Ages = Annotated[dict[Natural, Span], msgspec.Meta(max_length=64)]  # since each version's commit
+
+STAGES = {
+    # the publisher's
+    "prepare": "checking the fence, and recalling the base",
+    "code": "coding, and writing to two stores",
+    "secure": "two stores vouching for the chain",
+    "spacing": "waiting out the spacing between commits",
+    "commit": "committing to the log",
+    # a relay's
+    "cross": "pieces crossing the link",
+    "tell": "word of the commit reaching the relay",
+    # a worker's
+    "hear": "word of the commit reaching the worker",
+    "receive": "waiting for pieces",
+    "drain": "draining a pin on the standby buffer",
+    "build": "decoding, hashing and swapping",
+    "finish": "the engine's rollouts finishing",
+    "load": "the engine loading",
+}
+
+
+class _Record(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class Condition(_Record, frozen=True):
+    """How a worker stands."""
+
+    name: Word
+    version: Natural
+    hash: Word | None
+    state: Word
+    reason: Text | None  # why it refuses, or what keeps it from the head
+    staging: bool
+    connected_s: Natural  # since it joined, or was last cut off
+
+    @classmethod
+    def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
+        """From what its `/status` says. A worker of an earlier release says less."""
+        reason = "; ".join(filter(None, (refusal, status.get("delay"))))[:MAX_TEXT] or None
+        known = status["version"], status["hash"], status["state"], reason
+        return cls(name, *known, status.get("staging", False), status.get("connected_s", 0))
+
+
+class Report(_Record, frozen=True):
+    condition: Condition
+    ago_s: Stages = {}  # when each stage of its version ended
+    feeder: Address | None = None  # of that version's last piece
+    told_version: Natural = 0  # the last that it knows some relay to have counted
+
+
+class Row(_Record, frozen=True):
+    condition: Condition
+    address: Address
+    silent_s: Natural
+    took_s: Span | None  # from its version's commit until it served it
+    slowest: Text | None  # the stage that most of that went on
+
+
+class RollCall(_Record, frozen=True):
+    """A relay's report."""
+
+    rows: Annotated[list[Row], msgspec.Meta(max_length=MAX_SEATS)]
+    running_s: Natural
+    link_bytes_per_s: Natural
+    head_link_bytes: Natural
+
+
+class LogReport(_Record, frozen=True):
+    """A store's report."""
+
+    head: Natural
+    hash: Word | None
+    floor: Natural
+    ages_s: Ages
+    first_version: Natural  # the head when the store started, which is older than its age says
+    members: Annotated[list[tuple[Address, Text | None]], msgspec.Meta(max_length=16)]  # troubles
+
+
+class Publication(_Record, frozen=True):
+    """The publisher's account of a version, which the stores keep."""
+
+    version: Natural
+    hash: Word
+    step: Word | None
+    published_at: Annotated[float, msgspec.Meta(ge=0, le=1e11)]
+    keyframe: bool
+    changed: Annotated[float, msgspec.Meta(ge=0, le=2)] | None
+    size_bytes: Natural
+    raw_bytes: Natural
+    ended_s: Stages  # since the call of `publish`
+
+    @classmethod
+    def of(
+        cls, manifest: Manifest, changed: float | None, wall_clock_s: float, ended_s: Stages
+    ) -> "Publication":
+        return cls(
+            manifest.version,
+            manifest.hash,
+            manifest.labels.get("step", "")[:MAX_WORD] or None,
+            wall_clock_s,
+            manifest.base is None,
+            changed,
+            manifest.size_bytes + len(manifest.encoded),
+            manifest.layout.size_bytes,
+            ended_s,
+        )
+
+
+class Spread(msgspec.Struct, array_like=True):
+    """A relay's account of a version. Its times count from the commit."""
+
+    version: Natural
+    link_bytes: Natural = 0
+    relay_s: Stages = {}
+    workers: Natural = 0  # that were connected at the commit, and have served it or a later one
+    last_worker: Word | None = None
+    feeder: Address | None = None  # the last worker's,
+    worker_s: Stages = {}  # and its stages
+
+    @property
+    def served_s(self) -> float:
+        return max(self.worker_s.values(), default=0.0)
+
+
+class Spreads(_Record, frozen=True):
+    spreads: Annotated[list[Spread], msgspec.Meta(max_length=HISTORY_VERSIONS)]
+    # The connected workers that lack each of the last few versions,
+    waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=64)]
+    head: Natural
+    connected: Natural  # and all of them, who lack whatever comes after the relay's head
+
+
+def charged(ended_s: Mapping[str, float]) -> dict[str, float]:
+    """Stages overlap. In the order of their ends, each is charged the time since the one before."""
+    took_s, reached_s = {}, 0.0
+    for stage in sorted(ended_s, key=ended_s.__getitem__):
+        took_s[stage] = max(0.0, ended_s[stage] - reached_s)
+        reached_s += took_s[stage]
+    return took_s
+
+
+def describe(stage: str, feeder: str | None) -> str:
+    source = f" from {feeder}" if feeder and stage == "receive" else ""
+    return STAGES.get(stage, stage) + source
+
+
+def printable(text: str) -> str:
+    """So that a node can't send commands to the operator's terminal."""
+    return "".join(each if each.isprintable() else " " for each in text[:MAX_TEXT])

@@ -1,0 +1,32 @@
+"""Counts what a relay takes from the link."""
+
+import math
+
+from weightrelay.codec.piece import Item, PieceName, attempt_of
+from weightrelay.io.recent import Recent
+from weightrelay.io.tasks import now_s
+
+_WINDOW_S = 180  # two steps
+_VERSIONS = 32
+
+
+class Meter:
+    def __init__(self) -> None:
+        self._began_at_s = now_s()
+        self._bytes_by_second = Recent[int, int](_WINDOW_S)
+        self._by_version = Recent[int, tuple[int, float]](_VERSIONS)
+
+    def add(self, item: Item, size_bytes: int) -> None:
+        second, version = int(now_s()), attempt_of(item).version
+        self._bytes_by_second[second] = self._bytes_by_second.get(second, 0) + size_bytes
+        if not (isinstance(item, PieceName) and item.folded):
+            self._by_version[version] = self.crossed(version)[0] + size_bytes, now_s()
+
+    def crossed(self, version: int) -> tuple[int, float]:
+        """Its bytes so far, and when the last of them came."""
+        return self._by_version.get(version, (0, -math.inf))
+
+    def bytes_per_s(self) -> int:
+        since_s = max(self._began_at_s, now_s() - _WINDOW_S) - 1
+        recent = (size for second, size in self._bytes_by_second.items() if second >= since_s)
+        return round(sum(recent) / (now_s() - since_s))

@@ -1,0 +1,175 @@
+"""The workers that ask this relay for the head, what they say of themselves, and from that, how
+long each version took to reach them. It remembers those that fall silent."""
+
+import contextlib
+import math
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from weightrelay.io.chronicle import Chronicle, packed
+from weightrelay.io.recent import Recent
+from weightrelay.io.tasks import now_s
+from weightrelay.protocol import messages
+from weightrelay.protocol.fanout import MAX_SEATS
+from weightrelay.protocol.fleet import SILENT_S
+from weightrelay.protocol.reports import (
+    MAX_TEXT,
+    Condition,
+    Report,
+    RollCall,
+    Row,
+    Spread,
+    Spreads,
+    charged,
+    describe,
+)
+from weightrelay.relay.heads import Heads
+from weightrelay.relay.meter import Meter
+
+_FORGET_S = 900.0
+_OPEN_VERSIONS = 8
+
+
+@dataclass(slots=True)
+class _Entry:
+    report: Report  # the first that named its version
+    reported_at_s: float
+    condition: Condition  # the latest
+    address: str
+    heard_at_s: float
+    connected_at_s: float = 0.0
+    questions: int = 0  # that the relay is holding
+
+    @property
+    def silent_s(self) -> float:
+        return 0.0 if self.questions else now_s() - self.heard_at_s
+
+    @property
+    def is_connected(self) -> bool:
+        return self.silent_s < SILENT_S and self.condition.state != "stopped"
+
+    def ended_s(self, since_s: float) -> dict[str, float]:
+        at_s = self.reported_at_s - since_s
+        return {stage: at_s - ago_s for stage, ago_s in self.report.ago_s.items()}
+
+
+class Roll:
+    def __init__(self, folder: Path, heads: Heads, meter: Meter) -> None:
+        self._heads = heads
+        self._meter = meter
+        self._began_at_s = now_s()
+        self._entries: dict[str, _Entry] = {}  # by name, the longest silent first
+        # These have times on this relay's clock, as its idea of when the commit was may improve.
+        self._open = Recent[int, Spread](_OPEN_VERSIONS)
+        self.chronicle = Chronicle(folder, Spread)
+
+    @contextlib.contextmanager
+    def attending(self, address: str | None, report: Report | None) -> Iterator[None]:
+        """A worker that is waiting for its answer is not silent."""
+        if address is None or report is None:
+            yield
+            return
+        entry = self._take(address, report)
+        entry.questions += 1
+        try:
+            yield
+        finally:
+            entry.questions, entry.heard_at_s = entry.questions - 1, now_s()
+
+    async def follow(self) -> None:
+        """Opens an account of each new version, and keeps the chronicle's copies up to date."""
+        heads = self._heads
+        for version in sorted(heads.committed_at_s):
+            if version > max(self._open, default=heads.first_version):
+                self._open[version] = Spread(version, relay_s={"tell": now_s()})
+        known = dict(heads.committed_at_s)
+        for spread in self._open.values():
+            self._record(spread)
+        await heads.changes.until(lambda: heads.committed_at_s != known)
+
+    async def post_goodbye(self, request: web.Request) -> web.Response:
+        condition = messages.decode(await request.read(), Condition)
+        if entry := self._entries.get(condition.name):
+            entry.condition, entry.heard_at_s = condition, now_s()
+        return web.Response()
+
+    async def get_report(self, _: web.Request) -> web.Response:
+        rows = [self._row(entry) for entry in self._entries.values()]
+        head_bytes = self._meter.crossed(self._heads.state.version)[0]
+        running_s = int(now_s() - self._began_at_s)
+        return packed(RollCall(rows, running_s, self._meter.bytes_per_s(), head_bytes))
+
+    async def get_history(self, request: web.Request) -> web.Response:
+        connected = [entry for entry in self._entries.values() if entry.is_connected]
+        waiting = {
+            version: sum(self._is_owed(entry, version) for entry in connected)
+            for version in self._open
+        }
+        spreads, head = self.chronicle.asked_for(request), self._heads.state.version
+        return packed(Spreads(spreads, waiting, head, len(connected)))
+
+    def _take(self, address: str, report: Report) -> _Entry:
+        now, condition = now_s(), report.condition
+        known = self._entries.pop(condition.name, None)
+        self._make_room()
+        entry = known or _Entry(report, now, condition, address, heard_at_s=now)
+        self._entries[condition.name] = entry
+        before = max(report.told_version, known.condition.version if known else 0)
+        is_new = known is None or entry.condition.version != condition.version
+        entry.condition, entry.address = condition, address
+        entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
+        if is_new:
+            entry.report, entry.reported_at_s = report, now
+            self._note_served(entry, before)
+        return entry
+
+    def _make_room(self) -> None:
+        while self._entries:
+            name, oldest = next(iter(self._entries.items()))
+            if len(self._entries) < MAX_SEATS and oldest.silent_s < _FORGET_S:
+                return
+            del self._entries[name]
+
+    def _note_served(self, entry: _Entry, before: int) -> None:
+        """A version that was skipped is served by the next."""
+        ended_at_s, served = entry.ended_s(0.0), entry.condition.version
+        for version, spread in self._open.items():
+            if before < version <= served and ended_at_s and self._was_connected(entry, version):
+                spread.workers += 1
+                if max(ended_at_s.values()) > spread.served_s:
+                    spread.last_worker, spread.feeder = entry.condition.name, entry.report.feeder
+                    spread.worker_s = ended_at_s
+                self._record(spread)
+
+    def _was_connected(self, entry: _Entry, version: int) -> bool:
+        return entry.connected_at_s <= self._heads.committed_at_s.get(version, -math.inf)
+
+    def _is_owed(self, entry: _Entry, version: int) -> bool:
+        is_joiner = entry.condition.version == 0 and version > 1
+        lacks = entry.condition.version < version and not is_joiner
+        return lacks and self._was_connected(entry, version)
+
+    def _record(self, spread: Spread) -> None:
+        if (committed_at_s := self._heads.committed_at_s.get(spread.version)) is None:
+            return
+        spread.link_bytes, crossed_at_s = self._meter.crossed(spread.version)
+        if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for joiners.
+            spread.relay_s["cross"] = crossed_at_s
+        relay_s, worker_s = (
+            {stage: round(at_s - committed_at_s, 4) for stage, at_s in times.items()}
+            for times in (spread.relay_s, spread.worker_s)
+        )
+        self.chronicle.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
+
+    def _row(self, entry: _Entry) -> Row:
+        version, took_s, slowest = entry.report.condition.version, None, None
+        if entry.report.ago_s and self._was_connected(entry, version):
+            stages_s = charged(entry.ended_s(self._heads.committed_at_s[version]))
+            took_s = round(sum(stages_s.values()), 2)
+            stage = max(stages_s, key=stages_s.__getitem__)
+            slowest = describe(stage, entry.report.feeder)[:MAX_TEXT]
+        return Row(entry.condition, entry.address, int(entry.silent_s), took_s, slowest)
