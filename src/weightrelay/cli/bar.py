@@ -44,5 +44,5 @@ def _line(stage: progress.Stage) -> "Table":
         rate = done / spent_s
         figures += f", {decimal(round(rate))}/s, {(size - done) / rate:.0f} s left"
     line = Table.grid(padding=(0, 1))
-    line.add_row(stage.what, ProgressBar(size or None, done, width=20), figures)
+    line.add_row(stage.what, ProgressBar(size or None, done, width=16), figures)
     return line
