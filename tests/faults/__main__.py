@@ -19,9 +19,10 @@ import msgspec
 from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
 from tests.faults.kinds import KINDS
-from tests.faults.machines import GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
+from tests.faults.machines import BUCKET_VARIABLE, GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
 from tests.faults.rig import CROWD_VARIABLE
 from weightrelay.io.logs import LEVEL_VARIABLE
+from weightrelay.local import s3
 
 _CORES_PER_CLUSTER = 2
 
@@ -37,6 +38,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
     add("--crowds", action="store_true", help="give every cluster 14 workers under one relay")
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
+    add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
     add("--only", type=int, metavar="N", help="run just the cluster of this number")
     add("--minutes", type=float, help="strike no more faults after this long")
     add("--size", default="50MB", help="of the model")
@@ -121,6 +123,8 @@ def main() -> int:
     if options.gateway:
         os.environ[GATEWAY_VARIABLE] = "yes"
         options.without.append("reader_killed_with_pin")
+    if options.bucket:
+        os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
     skipped = {
         k: need for k in options.kinds if (need := KINDS[k].needs) not in (None, *provided())
     }
@@ -135,6 +139,7 @@ def main() -> int:
         f"python -m tests.faults --seed {options.seed} --faults {faults} --jobs {options.jobs}"
         + " --crowds" * options.crowds
         + " --gateway" * options.gateway
+        + " --bucket" * options.bucket
     )
     print(f"{command}\nEach cluster takes about 10 s a fault. Follow them in {folder}", flush=True)
     outcomes: list[Outcome] = []

@@ -10,6 +10,7 @@ from itertools import combinations
 from typing import TypedDict
 
 from weightrelay.local.network import Host
+from weightrelay.local.topology import BUCKET
 
 Names = frozenset[str]
 
@@ -81,6 +82,6 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
         cut_off=[w for w in workers if w not in connected and w not in damage.down],
         restarted=[w for w in workers if w in own.dead],
         rotted=sorted(own.rotted),
-        publishing_may_fail=not can_publish,
+        publishing_may_fail=not can_publish or BUCKET in damage.down,
         exports_may_fail=len(sound) < 2,
     )

@@ -9,10 +9,20 @@ from typing import Literal
 
 from tests.faults import holds, liar
 from tests.faults.damage import Damage, Names
-from tests.faults.injectors import clocks, disks, engines, network, peers, processes, streams
+from tests.faults.injectors import (
+    buckets,
+    clocks,
+    disks,
+    engines,
+    network,
+    peers,
+    processes,
+    streams,
+)
 from tests.faults.injectors.network import Way
 from tests.faults.machines import Need
 from tests.faults.rig import FLEET, Rig
+from weightrelay.local.topology import BUCKET
 
 # At any time; as pieces go to the stores; milliseconds after the return; as they cross the link.
 Moment = Literal["any", "mid_publish", "after_publish", "mid_transfer"]
@@ -264,6 +274,18 @@ def _feeder(fault: Callable[[str], Fault], needs: Need | None = None, alone: boo
     return Kind(partial(of_busiest, fault), needs, alone=alone, in_crowd=True)
 
 
+def bucket_rot(is_lost: bool, rng: Random) -> Fault:
+    share, seed = rng.choice([0.1, 0.5, 1.0]), rng.getrandbits(32)
+    return Fault([BUCKET], Damage(), lambda rig: buckets.objects_spoiled(rig, is_lost, share, seed))
+
+
+def all_stores_lost(with_log: bool, _: Random) -> Fault:
+    names = FLEET.having("store", *["etcd"] * with_log)
+    return Fault(
+        names, _lost(names), buckets.stores_and_log_lost if with_log else buckets.stores_lost
+    )
+
+
 KINDS: dict[str, Kind] = {
     **{f"kill_{role}": Kind(partial(kill, role)) for role in ROLES},
     **{f"freeze_{role}": Kind(partial(freeze, role)) for role in ROLES},
@@ -318,4 +340,10 @@ KINDS: dict[str, Kind] = {
         f"engine_{how.replace('-', '_')}": Kind(partial(engine_fault, how), "gateway")
         for how in ("restart", "freeze", "fail-load", "hang-load")
     },
+    "kill_bucket": Kind(lambda _: _killed([BUCKET]), "bucket"),
+    "freeze_bucket": Kind(lambda _: _frozen([BUCKET]), "bucket"),
+    "bucket_rot": Kind(partial(bucket_rot, False), "bucket", alone=True),
+    "bucket_loses_objects": Kind(partial(bucket_rot, True), "bucket", alone=True),
+    "all_stores_lost": Kind(partial(all_stores_lost, False), "bucket", "after_publish", alone=True),
+    "all_stores_and_log_lost": Kind(partial(all_stores_lost, True), "bucket", alone=True),
 }

@@ -12,9 +12,10 @@ from typing import Literal
 from weightrelay.local.namespaces import can_make_namespaces
 from weightrelay.local.network import Host, LinkBytes, Network, Placement
 
-Need = Literal["root", "libfaketime", "gateway"]
+Need = Literal["root", "libfaketime", "gateway", "bucket"]
 
 GATEWAY_VARIABLE = "FAULTS_GATEWAY"
+BUCKET_VARIABLE = "FAULTS_BUCKET"
 DISK_BYTES = 512 << 20
 PRIVATE_MOUNTS = ("unshare", "--mount", "--propagation=private")
 
@@ -23,6 +24,7 @@ PRIVATE_MOUNTS = ("unshare", "--mount", "--propagation=private")
 def provided() -> frozenset[Need]:
     found: dict[Need, object] = {"root": _may_mount_and_filter(), "libfaketime": _libfaketime()}
     found["gateway"] = os.environ.get(GATEWAY_VARIABLE)
+    found["bucket"] = os.environ.get(BUCKET_VARIABLE)
     return frozenset(need for need, there in found.items() if there)
 
 
@@ -75,7 +77,7 @@ def _unmount(folder: Path) -> None:
 class OwnClocks:
     """A network whose hosts each read the offset of their wall clock from a file.
 
-    etcd is left out: Go asks the kernel for the time, and not the C library.
+    etcd and S3 are left out: Go asks the kernel for the time, and not the C library.
     """
 
     def __init__(self, network: Network, folder: Path) -> None:
@@ -99,7 +101,7 @@ class OwnClocks:
             yield {host.name: self._with_clock(host, placements[host.name]) for host in hosts}
 
     def _with_clock(self, host: Host, placement: Placement) -> Placement:
-        if host.role == "etcd" or not _libfaketime():
+        if host.role in ("etcd", "bucket") or not _libfaketime():
             return placement
         self.set(host.name, 0)
         variables = (

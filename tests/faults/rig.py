@@ -22,7 +22,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Loopback
 from weightrelay.local.processes import Processes
-from weightrelay.local.topology import plan_hosts
+from weightrelay.local.topology import BUCKET, plan_hosts
 
 # A crowd is one region, with four rows of workers under one relay. Each cluster has a process of
 # its own, which is told by this variable.
@@ -119,7 +119,13 @@ class Rig:
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         engine = ENGINE if "gateway" in provided() else None
         self.local = LocalCluster(
-            folder, REGIONS, WORKERS_PER_REGION, SETTINGS, self.clocks, engine=engine
+            folder,
+            REGIONS,
+            WORKERS_PER_REGION,
+            SETTINGS,
+            self.clocks,
+            engine=engine,
+            bucket="local" if "bucket" in provided() else None,
         )
         self.trainer = ""
         self.is_calm = True  # until the first fault
@@ -244,13 +250,16 @@ class Rig:
             self.wait_for(f"{name} to be well at version {head}", partial(self._has, name, head))
 
     def _has(self, name: str, version: int) -> bool:
+        if name == BUCKET:
+            return self.local.probe(name).answers("/healthz")
         if FLEET.hosts[name].role == "etcd":
             return self.local.probe(name).answers("/health")
         try:
             status = self.local.status(name)
         except Unavailable:
             return False
-        return status["state"] in ("up", "serving") and status["version"] >= version
+        held = min(status["version"], status.get("bucket_version", version))
+        return status["state"] in ("up", "serving") and held >= version
 
     @contextmanager
     def _sampling_links(self) -> Iterator[None]:

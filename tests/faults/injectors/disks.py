@@ -79,11 +79,11 @@ def log_lost(rig: Rig, rolled_back: bool) -> Iterator[None]:
             noticed = within(30, lambda: "backwards" in str(rig.local.status("store-1")["reason"]))
             yield
         finally:
-            _restore(rig)
+            restore(rig)
     confirm(noticed, "the stores noticed nothing")
 
 
-def _restore(rig: Rig) -> None:
+def restore(rig: Rig) -> None:
     """Records it as a publish of the last version that returned, or of one begun since."""
     command = [sys.executable, "-m", "weightrelay", "restore", f"--config={rig.local.config_path}"]
     began_s = now()
