@@ -44,7 +44,8 @@ class Bucket:
         given = {"endpoint": cluster.bucket.endpoint, "region": cluster.bucket.region}
         config: Any = {key: value for key, value in given.items() if value}
         name, _, prefix = self.url.removeprefix("s3://").partition("/")
-        timeout = timedelta(seconds=cluster.settings.publish_timeout_s * _TIMEOUT_SHARE)
+        self.timeout_s = cluster.settings.publish_timeout_s * _TIMEOUT_SHARE
+        timeout = timedelta(seconds=self.timeout_s)
         with self._asking(BadConfig):
             self._store = S3Store(
                 name,

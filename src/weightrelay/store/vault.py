@@ -6,7 +6,7 @@ relays, so only the commit waits for the bucket. See docs/bucket.md.
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from functools import partial
 from typing import TypeVar
@@ -21,7 +21,7 @@ from weightrelay.io.bucket import Bucket, BucketArchive, Marks
 from weightrelay.io.client import Client, rotated
 from weightrelay.io.depot import Depot, Upstream, scrub
 from weightrelay.io.remote import ITEM_PATHS, item_of, path_of
-from weightrelay.io.tasks import Budget, SingleFlight, each, in_thread
+from weightrelay.io.tasks import Changes, SingleFlight, each, in_thread, now_s
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
@@ -63,6 +63,37 @@ class Vault:
         await self._depot.collect(state)
 
 
+class _Pace:
+    """Bounds the bytes in flight to what the bucket takes in good time.
+
+    Otherwise a slow one would share itself among so many requests that all of them timed out.
+    """
+
+    def __init__(self, timeout_s: float) -> None:
+        self._good_s = timeout_s / 4
+        self._limit_bytes = self._used_bytes = 0
+        self._line = asyncio.Lock()
+        self._changes = Changes()
+
+    @contextlib.asynccontextmanager
+    async def claim(self, size_bytes: int) -> AsyncIterator[None]:
+        async with self._line:
+            await self._changes.until(
+                lambda: not self._used_bytes or self._used_bytes + size_bytes <= self._limit_bytes
+            )
+            self._used_bytes += size_bytes
+        began_s, is_full = now_s(), 2 * self._used_bytes > self._limit_bytes
+        try:
+            yield
+        finally:
+            self._used_bytes -= size_bytes
+            if now_s() - began_s > self._good_s:
+                self._limit_bytes = max(0, self._limit_bytes - size_bytes)
+            elif is_full:
+                self._limit_bytes = min(_IN_FLIGHT_BYTES, self._limit_bytes + size_bytes)
+            self._changes.announce()
+
+
 class Shelf:
     """The bucket, with threads of its own, so that nothing else waits when it hangs.
 
@@ -75,7 +106,7 @@ class Shelf:
         self.pool = ThreadPoolExecutor(2 * _BUCKET_WIDTH, "bucket")
         self.trouble: str | None = None  # with the last request
         self._peers = peers
-        self._memory = Budget(_IN_FLIGHT_BYTES)
+        self.writing, self._reading = _Pace(bucket.timeout_s), _Pace(bucket.timeout_s)
 
     async def ask(self, work: Callable[..., T], *args: object) -> T:
         try:
@@ -90,7 +121,7 @@ class Shelf:
         with contextlib.suppress(WeightRelayError):
             return await self._peers.fetch(item, size_bytes, take)
         try:
-            async with self._memory.claim(size_bytes):
+            async with self._reading.claim(size_bytes):
                 await self.ask(lambda: take(bytearray(self.archive.read(item))))
         except Corrupt as error:  # Intact in itself, but not what belongs under this name.
             self.archive.discard(item)
@@ -122,7 +153,6 @@ class BucketVault(Vault):
         self._own_address = own_address
         self._uploads = SingleFlight[Item, None]()
         self._uploading = asyncio.Semaphore(_BUCKET_WIDTH)
-        self._memory = Budget(_IN_FLIGHT_BYTES)
 
     def routes(self) -> list[web.RouteDef]:
         return [web.post(f"/uploads{path}", self._post_upload) for path in ITEM_PATHS]
@@ -212,5 +242,5 @@ class BucketVault(Vault):
     async def _put(self, item: Item) -> None:
         await self._depot.obtain(item)
         disk = self._depot.archive
-        async with self._memory.claim(disk.length(item)):
+        async with self._shelf.writing.claim(disk.length(item)):
             await self._shelf.ask(lambda: self.archive.put(item, disk.read(item)))
