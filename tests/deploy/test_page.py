@@ -2,12 +2,15 @@
 
 from collections.abc import Iterator
 from contextlib import closing
+from pathlib import Path
 
 import msgspec
 import pytest
 from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
+from tests.cluster.kit import Trainer
 from tests.deploy.programs import program
+from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.protocol import fleet
@@ -39,6 +42,53 @@ def new_page(browser: Browser, password: str) -> Page:
     return browser.new_page(
         ignore_https_errors=True, http_credentials={"username": "me", "password": password}
     )
+
+
+@pytest.mark.parametrize("tls", [True, False], ids=["tls", "plain"])
+def test_a_version_is_seen_spreading_and_trouble_explained(
+    browser: Browser, tmp_path: Path, tls: bool
+) -> None:
+    with LocalCluster(tmp_path, 1, 3, Settings(cutoff_s=6.0), tls=tls, monitor=True) as local:
+        page, asked, errors = new_page(browser, api_key(local)), list[str](), list[object]()
+        page.on("request", lambda request: asked.append(request.url))
+        page.on("console", lambda message: errors.append(message.text))
+        page.on("pageerror", lambda error: errors.append(error))
+        page.goto(local.url("monitor"))
+        expect(page.locator("#version")).to_have_text("None yet")
+
+        trainer = Trainer(local)
+        with trainer.publisher:
+            trainer.publish()
+            expect(page.locator(".grid .head")).to_have_count(3)
+            local.pause("us-worker-2")
+            version = trainer.publish()
+        expect(page.locator("#about")).to_contain_text(version.hash[:12])
+        expect(page.locator("#reach")).to_contain_text("2 of 3 workers")
+        expect(page.locator(".grid .worker").nth(1)).to_contain_class("silent")
+        page.hover(".grid .silent")
+        expect(page.locator("#tip")).to_contain_text("us-worker-2")
+
+        local.resume("us-worker-2")
+        expect(page.locator(".grid .head")).to_have_count(3)
+        expect(page.locator("#verdict")).to_have_text("No promise is at risk")
+        expect(page.locator("#times .bar:not(.open)")).to_have_count(2)
+        expect(page.locator("#bytes-note")).to_contain_text("% of the model")
+
+        for store in local.cluster.stores:
+            local.kill(store.name)
+        expect(page.locator(".grid .stale")).to_have_count(3)
+        expect(page.locator("#fresh")).to_contain_class("at-risk")
+        expect(page.locator("#core .silent")).to_contain_text(["store-1", "store-2", "store-3"])
+
+        assert not errors
+        assert all(url.startswith(f"{local.url('monitor')}/") for url in asked)
+
+        local.kill("monitor")
+        expect(page.locator("#verdict")).to_have_text("Out of date")
+        expect(page.locator("#age")).to_contain_text("old: the monitor doesn't answer")
+        local.start("monitor")
+        expect(page.locator("#age")).to_have_text("Live")
+        page.close()
 
 
 def test_nothing_is_shown_without_the_key(browser: Browser, local: LocalCluster) -> None:

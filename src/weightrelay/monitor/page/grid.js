@@ -7,18 +7,15 @@ const LOOKS = new Map([
   ["starting", "starting"],
   ["stale", "stale"],
   ["unready", "stale"],
-  ["draining", "leaving"],
-  ["stopped", "leaving"],
+  ["unreachable", "silent"],
 ]);
 const LATE_S = 10;
 const SLOWEST_LISTED = 5;
 
-const byName = new Intl.Collator("en", { numeric: true }).compare;
-
 /** The class in page.css that draws this node. */
 function lookOf(node) {
   if (node.state === "serving") return node.lag_versions ? "behind" : "head";
-  return LOOKS.get(node.state) ?? "silent";
+  return LOOKS.get(node.state) ?? "absent";
 }
 
 function lagOf({ lag_versions, lag_s }) {
@@ -30,6 +27,7 @@ function describe(node) {
     node.name,
     join(node.state, node.version && `version ${node.version}`, lagOf(node)),
     node.took_s != null && `swapped ${duration(node.took_s)} after the commit`,
+    node.slowest && `most of that went on ${node.slowest}`,
     node.staging && "building the next version",
     node.reason,
     node.url,
@@ -63,7 +61,6 @@ function makeRegion() {
 }
 
 export function showRegions({ regions, relays, workers }) {
-  const sorted = workers.toSorted((a, b) => byName(a.name, b.name));
   // About twice as wide as high, and alike in every region.
   const most = Math.max(50, ...regions.map((region) => region.workers));
   $("#regions").style.setProperty("--columns", 5 * Math.ceil(Math.sqrt(2 * most) / 5));
@@ -73,7 +70,7 @@ export function showRegions({ regions, relays, workers }) {
     write($(".lag", card), lagOf(region));
     write($(".reach", card), `${count(region.at_head)} of ${count(region.workers)}`);
     write($(".link", card), `link ${bytes(region.link_bytes_per_s)}/s`);
-    fill($(".grid", card), sorted.filter(isHere), () => element("i", ""), showWorker);
+    fill($(".grid", card), workers.filter(isHere), () => element("i", ""), showWorker);
     showNodes($(".nodes", card), relays.filter(isHere));
   });
 }
@@ -96,7 +93,7 @@ export function showList({ etcd, stores, relays, workers }) {
     const how = troubled.length ? node.state : duration(node.took_s);
     $("i", row).className = `worker ${lookOf(node)}`;
     write($("b", row), node.name);
-    write($("p", row), join(how, node.reason));
+    write($("p", row), join(how, node.reason ?? node.slowest));
     for (const part of row.children) explain(part, () => describe(node));
   });
 }

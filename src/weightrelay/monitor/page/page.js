@@ -10,15 +10,15 @@ const TIMEOUT_MS = 5000;
 let surveyedAtMs = null;
 let failure = null;
 
-function showHead({ head, log_error, regions }, history) {
+function showHead({ head, head_age_s, log_error, regions }, history) {
   const story = history.find((story) => story.version === head?.version);
   const total = (field) => regions.reduce((sum, region) => sum + region[field], 0);
   const [atHead, workers] = [total("at_head"), total("workers")];
-  const committed = head?.age_s != null && `committed ${duration(head.age_s)} ago`;
+  const committed = head_age_s != null && `committed ${duration(head_age_s)} ago`;
   write($("#head h2"), log_error ? "Head, as last seen" : "Head");
   write($("#version"), head?.version ? `Version ${head.version}` : head ? "None yet" : "Unknown");
   write($("#about"), join(head?.hash?.slice(0, 12), story && summary(story)));
-  write($("#reach"), join(`${count(atHead)} of ${plural(workers, "worker")} serve it`, committed));
+  write($("#reach"), join(`On ${count(atHead)} of ${plural(workers, "worker")}`, committed));
   $("#spread").value = workers && atHead / workers;
 }
 
@@ -47,6 +47,7 @@ function showVerdict() {
 
 function show({ cluster, age_s, survey, history }) {
   surveyedAtMs = performance.now() - 1000 * age_s;
+  for (const member of survey.etcd) member.name = `etcd ${member.name}`;
   $("main").hidden = false;
   write($("#cluster"), cluster);
   showHead(survey, history);
