@@ -284,3 +284,11 @@ Still open, all by reading:
 
 A client in the vLLM swap test got half an event, cut inside its text. httpx ends a line at U+0085, U+2028
 and U+2029, which the gateway sent as they are. It now escapes them (`tests/worker/test_events.py`).
+
+## A traceback at shutdown
+
+aiohttp gives a running request 0.2 s at a stop, and then cancels the future that the request is to
+resolve. If the request ends in that same turn of the loop, it resolves a cancelled future, and
+`InvalidStateError` is logged. The reply has been sent by then. Twelve stops of a loaded cluster didn't
+show it; it was found by reading aiohttp, and a loop held up for 0.3 s shows it every time. That one
+error from that one function is now left out of the log (`tests/cluster/test_server.py`).

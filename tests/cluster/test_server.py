@@ -1,13 +1,18 @@
 import asyncio
 import socket
+import time
 from contextlib import suppress
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
+from aiohttp import web
 
 from tests.cluster.kit import Train
 from tests.conftest import Launch
-from weightrelay.config import split_address
+from weightrelay.config import Cluster, Node, split_address
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.server import ANYONE, serving
 from weightrelay.io.transport import report_loop_error
 
 
@@ -74,3 +79,28 @@ def test_tls_needs_no_room_for_temporary_files(
     monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "nowhere"))
     trainer = train(local)
     trainer.assert_served(trainer.publish().number)
+
+
+def test_a_request_that_ends_just_as_a_stop_gives_up_on_it_is_no_crash(
+    caplog: pytest.LogCaptureFixture,
+) -> None:
+    node, entered = Node(name="node", address="127.0.0.1:0"), asyncio.Event()
+    cluster = Cluster(cluster="c", etcd=[], stores=[])
+
+    async def slow(_: web.Request) -> web.Response:
+        entered.set()
+        # A busy loop, which finds this request due and the stop's patience over in the same turn.
+        asyncio.get_running_loop().call_later(0.05, time.sleep, 0.3)
+        await asyncio.sleep(0.1)
+        return web.Response()
+
+    async def scenario() -> None:
+        service = Mock(routes=lambda: {(ANYONE,): [web.get("/", slow)]})
+        async with serving(cluster, node, Keyring(cluster, Role.TRAINER), service) as port:
+            _, caller = await asyncio.open_connection("127.0.0.1", port)
+            caller.write(b"GET / HTTP/1.1\r\nHost: node\r\n\r\n")
+            await entered.wait()
+        caller.close()
+
+    asyncio.run(scenario())
+    assert not [record for record in caplog.records if record.exc_info]

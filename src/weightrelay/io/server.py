@@ -8,6 +8,7 @@ import fcntl
 import logging
 import os
 import signal
+import traceback
 from collections.abc import (
     AsyncIterator,
     Awaitable,
@@ -69,7 +70,6 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     """Runs `main` until it fails. Each signal to stop cancels it: see `io.stopping`."""
     start_logging(name)
     prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
-    logging.getLogger("aiohttp.server").addFilter(_is_our_fault)
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
     _share_one_heap()
 
@@ -100,8 +100,12 @@ def _share_one_heap() -> None:
 
 
 def _is_our_fault(record: logging.LogRecord) -> bool:
-    """aiohttp would log each malformed request with a traceback, and a stranger's bytes in it."""
-    return not (record.exc_info and isinstance(record.exc_info[1], _BAD_HTTP))
+    """aiohttp would log each malformed request with a traceback, and a stranger's bytes in it. It
+    also trips over its own future if a request ends just as a stop gives up waiting for it."""
+    _, error, trace = record.exc_info or (None, None, None)
+    if isinstance(error, asyncio.InvalidStateError):
+        return traceback.extract_tb(trace)[-1].name != "_handle_request"
+    return not isinstance(error, _BAD_HTTP)
 
 
 @contextlib.contextmanager
@@ -136,8 +140,11 @@ async def serving(
         )
     if keys.role is not Role.TRAINER:
         FORMAT.version = lambda: service.status(ready=True).get("version")
+    http_logger = logging.getLogger("aiohttp.server.weightrelay")
+    http_logger.addFilter(_is_our_fault)
     runner = web.AppRunner(
         make_app(node, keys, service),
+        logger=http_logger,
         access_log=None,
         auto_decompress=False,
         handler_cancellation=True,
