@@ -1,6 +1,6 @@
 # A group for each promise of docs/guarantees.md, by its number, for the default settings.
-# `critical` should wake somebody. What many workers can suffer at once is one alert for a region.
-# The rules take their Prometheus to watch one cluster.
+# `critical` should wake somebody. `warning` is a spare that has gone, or trouble for a few workers.
+# The rules assume that their Prometheus watches one cluster.
 
 groups:
   - name: 1. Published means safe
@@ -12,13 +12,21 @@ groups:
         annotations:
           summary: A published version would not survive the loss of one more machine.
           action: "`weightrelay status` says which store lacks it. Start or replace that store."
-      - alert: WeightrelayCannotPublish
+      - alert: WeightrelayPublishingAtRisk
         expr: weightrelay_fleet_promise_at_risk{promise="publishable"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A store or a member of etcd is out. One more would stop the trainer.
+          action: "`weightrelay status` names it. Start it, or replace it by docs/operations.md."
+      # A store is up only while it can read the log.
+      - alert: WeightrelayCannotPublish
+        expr: sum(weightrelay_fleet_nodes{role="store", state="up"}) < 2
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Too few stores or members of etcd are up for the trainer to publish.
-          action: Start those that `weightrelay status` shows down. If etcd is lost, restore the log.
+          action: Start those that `weightrelay status` shows out. If etcd is lost, restore the log.
       - alert: WeightrelayPublishFailing
         expr: increase(weightrelay_publish_failures_total[10m]) > 1.5
         labels: {severity: warning}
@@ -29,7 +37,7 @@ groups:
         expr: increase(weightrelay_damaged_files_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has found files damaged on its disk."
+          summary: "{{ $labels.node }} has found damaged files."
           action: It fetches them again by itself. If this recurs, replace the disk.
 
   - name: 2. Exactly the trainer's bits
@@ -82,13 +90,13 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: Some workers refuse rollouts, or have gone silent.
+          summary: Some workers refuse rollouts, or their region has no relay.
           action: "`weightrelay status` names each, with its reason."
       - alert: WeightrelayRegionStale
         expr: |
-          sum by (region) (weightrelay_fleet_nodes{role="worker", state=~"stale|unreachable"})
+          sum by (region) (weightrelay_fleet_nodes{role="worker", state=~"stale|unreachable|unknown"})
             > 0.1 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
-        for: 1m
+        for: 2m
         labels: {severity: critical}
         annotations:
           summary: Over a tenth of the workers in {{ $labels.region }} are stale or silent.
@@ -107,15 +115,15 @@ groups:
     rules:
       - alert: WeightrelayWorkersLate
         expr: weightrelay_fleet_promise_at_risk{promise="timely"} == 1
-        for: 1m
-        labels: {severity: critical}
+        for: 2m
+        labels: {severity: warning}
         annotations:
-          summary: Workers are not getting versions within 30 s.
-          action: "`weightrelay status` names the slowest, and what each is waiting for."
+          summary: Some workers are late or silent, or a region is short of a relay.
+          action: "`weightrelay status` names them, and what each is waiting for."
       - alert: WeightrelayVersionsSlow
         expr: weightrelay_fleet_time_to_fleet_seconds > 30
         for: 5m
-        labels: {severity: warning}
+        labels: {severity: critical}
         annotations:
           summary: One version after another takes over 30 s to reach the whole fleet.
           action: "`weightrelay explain VERSION` shows the stage and the node that take the time."
@@ -174,13 +182,6 @@ groups:
 
   - name: What the promises rest on
     rules:
-      - alert: WeightrelayNodeDown
-        expr: sum by (role, region) (weightrelay_fleet_nodes{role!="worker", state!="up"}) > 0
-        for: 2m
-        labels: {severity: warning}
-        annotations:
-          summary: A node with the role {{ $labels.role }} is down, and the next may break a promise.
-          action: "`weightrelay status` names it. Start it, or replace it as docs/operations.md says."
       - alert: WeightrelayNoNewVersion
         expr: weightrelay_fleet_head_age_seconds > 15 * 60
         labels: {severity: warning}

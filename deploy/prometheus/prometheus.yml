@@ -19,7 +19,7 @@ scrape_configs:
       server_name: operator.weightrelay
     static_configs:
       - targets: ["localhost:7403"]
-        labels: {role: monitor, node: monitor}
+        labels: {node: monitor}  # No role or region: its series have those of the nodes they count.
 
   - job_name: weightrelay-store
     scheme: https

@@ -14,19 +14,16 @@ from collections.abc import Iterator
 from datetime import timedelta
 from typing import Any
 
-from prometheus_client import Counter
-
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailable
+from weightrelay.io import metrics
 from weightrelay.io.archive import MANIFEST, Archive, key_of
 from weightrelay.io.tasks import logger
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
-
-UPLOADED_BYTES = Counter("weightrelay_uploaded_bytes", "Bytes of items put in the bucket.")
 
 # A request that hangs must leave `publish` the time to try it again.
 _TIMEOUT_SHARE = 1 / 3
@@ -122,7 +119,7 @@ class BucketArchive(Archive):
 
     def put(self, item: Item, data: bytes | bytearray) -> None:
         self._bucket.put(f"attempts/{key_of(item)}", bytes(data))
-        UPLOADED_BYTES.inc(len(data))
+        metrics.UPLOADED_BYTES.inc(len(data))
         self.damaged.discard(item)
 
     def read(self, item: Item) -> bytes:
@@ -137,6 +134,7 @@ class BucketArchive(Archive):
 
     def discard(self, item: Item) -> None:
         if item not in self.damaged:
+            metrics.DAMAGED_FILES.inc()
             logger.warning("%s is damaged in the bucket", item)
         self.damaged.add(item)
 

@@ -31,9 +31,10 @@ SENT_BYTES = _counter("weightrelay_sent_bytes", "Pieces and manifests served.")
 
 DISK_BYTES = _gauge("weightrelay_disk_used_bytes", "Pieces and manifests kept.")
 DISK_LIMIT_BYTES = _gauge("weightrelay_disk_limit_bytes", "The setting of that name.")
-DAMAGED_FILES = _counter("weightrelay_damaged_files", "Files that rotted on disk.")
+DAMAGED_FILES = _counter("weightrelay_damaged_files", "Found rotten on disk or in the bucket.")
 
 WHOLE_VERSION = _gauge("weightrelay_whole_version", "The newest version held with all its chain.")
+UPLOADED_BYTES = _counter("weightrelay_uploaded_bytes", "Put in the bucket, if there is one.")
 
 LINK_BYTES = _counter("weightrelay_link_bytes", "Fetched over the region's link.", ["kind"])
 VERSION_BYTES = _counter(
@@ -73,7 +74,7 @@ _OF_DISK = (*_OF_PIECES, DISK_BYTES, DISK_LIMIT_BYTES, DAMAGED_FILES)
 
 # By the role whose keys the process holds. See also monitor/metrics.py and publisher/metrics.py.
 REGISTRIES = {
-    "store": _registry(*_OF_DISK, WHOLE_VERSION),
+    "store": _registry(*_OF_DISK, WHOLE_VERSION, UPLOADED_BYTES),
     "relay": _registry(*_OF_DISK, LINK_BYTES, VERSION_BYTES),
     "worker": _registry(*_OF_PIECES, ACTIVE_VERSION, ROLLOUTS, CUT_ROLLOUTS, BAD_CHUNKS),
     "operator": _registry(),
