@@ -11,7 +11,7 @@ from weightrelay.errors import WeightRelayError
 VERBS = (
     *("up", "demo", "store", "relay", "worker", "monitor"),
     *("publish", "export", "status", "log", "explain"),
-    *("rollback", "restore", "init", "rotate"),
+    *("rollback", "restore", "init", "rotate", "doctor"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )
 

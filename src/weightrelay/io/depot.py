@@ -27,6 +27,7 @@ from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io import metrics
 from weightrelay.io.archive import Archive, DiskArchive
 from weightrelay.io.client import Sources
+from weightrelay.io.filler import Filler
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.rebuild import (
     Rebuilder,
@@ -154,6 +155,7 @@ class Depot:
         return [
             *(web.get(path, get_item or self.get_item) for path in ITEM_PATHS),
             web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
+            web.get("/filler", Filler().get),
         ]
 
     # What it supplies, to other nodes and to its own folds.

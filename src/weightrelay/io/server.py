@@ -132,12 +132,7 @@ async def serving(
 ) -> AsyncIterator[int]:
     """Gives the port, for a node that asked for any."""
     address = node.listen or node.address
-    is_local = is_loopback(split_address(address)[0])
-    if not (keys.is_secure or cluster.security.allow_plaintext or is_local):
-        raise BadConfig(
-            f"won't listen on {address} without TLS: make keys with `weightrelay init`,"
-            " or set allow_plaintext = true under [security]"
-        )
+    check_may_listen(cluster, address)
     if keys.role is not Role.TRAINER:
         FORMAT.version = lambda: service.status(ready=True).get("version")
     http_logger = logging.getLogger("aiohttp.server.weightrelay")
@@ -158,6 +153,15 @@ async def serving(
             yield port
     finally:
         await runner.cleanup()
+
+
+def check_may_listen(cluster: Cluster, address: str) -> None:
+    is_local = is_loopback(split_address(address)[0])
+    if not (cluster.keys_dir or cluster.security.allow_plaintext or is_local):
+        raise BadConfig(
+            f"won't listen on {address} without TLS; make keys with `weightrelay init`,"
+            " or set allow_plaintext = true under [security]"
+        )
 
 
 def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:

@@ -116,7 +116,7 @@ async def listening(
         await asyncio.sleep(0)  # A flood of callers mustn't stop everything else.
 
     with contextlib.ExitStack() as stack:
-        listeners = _bind(address, stack)
+        listeners = bind(address, stack)
         for listener in listeners:
             tasks.add(asyncio.create_task(forever("accept a caller", partial(accept, listener))))
         try:
@@ -141,7 +141,7 @@ def _tls_options(tls: ssl.SSLContext | None, buffer_bytes: int) -> dict[str, Any
     return {"ssl": tls, **sizes} if tls else {}
 
 
-def _bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
+def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
     try:
         found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
         listeners = [

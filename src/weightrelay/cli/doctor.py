@@ -1,0 +1,60 @@
+import asyncio
+from collections import Counter
+from enum import StrEnum
+from typing import Annotated
+
+import typer
+
+from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
+from weightrelay.config import Node, find_node, load_cluster
+from weightrelay.doctor.checks import Doctor
+from weightrelay.io.keyring import Role
+from weightrelay.joining import default_name, find_worker
+from weightrelay.local.units import parse_size
+
+_COLOURS = {"ok": "green", "warn": "yellow", "fail": "red"}
+
+
+class Patient(StrEnum):
+    WORKER = "worker"
+    RELAY = "relay"
+    STORE = "store"
+    TRAINER = "trainer"
+
+
+def run(
+    config: Config,
+    role: Annotated[Patient, typer.Argument(help="What this host is to run.")] = Patient.WORKER,
+    name: OwnName = None,
+    region: Region = None,
+    address: OwnAddress = None,
+    data_root: DataRoot = None,
+    size: Annotated[
+        str | None, typer.Option(help="The model's, like 140GB.", show_default="the head's")
+    ] = None,
+) -> None:
+    """Check this host before it joins. Run it as the node's user, with the node's own flags."""
+    cluster = load_cluster(config, data_root)
+    node: Node | None = None
+    match role:
+        case Patient.WORKER:
+            node = find_worker(cluster, name, region, address)
+        case Patient.RELAY:
+            node = find_node(cluster.relays, name or default_name())
+        case Patient.STORE:
+            node = find_node(cluster.stores, name or default_name())
+    verdicts = asyncio.run(_report(Doctor(cluster, Role(role), node, parse_size(size or "0"))))
+    fitness = "not fit" if verdicts["fail"] else "fit"
+    typer.echo(f"{fitness} to be a {role}: {verdicts['fail']} failed, {verdicts['warn']} warned")
+    raise typer.Exit(1 if verdicts["fail"] else 0)
+
+
+async def _report(doctor: Doctor) -> Counter[str]:
+    verdicts = Counter[str]()
+    async for finding in doctor.examine():
+        verdict = typer.style(f"{finding.verdict:<4}", _COLOURS[finding.verdict], bold=True)
+        typer.echo(f"{verdict}  {finding.subject:<14} {finding.text}")
+        if finding.advice:
+            typer.echo(f"{'':<20} -> {finding.advice}")
+        verdicts[finding.verdict] += 1
+    return verdicts

@@ -1,0 +1,1 @@
+"""Checks a host before it joins, and changes nothing on it."""

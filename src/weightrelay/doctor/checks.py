@@ -1,0 +1,98 @@
+"""Which checks a role's host gets, and in what order."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterator
+from typing import NamedTuple
+
+from rich.filesize import decimal
+
+from weightrelay.config import Cluster, Node, RegionNode
+from weightrelay.doctor import host, network
+from weightrelay.doctor.findings import Finding
+from weightrelay.doctor.keys import check_keys
+from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
+from weightrelay.io.client import Client, Sources
+from weightrelay.io.keyring import SIGNERS, Keyring, Role
+
+_DELTA_SHARE = 0.011  # of the model, with 3% of its elements changed
+_HEAD_TIMEOUT_S = 20.0
+
+
+class _Model(NamedTuple):
+    size_bytes: int = 0
+    delta_bytes: int = 0
+
+
+class Doctor:
+    """`node` is None for the trainer. Without `size_bytes`, the model is taken to be the head."""
+
+    def __init__(self, cluster: Cluster, role: Role, node: Node | None, size_bytes: int) -> None:
+        self._cluster, self._role, self._node = cluster, role, node
+        self._model = _Model(size_bytes, int(_DELTA_SHARE * size_bytes))
+
+    async def examine(self) -> AsyncIterator[Finding]:
+        for finding in check_keys(self._cluster, self._role):
+            yield finding
+        try:
+            keys = Keyring(self._cluster, self._role)
+        except BadConfig:
+            yield Finding("network", "warn", "not checked", "mend the keys, and run this again")
+        else:
+            async with Client(self._cluster, keys) as client:
+                async for finding in self._examine_network(client):
+                    yield finding
+        for finding in self._examine_host():
+            yield finding
+
+    async def _examine_network(self, client: Client) -> AsyncIterator[Finding]:
+        cluster, node = self._cluster, self._node
+        if node:
+            yield await network.check_address(cluster, client, node)
+        relays = cluster.relays_of(node.region) if isinstance(node, RegionNode) else []
+        sources: list[Node] = [*relays] if self._role is Role.WORKER else [*cluster.stores]
+        peers = [peer for peer in dict.fromkeys([*sources, *relays]) if peer != node]
+        members = cluster.etcd if self._role in SIGNERS else []
+        findings = await asyncio.gather(
+            *(network.check_peer(client, peer) for peer in peers),
+            *(network.check_etcd(client, member) for member in members),
+        )
+        for finding in findings:
+            yield finding
+        answered = {finding.subject for finding in findings if finding.verdict != "fail"}
+        sources = [source for source in sources if source.name in answered]
+        if not self._model.size_bytes:
+            yield await self._find_model(client, sources)
+        if sources:
+            yield await network.check_speed(
+                cluster, client, sources[0], node, self._model.delta_bytes
+            )
+
+    async def _find_model(self, client: Client, sources: list[Node]) -> Finding:
+        advice = "give the model's size, as in --size 140GB, to have room and speed judged"
+        addresses = Sources(client, lambda _: [source.address for source in sources])
+        try:
+            async with asyncio.timeout(_HEAD_TIMEOUT_S):
+                head = await network.read_head(self._cluster, client, addresses)
+        except (BadLog, Corrupt) as error:
+            advice = "copy cluster.toml and keys/trust from a host of the running cluster"
+            return Finding("model", "fail", f"can't trust the head: {error}", advice)
+        except (WeightRelayError, TimeoutError) as error:
+            return Finding("model", "warn", f"can't read the head: {error}", advice)
+        if head is None:
+            return Finding("model", "warn", "nothing is published yet", advice)
+        size_bytes = head.layout.size_bytes
+        self._model = _Model(
+            size_bytes, head.size_bytes if head.base else int(_DELTA_SHARE * size_bytes)
+        )
+        return Finding("model", "ok", f"version {head.version} is {decimal(size_bytes)}")
+
+    def _examine_host(self) -> Iterator[Finding]:
+        role, node, size_bytes = self._role, self._node, self._model.size_bytes
+        buffers = self._cluster.shm_dir(node.name) if node and role is Role.WORKER else None
+        yield host.check_memory(role, size_bytes, host.bytes_under(buffers) if buffers else 0)
+        if buffers:
+            yield host.check_shared_memory(buffers, size_bytes)
+        if node:
+            yield host.check_disk(self._cluster, role, node, size_bytes)
+        if role in (Role.STORE, Role.RELAY):
+            yield host.check_tcp()

@@ -1,0 +1,118 @@
+"""Memory, disk and the kernel's settings."""
+
+import contextlib
+import os
+import re
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+
+from rich.filesize import decimal
+
+from weightrelay.config import Cluster, Node
+from weightrelay.doctor.findings import Finding
+from weightrelay.io.keyring import Role
+
+# A worker has two buffers and a cache of pieces, and the publisher keeps the last version.
+_MODELS_IN_MEMORY = {Role.WORKER: 2.025, Role.TRAINER: 1.0}
+_PROCESS_BYTES = {Role.WORKER: 200_000_000}
+_LARGEST_PROCESS_BYTES = 1_000_000_000
+_MODELS_ON_DISK = 5
+_TCP_BUFFER_BYTES = 128 << 20
+
+
+def check_memory(role: Role, size_bytes: int, held_bytes: int) -> Finding:
+    """`held_bytes` are in the buffers of this very worker, which a new start would free."""
+    need_bytes = int(_MODELS_IN_MEMORY.get(role, 0) * size_bytes)
+    need_bytes += _PROCESS_BYTES.get(role, _LARGEST_PROCESS_BYTES)
+    available = re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())
+    free_bytes = 1024 * int(available[1] if available else 0) + held_bytes
+    advice = "free some, or use a larger host"
+    if (limit_bytes := min(_cgroup_limits(), default=free_bytes)) < free_bytes:
+        free_bytes, advice = limit_bytes, "raise the memory limit of this container or unit"
+    if role is Role.TRAINER:
+        advice += "; if the trainer is sharded, give this host's share as --size"
+    return _room("memory", free_bytes, need_bytes, advice)
+
+
+def _cgroup_limits() -> Iterator[int]:
+    """Of this process's group and those above it, which count shared memory too."""
+    for line in Path("/proc/self/cgroup").read_text().splitlines():
+        _, controllers, group = line.split(":", 2)
+        if name := {"": "memory.max", "memory": "memory.limit_in_bytes"}.get(controllers):
+            own = Path("/sys/fs/cgroup", controllers, group.lstrip("/"))
+            for folder in (own, *own.parents):
+                with contextlib.suppress(OSError, ValueError):  # It is absent, or says "max".
+                    yield int((folder / name).read_text())
+
+
+def check_shared_memory(folder: Path, size_bytes: int) -> Finding:
+    if refusal := _check_writable("shared memory", folder, "shm_dir"):
+        return refusal
+    free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
+    advice = (
+        f"run `mount -o remount,size={-(-2.1 * size_bytes // 2**20):.0f}m {folder.parent}`"
+        " and put that size in /etc/fstab; in a container, raise --shm-size or sizeLimit"
+    )
+    return _room("shared memory", free_bytes, 2 * size_bytes, advice)
+
+
+def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Finding:
+    folder, limit_bytes = cluster.data_dir(node), cluster.settings.disk_limit_bytes
+    if refusal := _check_writable("disk", folder, "--data-root"):
+        return refusal
+    if role is Role.WORKER:
+        return Finding("disk", "ok", f"{folder} can be written")
+    if limit_bytes < (need_bytes := _MODELS_ON_DISK * size_bytes):
+        return _room("disk", limit_bytes, need_bytes, "raise disk_limit_bytes under [settings]")
+    free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
+    return _room("disk", free_bytes, need_bytes, f"make room in {folder}, or set --data-root")
+
+
+def check_tcp() -> Finding:
+    """The settings of docs/configuration.md."""
+
+    def setting(name: str) -> list[str]:
+        return Path("/proc/sys/net/ipv4", name).read_text().split()
+
+    wanted = [
+        f"net.ipv4.{name}='{' '.join(values[:2])} {_TCP_BUFFER_BYTES}'"
+        for name in ("tcp_wmem", "tcp_rmem")
+        if int((values := setting(name))[2]) < _TCP_BUFFER_BYTES
+    ]
+    is_bbr = setting("tcp_congestion_control") == ["bbr"]
+    if not is_bbr and setting("tcp_slow_start_after_idle") != ["0"]:
+        wanted.append("net.ipv4.tcp_slow_start_after_idle=0")
+    if not wanted:
+        return Finding("TCP", "ok", "its settings suit a long, fast link")
+    advice = f"run `sysctl {' '.join(wanted)}`, and keep that in /etc/sysctl.d"
+    return Finding("TCP", "warn", "its settings will hold back a long link above 1 Gbit/s", advice)
+
+
+def bytes_under(folder: Path) -> int:
+    total_bytes = 0
+    for parent, _, names in os.walk(folder):
+        for name in names:
+            with contextlib.suppress(OSError):  # A running node may just have removed it.
+                total_bytes += Path(parent, name).lstat().st_size
+    return total_bytes
+
+
+def _room(subject: str, free_bytes: int, need_bytes: int, advice: str) -> Finding:
+    text = f"{decimal(free_bytes)} to be had" + f", {decimal(need_bytes)} needed" * bool(need_bytes)
+    if free_bytes < need_bytes:
+        return Finding(subject, "fail", text, advice)
+    return Finding(subject, "ok", text)
+
+
+def _check_writable(subject: str, folder: Path, setting: str) -> Finding | None:
+    nearest = _nearest(folder)
+    if nearest.is_dir() and os.access(nearest, os.W_OK | os.X_OK):
+        return None
+    advice = f"give that folder to the node's user, or set {setting}"
+    return Finding(subject, "fail", f"this user can't write in {nearest}", advice)
+
+
+def _nearest(folder: Path) -> Path:
+    """The node makes its own folder."""
+    return next(path for path in (folder, *folder.parents) if os.access(path, os.F_OK))
