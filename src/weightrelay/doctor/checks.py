@@ -58,6 +58,8 @@ class Doctor:
         )
         for finding in findings:
             yield finding
+        if cluster.bucket and self._role is Role.STORE:
+            yield await network.check_bucket(cluster)
         answered = {finding.subject for finding in findings if finding.verdict != "fail"}
         sources = [source for source in sources if source.name in answered]
         if not self._model.size_bytes:

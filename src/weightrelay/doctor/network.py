@@ -19,7 +19,7 @@ from weightrelay.io.rebuild import named_manifest
 from weightrelay.io.remote import Remote
 from weightrelay.io.server import check_may_listen
 from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import now_s
+from weightrelay.io.tasks import in_thread, now_s
 from weightrelay.io.transport import bind
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
@@ -89,6 +89,17 @@ async def check_etcd(client: Client, address: str) -> Finding:
 def is_sound_etcd(version: str) -> bool:
     numbers = tuple(map(int, re.findall(r"[0-9]{1,9}", version)[:3]))
     return (3, 4, 23) <= numbers < (3, 5) or numbers >= (3, 5, 6)
+
+
+async def check_bucket(cluster: Cluster) -> Finding:
+    from weightrelay.io.bucket import try_bucket  # Only with a bucket is its library loaded.
+
+    try:
+        await in_thread(None, try_bucket, cluster)
+    except WeightRelayError as error:
+        advice = "check [bucket] in the configuration, and the AWS_ variables on this host"
+        return Finding("bucket", "fail", str(error), advice)
+    return Finding("bucket", "ok", "it can be written, listed, read and deleted from")
 
 
 def _unreachable(subject: str, error: WeightRelayError) -> Finding:

@@ -57,7 +57,7 @@ async def measure_bits_per_s(
             stream.write(f"GET /filler HTTP/1.1\r\nHost: {address}\r\n\r\n".encode())
             block = memoryview(bytearray(_READ_BYTES))
             await stream.read(block, 12)
-            if block[9:12] != b"200":
+            if bytes(block[:12]) != b"HTTP/1.1 200":
                 raise Declined("it is being measured by another host, or runs an older release")
             while True:  # In steps that grow with the speed, so that neither end of it is coarse.
                 step = block[: max(4096, received_bytes >> 8)]
