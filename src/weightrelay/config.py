@@ -145,6 +145,11 @@ class Cluster(_Section, frozen=True, kw_only=True):
         return [*self.etcd, *(node.address for node in (*self.stores, *self.relays))]
 
     @property
+    def members_tag(self) -> int:
+        """Nodes report it, to show whether an edited file has reached them."""
+        return zlib.crc32(" ".join(self.members).encode())
+
+    @property
     def keys_dir(self) -> Path | None:
         return Path(self.root_dir, self.security.keys_dir) if self.security.keys_dir else None
 

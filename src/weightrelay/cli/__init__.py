@@ -10,7 +10,7 @@ from weightrelay.errors import WeightRelayError
 
 VERBS = (
     *("up", "demo", "store", "relay", "worker", "monitor"),
-    *("publish", "export", "status", "log", "explain"),
+    *("publish", "export", "status", "log", "explain", "wait"),
     *("rollback", "restore", "init", "rotate", "doctor"),
     *("diff", "patch", "hash", "inspect", "synth"),
 )

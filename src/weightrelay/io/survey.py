@@ -61,6 +61,7 @@ class _WorkerStatus(msgspec.Struct):
     delay: str | None = None
     staging: bool = False
     connected_s: Natural = 0
+    members_tag: Natural | None = None
 
 
 @contextlib.asynccontextmanager

@@ -35,6 +35,7 @@ class NodeReport(msgspec.Struct, kw_only=True):
     hash: str | None = None
     state: str = "up"  # or unready or unreachable, unless it is a worker
     reason: str | None = None
+    members_tag: int | None = None  # of the cluster.toml that it goes by
 
 
 class StoreReport(NodeReport, kw_only=True):

@@ -57,13 +57,15 @@ class Condition(_Record, frozen=True):
     reason: Text | None  # why it refuses, or what keeps it from the head
     staging: bool
     connected_s: Natural  # since it joined, or was last cut off
+    members_tag: Natural | None = None
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
         """From what its `/status` says. A worker of an earlier release says less."""
         reason = "; ".join(filter(None, (refusal, status.get("delay"))))[:MAX_TEXT] or None
         known = status["version"], status["hash"], status["state"], reason
-        return cls(name, *known, status.get("staging", False), status.get("connected_s", 0))
+        staging, connected_s = status.get("staging", False), status.get("connected_s", 0)
+        return cls(name, *known, staging, connected_s, status.get("members_tag"))
 
 
 class Report(_Record, frozen=True):

@@ -35,7 +35,7 @@ async def run_relay(cluster: Cluster, name: str) -> None:
 
 class Relay:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
-        self._node = node
+        self._node, self._client = node, client
         settings = cluster.settings
         self._heads = Heads(cluster, node, client)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
@@ -77,6 +77,7 @@ class Relay:
             "region": self._node.region,
             "version": self._heads.state.version,
             "disk_bytes": self._depot.archive.used_bytes,
+            "members_tag": self._client.cluster.members_tag,
         }
 
     async def check_ready(self) -> None:

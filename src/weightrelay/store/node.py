@@ -63,7 +63,7 @@ async def run_store(cluster: Cluster, name: str) -> None:
 class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
-        self._keys = client.keys
+        self._client, self._keys = client, client.keys
         self._log = Log(cluster, client, first=cluster.stores.index(node))
         self._witness = Witness(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
@@ -147,6 +147,7 @@ class Store:
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
             "disk_bytes": self._depot.archive.used_bytes,
+            "members_tag": self._client.cluster.members_tag,
             **(self._bucket.status() if self._bucket else {}),
         }
 

@@ -78,7 +78,7 @@ def _own_shared_memory(folder: Path) -> Iterator[None]:
 
 class Worker:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
-        settings, self._node = cluster.settings, node
+        settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(
             client,
@@ -142,6 +142,7 @@ class Worker:
             "delay": self._builder.delay(),
             "staging": self._builder.is_staging,
             "connected_s": 0 if heads.is_cut_off else int(now_s() - heads.connected_at_s),
+            "members_tag": self._client.cluster.members_tag,
         }
 
     async def check_ready(self) -> None:

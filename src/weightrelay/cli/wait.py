@@ -1,0 +1,42 @@
+import asyncio
+from typing import Annotated
+
+import typer
+
+from weightrelay.cli.bar import showing_progress
+from weightrelay.cli.options import Config
+from weightrelay.config import Cluster, load_cluster
+from weightrelay.errors import Unavailable
+from weightrelay.io import progress
+from weightrelay.io.survey import surveying
+from weightrelay.io.tasks import now_s
+from weightrelay.protocol.settling import unsettled
+
+_LOOK_EVERY_S = 0.5
+
+
+def run(
+    config: Config,
+    timeout: Annotated[float, typer.Option(min=0, help="Give up after this many seconds.")] = 1800,
+) -> None:
+    """Wait until the cluster has recovered from a change, and can spare a machine again."""
+    with showing_progress():
+        version = asyncio.run(_settle(load_cluster(config), now_s() + timeout))
+    print(f"settled at version {version}")
+
+
+async def _settle(cluster: Cluster, deadline_s: float) -> int:
+    version = None  # The first head that is read: a busy trainer's would keep moving away.
+    async with surveying(cluster) as surveyor:
+        while True:
+            survey = await surveyor.survey()
+            if version is None and survey.head and not survey.log_error:
+                version = survey.head.version
+            reasons = list(unsettled(survey, version or 0, cluster.members_tag))
+            if not reasons:
+                return version or 0
+            summary = reasons[0] + (f", and {len(reasons) - 1} more" if reasons[1:] else "")
+            if now_s() > deadline_s:
+                raise Unavailable(f"{summary}: see `weightrelay status`")
+            progress.begin(summary)
+            await asyncio.sleep(_LOOK_EVERY_S)

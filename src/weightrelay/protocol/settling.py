@@ -1,0 +1,24 @@
+"""Whether a cluster has got over the last change, so that the next machine may be taken away."""
+
+from collections.abc import Iterator
+
+from weightrelay.protocol.fleet import NodeReport, Survey
+
+
+def unsettled(survey: Survey, version: int, members_tag: int) -> Iterator[str]:
+    """What stands in the way. Among hundreds of workers some are always down, and they don't."""
+    if survey.log_error:
+        yield f"the log can't be read: {survey.log_error}"
+    for node in [*survey.etcd, *survey.stores, *survey.relays]:
+        if node.state not in ("up", "unknown"):  # A store of an earlier release is mute on etcd.
+            yield f"{node.name} is {node.state}"
+    oldest = max(survey.floor, min(store.oldest for store in survey.stores))
+    for store in survey.stores:
+        if store.version < version or store.oldest > oldest:
+            yield f"{store.name} is still copying"
+    serving = [worker for worker in survey.workers if worker.state == "serving"]
+    yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
+    following: list[NodeReport] = [worker for worker in survey.workers if worker.is_following]
+    for node in [*survey.stores, *survey.relays, *following]:
+        if node.members_tag not in (None, members_tag):
+            yield f"{node.name} goes by a cluster.toml with other members"
