@@ -4,7 +4,9 @@ import os
 import shutil
 import ssl
 import sys
-from collections.abc import Iterator
+import threading
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -98,3 +100,26 @@ def open_lab(folder: Path, settings: Settings) -> Iterator[Lab]:
         lab = Lab(folder, all_)
         lab.start(settings)
         yield lab
+
+
+@contextmanager
+def repeating(*works: Callable[[], None]) -> Iterator[None]:
+    done = threading.Event()
+
+    def repeat(work: Callable[[], None]) -> None:
+        while not done.is_set():
+            work()
+
+    with ThreadPoolExecutor(len(works)) as pool:
+        futures = [pool.submit(repeat, work) for work in works]
+        try:
+            yield
+        finally:
+            done.set()
+            for future in futures:
+                future.result()
+
+
+def rollout_credentials(keys: Path) -> tuple[ssl.SSLContext, dict[str, str]]:
+    headers = {"Authorization": f"Bearer {(keys / 'client/api-key').read_text().strip()}"}
+    return ssl.create_default_context(cafile=keys / "trust/ca.pem"), headers

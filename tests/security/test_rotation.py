@@ -3,11 +3,8 @@
 import http.client
 import json
 import shutil
-import ssl
 import threading
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, contextmanager
+from contextlib import closing
 from functools import partial
 from itertools import islice
 from pathlib import Path
@@ -17,7 +14,7 @@ import numpy.typing as npt
 import pytest
 
 from tests.cluster.kit import Reply, assert_one_clear_line, cli, send
-from tests.security.lab import Lab, client_tls, open_lab
+from tests.security.lab import Lab, client_tls, open_lab, repeating, rollout_credentials
 from tests.waiting import wait_until
 from weightrelay import Publisher
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
@@ -62,29 +59,6 @@ class Traffic:
         for reply in self.replies:
             tokens = list(islice(generate(self.history[reply.json["version"]].data, "hi"), 4))
             assert reply.json["tokens"] == tokens
-
-
-@contextmanager
-def repeating(*works: Callable[[], None]) -> Iterator[None]:
-    done = threading.Event()
-
-    def repeat(work: Callable[[], None]) -> None:
-        while not done.is_set():
-            work()
-
-    with ThreadPoolExecutor(len(works)) as pool:
-        futures = [pool.submit(repeat, work) for work in works]
-        try:
-            yield
-        finally:
-            done.set()
-            for future in futures:
-                future.result()
-
-
-def rollout_credentials(keys: Path) -> tuple[ssl.SSLContext, dict[str, str]]:
-    headers = {"Authorization": f"Bearer {(keys / 'client/api-key').read_text().strip()}"}
-    return ssl.create_default_context(cafile=keys / "trust/ca.pem"), headers
 
 
 def status_on(connection: http.client.HTTPConnection, headers: dict[str, str]) -> int:
