@@ -38,6 +38,7 @@ from weightrelay.protocol.drafts import Arrivals, Draft, may_commit
 from weightrelay.protocol.fanout import Guide
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
+from weightrelay.protocol.reports import Condition, Report
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.header import decode_header, encode_header
@@ -336,11 +337,13 @@ def use_state(state: LogState) -> None:
 
 DRAFT = Draft(ATTEMPT, OLDER.attempt, [1, 0, 2])
 GUIDE = Guide([["a.lab:1", "10.0.0.1:2"], [], ["[::1]:3"]], seeded=True)
+CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)
+REPORT = Report(CONDITION, {"hear": 0.5, "build": 0.25}, "a.lab:1")
 MESSAGES: list[object] = [
     messages.Secure(ATTEMPT, KEYFRAME),
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
-    heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", 6, ATTEMPT),
+    heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", 6, ATTEMPT, report=REPORT),
     DRAFT,
     GUIDE,
     7,

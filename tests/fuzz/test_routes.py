@@ -22,7 +22,7 @@ import weightrelay
 from tests.cluster.kit import Trainer, files_of
 from tests.fuzz.examples import INPUTS, examples
 from tests.fuzz.mutator import Mutator
-from tests.fuzz.targets import LAYOUT, forged_manifest, in_json, packed
+from tests.fuzz.targets import LAYOUT, REPORT, forged_manifest, in_json, packed
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
@@ -36,6 +36,7 @@ from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Secure
+from weightrelay.protocol.reports import Publication
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.grants import socket_path
 
@@ -107,8 +108,10 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         return fuzz.choose([*calls, *[("POST", "/rollout", in_json(fuzz, rollout))] * 9])
     for path in ("/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0?held", "/chunks/{}/0"):
         calls.append(("GET", path.format(real.attempt), b""))
+    calls += [("GET", "/report", b""), ("GET", "/history/9/9", b"")]
     if name == RELAY:
-        query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", 2, spare))
+        query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", 2, spare, report=REPORT))
+        calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
     other = Manifest.make(spare, real.base, real.layout, real.chunk_hashes, real.pieces, {})
     piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
@@ -118,6 +121,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         ("GET", "/draft/none", b""),
         ("PUT", "/draft", packed(fuzz, Draft(spare, real.attempt, [0]))),
         ("GET", "/inventory", b""),
+        ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),
         ("POST", "/secure", packed(fuzz, wish)),
         ("PUT", f"/pieces/{spare}/p0", fleet.signed(piece)),

@@ -36,9 +36,11 @@ OFFERS = [f"GET /offers/manifests/{ATTEMPT}", f"GET /offers/pieces/{ATTEMPT}/p0"
 HEALTH = ["GET /healthz", "GET /readyz"]
 WATCH = ["GET /status", "GET /metrics"]
 WRITES = [f"PUT /manifests/{ATTEMPT}", f"PUT /pieces/{ATTEMPT}/p0", "GET /inventory", "PUT /draft"]
+REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
     *(*READS, *OFFERS, *HEALTH, *WATCH, *WRITES, *DELETES),
+    *(*REPORTS, "PUT /history", "POST /goodbye"),
     *("POST /head", "GET /news/0", "GET /draft/none", "POST /secure", "POST /rollout"),
 ]
 
@@ -55,11 +57,13 @@ def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
 GRANTED = {
     "store-1": grant(HEALTH + WATCH, *ROLES)
     | grant([*READS, "POST /head", "GET /news/0"], "trainer", "store", "relay", "operator")
-    | grant(["GET /draft/none"], "trainer", "store", "relay", "operator")
+    | grant(["GET /draft/none", *REPORTS], "trainer", "store", "relay", "operator")
     | grant(["POST /secure"], "trainer", "store")
-    | grant(WRITES, "trainer"),
+    | grant([*WRITES, "PUT /history"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
-    | grant([*READS, *OFFERS, "POST /head"], "relay", "worker"),
+    | grant([*READS, *OFFERS, "POST /head"], "relay", "worker")
+    | grant(REPORTS, "trainer", "store", "relay", "operator")
+    | grant(["POST /goodbye"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
     | grant([*READS[:2], *OFFERS], "worker")

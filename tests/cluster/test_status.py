@@ -1,0 +1,96 @@
+"""`status`, `log` and `explain`, as the person on call uses them."""
+
+import asyncio
+import json
+import time
+from collections.abc import Callable
+
+import pytest
+
+import weightrelay
+from tests.cluster.kit import Train, assert_one_clear_line, cli
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay.config import Settings
+from weightrelay.io.survey import history, survey
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.fleet import Survey, WorkerReport
+
+FIRST, SECOND = "us-worker-1", "us-worker-2"
+
+
+def survey_until(local: LocalCluster, condition: Callable[[Survey], object]) -> Survey:
+    deadline_s = time.monotonic() + 60
+    while not condition(found := asyncio.run(survey(local.cluster))):
+        assert time.monotonic() < deadline_s, found
+        time.sleep(0.2)
+    return found
+
+
+def worker(found: Survey, name: str) -> WorkerReport:
+    return next(worker for worker in found.workers if worker.name == name)
+
+
+@pytest.fixture(autouse=True)
+def _as_in_a_large_fleet(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr("weightrelay.io.survey._FEW_WORKERS", 0)
+
+
+def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(workers=2, settings=Settings(cutoff_s=4.0, drain_s=60.0, keyframe_every=1))
+    trainer, config = train(local, size_bytes=1_000_000), ("--config", local.config_path)
+    local.wait_for_version(trainer.publish().number)
+    with weightrelay.attach(local.config_path, SECOND).pin():
+        local.wait_for_version(trainer.publish().number)
+        began_s = time.monotonic()
+        trainer.synth.step()
+        trainer.publisher.publish(trainer.synth.tensors, step=70)
+        found = survey_until(local, lambda it: "draining a pin" in str(worker(it, SECOND).reason))
+        assert (found.regions[0].lag_versions, worker(found, SECOND).version) == (1, 2)
+        assert "spreading" in cli("log", *config).stdout
+        held_s = time.monotonic() - began_s
+    local.wait_for_version(3)
+    served_s = time.monotonic() - began_s
+    wait_until(lambda: asyncio.run(history(local.cluster, 1))[0].time_to_fleet_s, "its account")
+
+    # The history outlasts the version's pieces, and every node that keeps it.
+    for name in (node.name for node in [*local.cluster.relays, *local.cluster.stores]):
+        local.stop(name)
+        local.start(name)
+    survey_until(local, lambda it: it.floor > 1 and not it.risks)
+    story = json.loads(cli("explain", 3, *config, "--json").stdout)
+    assert held_s - 0.5 < story["time_to_fleet_s"] < served_s + 0.5
+    took_s = {stage["name"]: stage["took_s"] for stage in story["stages"]}
+    assert sum(took_s.values()) == pytest.approx(story["time_to_fleet_s"], abs=0.002)
+    assert took_s["drain"] > 0 and story["last_worker"] == SECOND
+    assert story["regions"][0]["link_bytes"] == story["size_bytes"]
+    assert (story["step"], story["changed"]) == ("70", pytest.approx(0.03, abs=0.02))
+    assert "keyframe" in cli("log", *config).stdout.splitlines()[3]
+    assert_one_clear_line(cli("explain", 4, *config), "no node remembers version 4")
+
+
+def test_status_tells_a_goodbye_from_a_crash_and_goes_on_without_etcd(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(workers=3)
+    local.wait_for_version(train(local, size_bytes=1_000_000).publish().number)
+    survey_until(local, lambda it: it.regions[0].serving == 3 and it.copies == 3)
+
+    local.stop(FIRST)
+    found = survey_until(local, lambda it: not it.risks)
+    assert worker(found, FIRST).state == "stopped"
+    local.kill(SECOND)
+    found = survey_until(local, lambda it: worker(it, SECOND).state == "unreachable")
+    assert "silent for" in str(worker(found, SECOND).reason) and found.risks
+
+    local.pause("etcd-1")
+    local.kill("etcd-2")
+    local.kill("store-1")
+    found = survey_until(local, lambda it: worker(it, "us-worker-3").state == "stale")
+    assert "cut off" in str(worker(found, "us-worker-3").reason)
+    assert found.log_error and found.head and (found.head.version, found.copies) == (1, 2)
+    assert [member.state for member in found.etcd] == ["unreachable", "unreachable", "unready"]
+    result = cli("status", "--config", local.config_path)
+    assert result.returncode == 1 and "version 1" in result.stdout

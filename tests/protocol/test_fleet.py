@@ -1,0 +1,95 @@
+from typing import Any
+
+import pytest
+from rich.console import Console
+
+from weightrelay.cli.status import screen
+from weightrelay.protocol import fleet
+from weightrelay.protocol.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
+from weightrelay.protocol.reports import charged
+
+REGIONS = ("us", "eu", "ap")
+
+
+def healthy(workers: int = 1) -> Survey:
+    serving: dict[str, Any] = {"version": 9, "state": "serving", "connected_s": 1000, "took_s": 1.0}
+    return Survey(
+        head=fleet.HeadReport(9, "ab" * 32),
+        floor=3,
+        regions=[fleet.RegionReport(name=region) for region in REGIONS],
+        etcd=[NodeReport(name=f"etcd-{n}") for n in range(3)],
+        stores=[StoreReport(name=f"s{n}", machine=f"m{n}", oldest=3, version=9) for n in range(3)],
+        relays=[RelayReport(name=f"{r}-relay-{n}", region=r) for r in REGIONS for n in range(2)],
+        workers=[
+            WorkerReport(name=f"{region}-worker-{n}", region=region, **serving)
+            for region in REGIONS
+            for n in range(workers)
+        ],
+    )
+
+
+def at_risk(found: Survey, head_age_s: float) -> set[str]:
+    ages_s = {8: head_age_s + 90, 9: head_age_s}
+    return {risk.promise for risk in fleet.conclude(found, ages_s).risks}
+
+
+@pytest.mark.parametrize(
+    ("worker", "head_age_s", "expected"),
+    [
+        ({"version": 8}, 10, set()),
+        ({"version": 8}, 25, {"timely"}),
+        ({"version": 7}, 1, {"timely"}),
+        ({"version": 8, "connected_s": 30}, 80, set()),
+        ({"version": 0, "state": "starting", "connected_s": 60}, 500, set()),
+        ({"version": 0, "state": "starting", "connected_s": 100}, 500, {"timely"}),
+        ({"version": 2, "state": "draining"}, 500, set()),
+        ({"version": 2, "state": "stopped"}, 500, set()),
+        ({"state": "stale"}, 1, {"fresh"}),
+        ({"state": "unreachable"}, 1, {"timely"}),
+    ],
+)
+def test_a_worker_is_a_risk_only_once_it_has_had_its_time(
+    worker: dict[str, object], head_age_s: float, expected: set[str]
+) -> None:
+    found = healthy()
+    for field, value in worker.items():
+        setattr(found.workers[0], field, value)
+    assert at_risk(found, head_age_s) == expected
+
+
+@pytest.mark.parametrize(
+    ("stores", "head_age_s", "expected"),
+    [
+        ({"version": 8}, 1, set()),
+        ({"version": 8}, 10, {"safe"}),
+        ({"oldest": 6}, 1, {"safe"}),
+        ({"machine": "m0"}, 1, {"safe"}),
+        ({"state": "unreachable"}, 1, {"safe", "publishable"}),
+    ],
+)
+def test_every_kept_version_must_be_on_two_machines(
+    stores: dict[str, object], head_age_s: float, expected: set[str]
+) -> None:
+    found = healthy()
+    for store in found.stores[1:]:
+        for field, value in stores.items():
+            setattr(store, field, value)
+    assert at_risk(found, head_age_s) == expected
+
+
+def test_900_workers_in_trouble_fit_one_screen() -> None:
+    found = healthy(workers=300)
+    for n, worker in enumerate(found.workers):
+        worker.version, worker.reason = 8, f"waiting for pieces from {found.workers[n // 2].name}"
+        if worker.region == "eu":
+            worker.state, worker.reason = "stale", f"cut off from the head for {n} s: [/red]"
+    console = Console(width=100, markup=False)
+    with console.capture() as captured:
+        console.print(screen(fleet.conclude(found, {9: 25.0})))
+    assert len(captured.get().splitlines()) <= 24
+    assert "300 workers are stale" in captured.get() and "600 workers are late" in captured.get()
+
+
+def test_stages_that_overlap_add_up_to_the_last_end() -> None:
+    ended_s = {"code": 2.0, "spacing": 5.0, "cross": 3.0, "build": 5.5, "early": -1.0}
+    assert charged(ended_s) == {"early": 0, "code": 2, "cross": 1, "spacing": 2, "build": 0.5}

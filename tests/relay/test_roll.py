@@ -1,0 +1,46 @@
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
+
+import pytest
+
+from weightrelay.io.tasks import Changes, first_of, now_s
+from weightrelay.protocol.reports import Condition, Report, Spread
+from weightrelay.relay.meter import Meter
+from weightrelay.relay.roll import Roll
+
+EVERYTHING: Any = SimpleNamespace(match_info={"up_to": "99", "count": "99"})
+
+
+def spreads(folder: Path, *reports: Report) -> list[Spread]:
+    """Versions 2 and 3 were committed 20 and 10 s ago."""
+
+    async def hear() -> list[Spread]:
+        commits = {2: now_s() - 20, 3: now_s() - 10}
+        heads = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
+        roll = Roll(folder, cast(Any, heads), Meter())
+        await first_of(roll.follow(), asyncio.sleep(0))
+        for report in reports:
+            with roll.attending("worker:1", report):
+                pass
+        return roll.chronicle.asked_for(EVERYTHING)[::-1]
+
+    return asyncio.run(hear())
+
+
+def served(name: str, version: int, ago_s: float, told: int = 1, connected_s: int = 99) -> Report:
+    condition = Condition(name, version, "hash", "serving", None, False, connected_s)
+    return Report(condition, {"build": ago_s}, told_version=told)
+
+
+def test_a_skipped_version_is_served_by_the_next(tmp_path: Path) -> None:
+    two, three = spreads(tmp_path, served("quick", 2, 19), served("slow", 3, 8))
+    assert (two.workers, two.last_worker, three.workers) == (2, "slow", 1)
+    assert (two.served_s, three.served_s) == pytest.approx((12, 2), abs=1)
+
+
+def test_joiners_and_those_counted_before_are_not_counted(tmp_path: Path) -> None:
+    joiner, moved = served("joiner", 3, 1, connected_s=3), served("moved", 3, 1, told=3)
+    _, three = spreads(tmp_path, joiner, moved, served("own", 3, 9), served("own", 3, 9))
+    assert (three.workers, three.last_worker) == (1, "own")
