@@ -79,7 +79,8 @@ class Fleet:
             assert "Traceback" not in self.local.log_path(name).read_text(errors="replace")
         for name in (STORE, RELAY, WORKER):
             held = {path.name for path in self.local.data_dir(name).iterdir()}
-            assert held <= {"attempts", "partial", "seen", "seen.partial"}
+            history = set() if name == WORKER else {"history", "history.partial"}
+            assert held <= {"attempts", "partial", "seen", "seen.partial", *history}
         assert {path.name for path in (self.local.dir / "data").iterdir()} == set(self.local.names)
         self.trainer.assert_served(self.trainer.publish().number)
 
