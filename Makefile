@@ -15,11 +15,12 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo example test test-checker test-deploy test-engines test-verl deploy-tools engines simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout bench-gateway setup etcd peers
+.PHONY: help demo dist example test test-checker test-deploy test-engines test-verl deploy-tools engines simulate faults lint fuzz bench-codec bench-fleet bench-link bench-fanout bench-gateway setup etcd peers
 
 help:
 	@echo 'make demo          a small cluster behind slow links, with faults, in about a minute'
 	@echo 'make example       online RL on a small real model, with rollouts in three regions; ARGS=--help'
+	@echo 'make dist          an sdist, and a wheel made from it, in dist/'
 	@echo 'make test          the tests; ARGS goes to pytest'
 	@echo 'make test-checker  shows that the history checker catches systems broken on purpose'
 	@echo 'make test-deploy   what needs outside programs, such as promtool, and the long drills'
@@ -40,6 +41,10 @@ demo: $(VENV)/.installed etcd
 
 example: $(VENV)/.installed-example etcd
 	@$(BIN)/python -m examples.grpo $(ARGS)
+
+dist: | $(BIN)/pip
+	@$(INSTALL) build
+	$(BIN)/python -m build
 
 test: setup
 	$(BIN)/python -m pytest -n auto $(ARGS)

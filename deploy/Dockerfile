@@ -1,0 +1,34 @@
+# From the repository's root:
+#   docker build -f deploy/Dockerfile -t weightrelay:0.1.0 .
+#   docker build -f deploy/Dockerfile -t weightrelay-etcd:3.4.23 --target etcd .
+# The Debian release fixes its packages' versions, and constraints.txt those of Python's.
+# hadolint global ignore=DL3008
+
+FROM debian:bookworm-slim AS etcd
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends etcd-client etcd-server \
+    && rm -rf /var/lib/apt/lists/*
+USER 10001:10001
+ENTRYPOINT ["etcd"]
+
+FROM python:3.11-bookworm AS build
+WORKDIR /build
+COPY LICENSE README.md constraints.txt pyproject.toml setup.py ./
+COPY src src
+RUN python -m venv /opt/weightrelay \
+    && /opt/weightrelay/bin/pip install --no-cache-dir --constraint constraints.txt .
+
+FROM python:3.11-slim-bookworm
+# curl is for the probes, and tini reaps what an engine leaves behind.
+RUN apt-get update \
+    && apt-get install -y --no-install-recommends curl tini \
+    && rm -rf /var/lib/apt/lists/* \
+    && useradd --uid 10001 --create-home --home-dir /var/lib/weightrelay weightrelay
+COPY --from=build /opt/weightrelay /opt/weightrelay
+COPY deploy/probe /opt/weightrelay/bin/probe
+ENV PATH=/opt/weightrelay/bin:$PATH
+ENV WEIGHTRELAY_CONFIG=/etc/weightrelay/cluster.toml
+USER 10001:10001
+EXPOSE 7400 7401 7402 7403
+ENTRYPOINT ["tini", "-s", "--", "weightrelay"]
+CMD ["--help"]

@@ -1,0 +1,165 @@
+"""The image and the manifests. Nothing here is Kubernetes: a few lines stand in for a kubelet."""
+
+import os
+import re
+import ssl
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+from typing import Any
+
+import yaml
+
+import weightrelay
+from tests.cluster.kit import cli, send
+from tests.deploy.box import DEPLOY, ROOT, USER, Box, needs_root, owned_folder
+from tests.deploy.programs import program
+from tests.waiting import wait_until
+from weightrelay.config import Settings
+from weightrelay.local.namespaces import Namespaces
+from weightrelay.local.network import Host, Placement
+from weightrelay.local.probe import Probe
+
+MANIFESTS = sorted(DEPLOY.glob("kubernetes/*/*.yaml"))
+OBJECTS = [each for path in MANIFESTS for each in yaml.safe_load_all(path.read_text())]
+WORKLOADS = [each for each in OBJECTS if "template" in each["spec"]]
+ENTRYPOINTS = {"weightrelay": ["tini", "-s", "--", "weightrelay"], "weightrelay-etcd": ["etcd"]}
+
+
+def test_the_dockerfile_passes_its_linter_and_copies_what_is_there() -> None:
+    subprocess.run([program("hadolint"), DEPLOY / "Dockerfile"], check=True)
+    sent = (DEPLOY / "Dockerfile.dockerignore").read_text().split()
+    for sources in re.findall(r"^COPY ([^-].*) \S+$", (DEPLOY / "Dockerfile").read_text(), re.M):
+        for source in sources.split():
+            assert (ROOT / source).exists() and f"!{source}" in sent
+
+
+def test_the_manifests_fit_the_schema() -> None:
+    subprocess.run([program("kubernetes-validate"), "--strict", *MANIFESTS], check=True)
+
+
+def test_no_name_waits_for_readiness_and_no_drain_is_cut_short() -> None:
+    services = {each["metadata"]["name"]: each for each in OBJECTS if each["kind"] == "Service"}
+    for workload in WORKLOADS:
+        if name := workload["spec"].get("serviceName"):
+            assert services[name]["spec"]["publishNotReadyAddresses"]
+        if workload["metadata"]["name"] not in ("etcd", "monitor"):
+            grace_s = workload["spec"]["template"]["spec"]["terminationGracePeriodSeconds"]
+            assert grace_s > Settings().stop_timeout_s + 15
+
+
+class Pod:
+    def __init__(self, name: str, workload: Any, place: Placement, folder: Path) -> None:
+        spec = workload["spec"]["template"]["spec"]
+        assert spec["securityContext"]["runAsUser"] == spec["securityContext"]["fsGroup"] == USER
+        [self._container], self.ip = spec["containers"], place.ip
+        fields = {
+            "metadata.name": name,
+            "spec.nodeName": f"host-of-{name}",
+            "status.podIP": self.ip,
+        }
+        environment = {"WEIGHTRELAY_CONFIG": "/etc/weightrelay/cluster.toml"} | {
+            each["name"]: each.get("value") or fields[each["valueFrom"]["fieldRef"]["fieldPath"]]
+            for each in self._container.get("env", [])
+        }
+        volumes = {volume["name"]: volume for volume in spec["volumes"]}
+        mounts: list[object] = ["--ro-bind", folder / "hosts", "/etc/hosts"]
+        for mount in self._container["volumeMounts"]:
+            source = folder / name / mount["name"]
+            how = _make_volume(volumes.get(mount["name"], {}), source, folder)
+            if mount["name"] == "config":  # The kubelet makes room for the mounts inside it.
+                for inner in self._container["volumeMounts"][1:3]:
+                    (source / "keys" / Path(inner["mountPath"]).name).mkdir(parents=True)
+            mounts += ["--dir", Path(mount["mountPath"]).parent, how, source, mount["mountPath"]]
+        self.box = Box(name, mounts, environment, place.prefix)
+        self.command = ENTRYPOINTS[self._container["image"].split(":")[0]] + [
+            re.sub(r"\$\((\w+)\)", lambda match: environment[match[1]], argument)
+            for argument in self._container["args"]
+        ]
+
+    def passes(self, kind: str) -> bool:
+        probe = self._container[f"{kind}Probe"]
+        if "exec" in probe:
+            return self.box.run(probe["exec"]["command"]).returncode == 0
+        get = probe["httpGet"]
+        tls = ssl._create_unverified_context() if get.get("scheme") == "HTTPS" else None
+        return Probe(f"{self.ip}:{get['port']}", tls).answers(get["path"])
+
+    def wait_for(self, kind: str) -> None:
+        wait_until(lambda: self.passes(kind), f"the {kind} probe of {self.command[:6]}")
+
+
+def _make_volume(volume: Any, path: Path, lab: Path) -> str:
+    """Files belong to root, and are reached through links, as in a real pod."""
+    source = volume.get("configMap") or volume.get("secret")
+    if source is None:
+        owned_folder(path)
+        return "--bind"
+    (path / "..1").mkdir(parents=True)
+    (path / "..data").symlink_to("..1")
+    name = source.get("name") or source["secretName"]
+    for file in [lab / "cluster.toml"] if name == "cluster" else (lab / "keys" / name).iterdir():
+        copy = path / "..1" / file.name
+        copy.write_bytes(file.read_bytes())
+        copy.chmod(source.get("defaultMode", 0o644))
+        os.chown(copy, 0, USER)
+        (path / file.name).symlink_to(Path("..data", file.name))
+    return "--ro-bind"
+
+
+def _init_as_the_readme_says(folder: Path) -> None:
+    readme = (DEPLOY / "README.md").read_text()
+    [script] = re.findall(r"^(in=.*?^weightrelay init .*?[^\\])$", readme, re.M | re.S)
+    subprocess.run(["bash", "-ec", script], cwd=folder.parent, check=True)
+
+
+@needs_root
+def test_the_pods_make_a_cluster_that_serves(tmp_path: Path) -> None:
+    for name in ("curl", "tini"):
+        program(name)
+    _init_as_the_readme_says(lab := tmp_path / "lab")
+    workloads = {
+        f"{each['metadata']['name']}-{number + 1}": each
+        for each in WORKLOADS
+        for number in range(each["spec"].get("replicas", 2))
+    }
+    with ExitStack() as stack:
+        hosts = [Host(name, "store") for name in workloads]
+        places = stack.enter_context(Namespaces(1e9).open("lab", hosts))
+        with (lab / "hosts").open("w") as names:
+            print("127.0.0.1 localhost", file=names)
+            for name, each in workloads.items():
+                domain = f"{each['metadata']['name']}.weightrelay.svc.cluster.local"
+                print(places[name].ip, f"{name}.{domain}", name, file=names)
+        pods = {name: Pod(name, each, places[name], lab) for name, each in workloads.items()}
+        # Last of all etcd, without which nothing is ready: each must be seen alive all the same.
+        members = [pod for name, pod in pods.items() if name.startswith("etcd")]
+        for group in ([pod for pod in pods.values() if pod not in members], members):
+            assert not pods["store-1"].passes("readiness")
+            for pod in group:
+                pod.box.start(pod.command)
+                stack.callback(pod.box.close)
+            for pod in group:
+                pod.wait_for("startup")
+                assert pod.passes("liveness")
+        worker = pods["worker-1"]
+        assert not worker.passes("readiness")
+        _publish(lab, places["store-1"])
+        for pod in pods.values():
+            pod.wait_for("readiness")
+
+        api_key = {"Authorization": f"Bearer {(lab / 'keys/client/api-key').read_text().strip()}"}
+        client = Probe(f"{worker.ip}:7402", weightrelay.worker_tls(lab / "keys/trust/ca.pem"))
+        reply = send(client, "POST", "/rollout", b'{"prompt": "hi"}', api_key).json
+        assert (reply["worker"], reply["version"]) == ("host-of-worker-1", 1)
+        doctor = worker.box.run(["weightrelay", "doctor", *worker.command[4:]])
+        assert doctor.stdout.endswith("0 failed, 0 warned\n"), doctor.stdout
+        for pod in pods.values():
+            assert pod in members or pod.box.stop() == 0
+
+
+def _publish(lab: Path, place: Placement) -> None:
+    assert not cli("synth", lab / "weights", "--size=2MB", "--versions=1").returncode
+    inside = ["bwrap", "--dev-bind", "/", "/", "--ro-bind", lab / "hosts", "/etc/hosts"]
+    publish = ["weightrelay", "publish", "weights/v000.safetensors", "--config=cluster.toml"]
+    subprocess.run([*place.prefix, *map(str, inside), *publish], cwd=lab, check=True)
