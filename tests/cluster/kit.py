@@ -165,13 +165,18 @@ def cli(*arguments: object) -> subprocess.CompletedProcess[str]:
 
 
 @contextmanager
-def joined(local: LocalCluster, *options: str) -> Iterator[tuple[subprocess.Popen[bytes], Probe]]:
-    """A worker that nothing lists, on the relays' host, at the port that it takes by default."""
+def joined(
+    local: LocalCluster, *options: str, port: int = PORTS["worker"]
+) -> Iterator[tuple[subprocess.Popen[bytes], Probe]]:
+    """A worker that nothing lists, on the relays' host."""
     host = split_address(local.address("us-relay-1"))[0]
     tls = weightrelay.worker_tls(local.dir / "keys/trust/ca.pem")
-    probe = Probe(f"{host}:{PORTS['worker']}", tls)
-    command = [sys.executable, "-m", "weightrelay", "worker", "--region=us", f"--address={host}"]
-    environment = os.environ | {"WEIGHTRELAY_CONFIG": str(local.config_path)}
+    probe = Probe(f"{host}:{port}", tls)
+    command = [sys.executable, "-m", "weightrelay", "worker", "--region=us"]
+    environment = os.environ | {
+        "WEIGHTRELAY_CONFIG": str(local.config_path),
+        "WEIGHTRELAY_ADDRESS": probe.address,
+    }
     with subprocess.Popen([*command, *options], env=environment) as worker:
         try:
             wait_until(probe.listens, "the worker to listen")

@@ -9,6 +9,7 @@ from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 import weightrelay
 from tests.cluster.kit import Train, assert_one_clear_line, cli, flatten, joined, send
@@ -17,7 +18,9 @@ from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
 from weightrelay.io.keyring import Role
+from weightrelay.io.survey import survey
 from weightrelay.joining import default_name, find_worker
+from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.trust import WORKER_HOST_NAME
 
@@ -76,6 +79,10 @@ def test_long_names_that_differ_only_at_the_end_stay_apart(monkeypatch: pytest.M
     assert len(names) == 2
 
 
+def states(local: LocalCluster) -> dict[str, str]:
+    return {worker.name: worker.state for worker in asyncio.run(survey(local.cluster)).workers}
+
+
 def test_a_worker_joins_and_a_later_one_takes_over_its_address(
     launch: Launch, train: Train, tmp_path: Path
 ) -> None:
@@ -98,8 +105,29 @@ def test_a_worker_joins_and_a_later_one_takes_over_its_address(
         body = json.dumps({"prompt": "hi"}).encode()
         reply = send(probe, "POST", "/rollout", body, local.rollout_credentials()[1]).json
         assert reply["worker"] == "later"
+        expected = {"us-worker-1": "serving", "later": "serving", default_name(): "unreachable"}
+        wait_until(lambda: states(local) == expected, "the first not to be taken for the later")
         assert reply["tokens"] == trainer.expected_tokens(reply["version"], "hi", 16)
+    assert "later" not in states(local)  # It has said goodbye.
     assert local.config_path.read_bytes() == config
+
+
+def test_two_hosts_workers_of_one_name_both_serve_and_are_both_shown(
+    launch: Launch, train: Train, tmp_path: Path
+) -> None:
+    local = launch(workers=0)
+    train(local).publish()
+    elsewhere = replace(
+        local.cluster, settings=replace(local.cluster.settings, shm_dir=str(tmp_path))
+    )
+    (tmp_path / "other.toml").write_text(elsewhere.to_toml())
+    other_host = [f"--config={tmp_path}/other.toml", f"--data-root={tmp_path}"]
+    with (
+        joined(local, "--name=twin") as (_, first),
+        joined(local, "--name=twin", *other_host, port=7404) as (_, second),
+    ):
+        expected = {f"twin@{probe.address}": "serving" for probe in (first, second)}
+        wait_until(lambda: states(local) == expected, "both to be shown")
 
 
 def test_clients_can_verify_a_worker_that_no_certificate_names(launch: Launch) -> None:

@@ -8,6 +8,7 @@ from weightrelay.protocol.fanout import RELAY_COPIES, STRIPES, TOP_ROWS
 from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.reports import Condition, Report
 from weightrelay.relay.usher import Usher
 
 
@@ -25,3 +26,16 @@ def test_a_relay_lends_no_more_than_its_ration_however_long_it_has_been_idle(
 
     assert loans(7, 8, 9) == loans(10) == (RELAY_COPIES - TOP_ROWS) * STRIPES
     assert usher.lend(PieceName(head.attempt, 0, folded=True), state)
+
+
+def test_a_worker_that_drains_is_named_as_nobody_s_feeder() -> None:
+    usher = Usher(Settings())
+
+    def feeders_of(number: int, state: str = "serving") -> set[str]:
+        report = Report(Condition("name", 9, None, state, None, False, 0))
+        query = HeadQuery(bytes(NONCE_BYTES), 9, False, f"w{number}:1", 9, report=report)
+        return {feeder for stripe in usher.seat(query, 9).feeders for feeder in stripe}
+
+    assert "w0:1" in set().union(*map(feeders_of, range(40)))
+    feeders_of(0, "draining")
+    assert "w0:1" not in set().union(*map(feeders_of, range(1, 40)))

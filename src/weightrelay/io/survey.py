@@ -6,6 +6,7 @@ The relays speak for the workers. Only those that no relay can speak for are ask
 import asyncio
 import contextlib
 import re
+from collections import Counter
 from collections.abc import AsyncIterator, Sequence
 from functools import partial
 from typing import TypeVar
@@ -29,6 +30,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import (
     HISTORY_VERSIONS,
+    MAX_WORD,
     NO_MAJORITY,
     Condition,
     LogReport,
@@ -54,6 +56,7 @@ _LATEST = (1 << 63) - 1
 
 
 class _WorkerStatus(msgspec.Struct):
+    name: str
     version: Natural
     hash: str | None
     state: str
@@ -175,8 +178,7 @@ class Surveyor:
     ) -> list[WorkerReport]:
         cluster = self._client.cluster
         listed = {node.name: node.address for node in cluster.workers if node.region == region}
-        latest_last = sorted((row for call in calls for row in call.rows), key=_recency)
-        rows = {row.condition.name: row for row in latest_last}
+        rows = _by_name([row for call in calls for row in call.rows])
         silent = [name for name, row in rows.items() if not _is_heard(row) and not _has_left(row)]
         unheard = [name for name in listed if name not in rows]
         is_small = len(cluster.workers) <= _FEW_WORKERS and len(rows) <= _FEW_WORKERS
@@ -193,7 +195,7 @@ class Surveyor:
         reports = []
         for name, address in addresses.items():
             report = self._worker(name, rows.get(name), said.get(name), is_young)
-            report.region, report.url = region, self._client.url(address)
+            report.name, report.region, report.url = name, region, self._client.url(address)
             reports += [report] if name in listed or report.state != "stopped" else []
         return reports
 
@@ -231,6 +233,8 @@ class Surveyor:
     ) -> Condition | WeightRelayError:
         async def ask() -> Condition:
             status = await self._get_json(address, _WorkerStatus)
+            if status.name != name.partition("@")[0]:
+                raise Unavailable(f"its address is now that of {status.name[:MAX_WORD]}")
             return Condition.of(name, asdict(status), status.reason)
 
         return await self._answers.get((name, address), ask, good_for_s)
@@ -289,6 +293,17 @@ async def history(cluster: Cluster, count: int, up_to: int | None = None) -> lis
         if not stories and (found := await surveyor.survey()).head is None:
             raise Unavailable(f"no store answers: {found.log_error}")
         return stories
+
+
+def _by_name(rows: list[Row]) -> dict[str, Row]:
+    """A worker may have come back at another address. If both still speak, they are two that share
+    a name, and are shown as NAME@ADDRESS."""
+    latest_last = sorted(rows, key=_recency)
+    named = {row.condition.name: row for row in latest_last}
+    heard = {(row.condition.name, row.address): row for row in latest_last if _is_heard(row)}
+    counts = Counter(name for name, _ in heard)
+    twins = {f"{name}@{at}": row for (name, at), row in heard.items() if counts[name] > 1}
+    return {name: row for name, row in named.items() if counts[name] < 2} | twins
 
 
 def _has_left(row: Row) -> bool:

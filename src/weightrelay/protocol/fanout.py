@@ -141,9 +141,12 @@ class Seating:
             worker, seen_at_s = next(iter(self._seen_at_s.items()))
             if seen_at_s >= since_s:
                 return
-            del self._seen_at_s[worker]
-            self._current.remove(worker)
-            self._joiners.remove(worker)
+            self.unseat(worker)
+
+    def unseat(self, worker: str) -> None:
+        self._seen_at_s.pop(worker, None)
+        self._current.remove(worker)
+        self._joiners.remove(worker)
 
     def outlook(self) -> Guide:
         """For a joiner that thinks of coming here."""

@@ -20,6 +20,7 @@ from weightrelay.io.stopping import Errands
 from weightrelay.io.tasks import forever, together
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
+from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
 from weightrelay.relay.ahead import Ahead
 from weightrelay.relay.drafts import Drafts
@@ -91,7 +92,7 @@ class Relay:
                 *(web.get(path, self._get_offer) for path in OFFER_PATHS),
                 web.post("/head", self._head),
             ],
-            (Role.WORKER,): [web.post("/goodbye", self._roll.post_goodbye)],
+            (Role.WORKER,): [web.post("/goodbye", self._goodbye)],
             SURVEYORS: [
                 web.get("/report", self._roll.get_report),
                 web.get(HISTORY_PATH, self._roll.get_history),
@@ -111,6 +112,11 @@ class Relay:
             raise Missing(f"{item} is not held")
         if not self._usher.lend(item, self._heads.state):
             raise Declined(f"{item} is held, but too many are being helped")
+        return web.Response()
+
+    async def _goodbye(self, request: web.Request) -> web.Response:
+        if address := self._roll.take_goodbye(messages.decode(await request.read(), Condition)):
+            self._usher.unseat(address)
         return web.Response()
 
     async def _head(self, request: web.Request) -> web.Response:

@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from weightrelay.io.chronicle import Chronicle, packed
 from weightrelay.io.recent import Recent
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol import messages
 from weightrelay.protocol.fanout import MAX_SEATS
 from weightrelay.protocol.fleet import SILENT_S
 from weightrelay.protocol.reports import (
@@ -62,7 +61,8 @@ class Roll:
         self._heads = heads
         self._meter = meter
         self._began_at_s = now_s()
-        self._entries: dict[str, _Entry] = {}  # by name, the longest silent first
+        # By name and address, since either may be reused. The longest silent come first.
+        self._entries: dict[tuple[str, str], _Entry] = {}
         # These have times on this relay's clock, as its idea of when the commit was may improve.
         self._open = Recent[int, Spread](_OPEN_VERSIONS)
         self.chronicle = Chronicle(folder, Spread)
@@ -91,14 +91,16 @@ class Roll:
             self._record(spread)
         await heads.changes.until(lambda: heads.committed_at_s != known)
 
-    async def post_goodbye(self, request: web.Request) -> web.Response:
-        condition = messages.decode(await request.read(), Condition)
-        if entry := self._entries.get(condition.name):
-            entry.condition, entry.heard_at_s = condition, now_s()
-        return web.Response()
+    def take_goodbye(self, condition: Condition) -> str | None:
+        """Gives the address that it had. If that was a namesake's, the namesake soon says so."""
+        for (name, address), entry in reversed(self._entries.items()):
+            if name == condition.name:
+                entry.condition, entry.heard_at_s = condition, now_s()
+                return address
+        return None
 
     async def get_report(self, _: web.Request) -> web.Response:
-        rows = [self._row(self._entries[name]) for name in sorted(self._entries)]  # It packs best.
+        rows = [self._row(self._entries[key]) for key in sorted(self._entries)]  # It packs best.
         head_bytes = self._meter.crossed(self._heads.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RollCall(rows, running_s, self._meter.bytes_per_s(), head_bytes))
@@ -114,13 +116,13 @@ class Roll:
 
     def _take(self, address: str, report: Report) -> _Entry:
         now, condition = now_s(), report.condition
-        known = self._entries.pop(condition.name, None)
+        known = self._entries.pop((condition.name, address), None)
         self._make_room()
         entry = known or _Entry(report, now, condition, address, heard_at_s=now)
-        self._entries[condition.name] = entry
+        self._entries[condition.name, address] = entry
         before = max(report.told_version, known.condition.version if known else 0)
         is_new = known is None or entry.condition.version != condition.version
-        entry.condition, entry.address = condition, address
+        entry.condition = condition
         entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
         if is_new:
             entry.report, entry.reported_at_s = report, now
@@ -129,10 +131,10 @@ class Roll:
 
     def _make_room(self) -> None:
         while self._entries:
-            name, oldest = next(iter(self._entries.items()))
+            key, oldest = next(iter(self._entries.items()))
             if len(self._entries) < MAX_SEATS and oldest.silent_s < _FORGET_S:
                 return
-            del self._entries[name]
+            del self._entries[key]
 
     def _note_served(self, entry: _Entry, before: int) -> None:
         """A version that was skipped is served by the next."""

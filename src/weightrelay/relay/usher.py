@@ -25,9 +25,15 @@ class Usher:
         self._seating.unseat_absent(now_s() - self._absent_s)
         if query.address is None:
             return self._seating.outlook()
+        if query.report and query.report.condition.state == "draining":
+            self.unseat(query.address)
+            return Guide()
         current = is_current(query.active_version, head_version)
         self._seating.attend(query.address, now_s(), current=current)
         return self._seating.guide(query.address)
+
+    def unseat(self, address: str) -> None:
+        self._seating.unseat(address)
 
     def note_sending(self) -> None:
         self._busy_at_s = now_s()
