@@ -1,8 +1,10 @@
 """A running cluster whose versions are kept in a bucket, on a real S3 server."""
 
+import json
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -53,6 +55,9 @@ class Lab:
             return all(str(words) in str(self.local.status(name)[key]) for name in STORES)
 
         wait_until(agree, f"{key} to say {words}")
+
+    def survey(self) -> Any:
+        return json.loads(cli("status", "--json", "--config", self.local.config_path).stdout)
 
     def assert_exported(self, version: weightrelay.Version) -> None:
         path = self.local.dir / "exported.safetensors"
@@ -136,6 +141,7 @@ def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) 
         with pytest.raises(weightrelay.Unavailable, match="the bucket s3://"):
             lab.trainer.publish()
         lab.wait_for_stores("bucket_trouble", "fails")
+        assert "fails" in lab.survey()["bucket"]["reason"]
         lab.trainer.assert_served(head.number)
         assert rollout(local, WORKER).json["version"] == head.number
         heal("bucket")
@@ -158,8 +164,9 @@ def test_what_the_bucket_spoils_is_mended_from_a_cache_or_by_a_keyframe(lab: Lab
     lab.bucket.put(rotten, good[rotten][::-1])
     lab.start(*STORES)
     wait_until(lambda: all("damaged" in lab.local.log_path(n).read_text() for n in STORES))
-    wait_until(lambda: all(lab.local.probe(name).answers("/readyz") for name in STORES))
+    wait_until(lambda: [risk["promise"] for risk in lab.survey()["risks"]] == ["safe"], "the risk")
     while not (head := lab.trainer.publish()).keyframe:
         assert head.number < 10
     lab.trainer.assert_served(head.number)
     lab.assert_exported(head)
+    wait_until(lambda: not lab.survey()["risks"], "the risk to end")

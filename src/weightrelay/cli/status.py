@@ -86,7 +86,13 @@ def _summary(found: Survey) -> Table:
     rows.add_row("head", _head(found))
     if found.head and found.head.version:
         kept = f"versions {found.floor} to {found.head.version}"
-        rows.add_row("copies", f"{kept} are each on {found.copies} machines")
+        kind = "caches" if found.bucket else "copies"
+        rows.add_row(kind, f"{kept} are each on {found.copies} machines")
+    if bucket := found.bucket:
+        whole = (
+            f"version {bucket.version}, with its chain" if bucket.version else "no whole version"
+        )
+        rows.add_row("bucket", f"{bucket.url} is known to hold {whole}")
     groups = ("etcd", found.etcd), ("stores", found.stores), ("relays", found.relays)
     counts = (f"{kind} {sum(n.state == 'up' for n in its)}/{len(its)}" for kind, its in groups)
     rows.add_row("up", ", ".join(counts))

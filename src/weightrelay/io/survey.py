@@ -82,6 +82,7 @@ class Surveyor:
 
     async def survey(self) -> Survey:
         cluster, survey, ages_s = self._client.cluster, Survey(), dict[int, float]()
+        survey.bucket = fleet.BucketReport(cluster.bucket.url) if cluster.bucket else None
         survey.regions = [
             RegionReport(name=name) for name in dict.fromkeys(r.region for r in cluster.relays)
         ]

@@ -9,6 +9,8 @@ from typing import Literal
 
 import msgspec
 
+from weightrelay.protocol.reports import printable
+
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
 JOINING_S = 90.0  # for one that has just started, or come back
 SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
@@ -42,6 +44,8 @@ class StoreReport(NodeReport, kw_only=True):
     machine: str = ""
     oldest: int = 0  # It holds every version from this to `version`.
     disk_bytes: int = 0
+    bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
+    bucket_trouble: str | None = None
 
 
 class RelayReport(NodeReport, kw_only=True):
@@ -83,6 +87,13 @@ class RegionReport(msgspec.Struct, kw_only=True):
     head_link_bytes: int = 0  # what the head has cost the link
 
 
+class BucketReport(msgspec.Struct):
+    url: str
+    version: int = 0  # the newest that a store has found whole there, with its chain
+    is_behind: bool = False  # It should have been found to hold a newer one by now.
+    reason: str | None = None  # why a store can't use it
+
+
 class Risk(msgspec.Struct, frozen=True):
     promise: Promise
     detail: str
@@ -94,6 +105,7 @@ class Survey(msgspec.Struct, kw_only=True):
     floor: int = 0  # the oldest version that is kept
     log_error: str | None = None
     copies: int = 0  # The fewest machines that hold any one version that is kept.
+    bucket: BucketReport | None = None  # With one, those copies are only caches.
     risks: list[Risk] = []
     regions: list[RegionReport] = []
     etcd: list[NodeReport] = []
@@ -114,6 +126,8 @@ def conclude(survey: Survey, ages_s: Mapping[int, float]) -> Survey:
         _sum_up(region, [worker for worker in survey.workers if worker.region == region.name], head)
     settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
     survey.copies = _copies(survey.stores, range(max(1, survey.floor), min(settled, head) + 1))
+    if survey.bucket:
+        _look_into(survey.bucket, survey.stores, min(settled, head))
     survey.risks = risks(survey)
     return survey
 
@@ -143,8 +157,20 @@ def _copies(stores: list[StoreReport], versions: range) -> int:
     )
 
 
+def _look_into(bucket: BucketReport, stores: list[StoreReport], due: int) -> None:
+    bucket.version = max((store.bucket_version for store in stores), default=0)
+    bucket.is_behind = bucket.version < due
+    if troubled := [store for store in stores if store.bucket_trouble]:
+        bucket.reason = printable(f"{_names(troubled)}: {troubled[0].bucket_trouble}")
+
+
 def _risks_to_versions(survey: Survey) -> Iterator[Risk]:
-    if survey.copies < COPIES:
+    if bucket := survey.bucket:
+        if bucket.is_behind:
+            yield Risk("safe", f"no store finds the head whole in {bucket.url}")
+        if bucket.reason:
+            yield Risk("publishable", bucket.reason)
+    elif survey.copies < COPIES:
         yield Risk("safe", f"a version is known to be on {survey.copies} machines, not {COPIES}")
     if survey.log_error:
         yield Risk("publishable", f"the log can't be read: {survey.log_error}")
