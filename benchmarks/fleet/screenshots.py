@@ -38,7 +38,7 @@ def main(
                 time.sleep(0.1)
             with sync_playwright() as playwright:
                 page = playwright.chromium.launch(executable_path=chromium).new_page(
-                    viewport={"width": 1440, "height": 840},
+                    viewport={"width": 1440, "height": 600},
                     device_scale_factor=1.5,
                     color_scheme="dark",
                     ignore_https_errors=True,
@@ -48,19 +48,20 @@ def main(
                     },
                 )
                 page.goto(f"https://{ADDRESS}")
-                _photograph(page, output, time.monotonic() + seconds)
+                deadline = time.monotonic() + seconds
+                while config.exists() and time.monotonic() < deadline:
+                    _photograph(page, output)
         finally:
             monitor.terminate()
 
 
-def _photograph(page: Page, output: Path, deadline: float) -> None:
+def _photograph(page: Page, output: Path) -> None:
     """Each picture is named for the head, and the share of the workers that served it."""
-    while time.monotonic() < deadline:
-        version = page.inner_text("#version").rpartition(" ")[2]
-        share = page.evaluate("document.querySelector('#spread').value")
-        if not (path := output / f"v{version:0>3}-{round(share * 20) * 5:03}.png").exists():
-            page.screenshot(path=path, full_page=True)
-        page.wait_for_timeout(50)
+    version = page.inner_text("#version").rpartition(" ")[2]
+    share = page.evaluate("document.querySelector('#spread').value")
+    if not (path := output / f"v{version:0>3}-{round(share * 20) * 5:03}.png").exists():
+        page.screenshot(path=path, full_page=True)
+    page.wait_for_timeout(50)
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ export function showCharts(history) {
     label: (s) => `${threeDigits(s)} s`,
   });
 
-  const share = raw ? `, ${(100 * median(sizes) / raw).toFixed(1)}% of the model` : "";
+  const share = raw ? `, ${((100 * median(sizes)) / raw).toFixed(1)}% of the model` : "";
   write($("#bytes-note"), sizes.length ? `median ${bytes(median(sizes))}${share}` : "");
   draw($("#bytes"), history, { valueOf: busiestLink, isBad: () => false, label: bytes });
 }
@@ -39,8 +39,10 @@ function draw(svg, history, { valueOf, isBad, label }) {
   const floor = height - MARGIN.bottom;
   // A keyframe would flatten every delta, so it is cut short and labelled.
   const deltas = history.filter((story) => !story.keyframe);
-  const ticks = ticksUpTo(Math.max(0, ...(deltas.length ? deltas : history).map(valueOf)) || 1);
-  const y = (value) => floor - Math.min(value / ticks.at(-1), 1) * (floor - MARGIN.top);
+  const ticks = ticksUpTo(
+    Math.max(0, ...deltas.map(valueOf)) || Math.max(0, ...history.map(valueOf)),
+  );
+  const y = (value) => floor - Math.min(value / ticks.at(-1) || 0, 1) * (floor - MARGIN.top);
   const slot = (width - MARGIN.left - MARGIN.right) / Math.max(history.length, FEWEST_SLOTS);
   const labelEvery = [1, 2, 5, 10, 20].find((n) => n * slot > 44) ?? 50;
 
@@ -56,11 +58,12 @@ function draw(svg, history, { valueOf, isBad, label }) {
     const target = shape("rect", { class: "target", x, y: 0, width: slot, height: floor });
     explain(target, () => describe(story));
     const figure = value > ticks.at(-1) ? `↑ ${label(value)}` : "";
+    const figureX = Math.min(Math.max(x + slot / 2, MARGIN.left + 26), width - 30);
     const number = story.version % labelEvery ? "" : `${story.version}`;
     return [
       shape("rect", { class: `bar ${look}`, ...bar }),
       shape("text", { x: x + slot / 2, y: height - 3 }, number),
-      shape("text", { x: Math.min(x + slot / 2, width - 30), y: top - 6 }, figure),
+      shape("text", { x: figureX, y: top - 6 }, figure),
       target,
     ];
   });
@@ -68,6 +71,7 @@ function draw(svg, history, { valueOf, isBad, label }) {
 }
 
 function ticksUpTo(most) {
+  if (!most) return [0];
   const power = 10 ** Math.floor(Math.log10(most / 4));
   const step = power * [1, 2, 5, 10].find((n) => 4 * n * power >= most);
   return Array.from({ length: Math.ceil(most / step) + 1 }, (_, index) => index * step);
@@ -91,11 +95,14 @@ export function summary(story) {
 
 function describe(story) {
   const outcome = ({ waiting, time_s, last_worker }) =>
-    waiting ? `${waiting} still lack it` : time_s != null && `${duration(time_s)}, last ${last_worker}`;
+    waiting
+      ? `${waiting} still lack it`
+      : time_s != null && `${duration(time_s)}, last ${last_worker}`;
   return [
     `Version ${story.version}`,
     summary(story),
     story.published_at && new Date(1000 * story.published_at).toLocaleString(),
     ...story.regions.map((region) => join(region.name, bytes(region.link_bytes), outcome(region))),
+    story.unheard.length && `no word from ${story.unheard.join(", ")}`,
   ];
 }

@@ -49,11 +49,16 @@ function showWorker(square, worker) {
 }
 
 export function showNodes(parent, nodes) {
-  fill(parent, nodes, () => element("span", ""), (chip, node) => {
-    chip.className = `node ${lookOf(node)}`;
-    write(chip, node.name);
-    explain(chip, () => describe(node));
-  });
+  fill(
+    parent,
+    nodes,
+    () => element("span", ""),
+    (chip, node) => {
+      chip.className = `node ${lookOf(node)}`;
+      write(chip, node.name);
+      explain(chip, () => describe(node));
+    },
+  );
 }
 
 function makeRegion() {
@@ -79,7 +84,7 @@ export function showRegions({ regions, relays, workers }) {
 export function showList({ etcd, stores, relays, workers }) {
   const looking = (look) => workers.filter((worker) => lookOf(worker) === look);
   const troubled = [
-    ...[...etcd, ...stores, ...relays].filter((node) => lookOf(node) !== "head"),
+    ...[...stores, ...relays, ...etcd].filter((node) => lookOf(node) !== "head"),
     ...looking("stale"),
     ...looking("silent"),
     ...looking("behind").filter((worker) => worker.lag_s > LATE_S),

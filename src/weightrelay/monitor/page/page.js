@@ -34,7 +34,7 @@ function showPromises({ risks, etcd, stores }) {
 /** Good news that is old is no news, so the verdict is withdrawn. */
 function showVerdict() {
   const age_s = (performance.now() - surveyedAtMs) / 1000;
-  const isOld = Boolean(failure) || age_s > OLD_S;
+  const isOld = surveyedAtMs === null || failure !== null || age_s > OLD_S;
   const atRisk = document.querySelectorAll("#promises .at-risk").length;
   const current = atRisk ? `${plural(atRisk, "promise")} at risk` : "No promise is at risk";
   const verdict = isOld ? "Out of date" : current;

@@ -42,7 +42,11 @@ export function showTip() {
   const lines = pointer && tips.get(document.elementFromPoint(pointer.x, pointer.y));
   tip.hidden = !lines;
   if (!lines) return;
-  tip.replaceChildren(...lines().filter(Boolean).map((line) => element("p", "", line)));
+  tip.replaceChildren(
+    ...lines()
+      .filter(Boolean)
+      .map((line) => element("p", "", line)),
+  );
   const place = (at, size, room) => Math.max(4, at + 16 + size < room ? at + 14 : at - 10 - size);
   tip.style.left = `${place(pointer.x, tip.offsetWidth, innerWidth)}px`;
   tip.style.top = `${place(pointer.y, tip.offsetHeight, innerHeight)}px`;
