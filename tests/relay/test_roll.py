@@ -5,7 +5,9 @@ from typing import Any, cast
 
 import pytest
 
+from weightrelay.errors import Corrupt
 from weightrelay.io.tasks import Changes, first_of, now_s
+from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Spread
 from weightrelay.relay.meter import Meter
 from weightrelay.relay.roll import Roll
@@ -19,6 +21,7 @@ def spreads(folder: Path, *reports: Report) -> list[Spread]:
     async def hear() -> list[Spread]:
         commits = {2: now_s() - 20, 3: now_s() - 10}
         heads = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
+        heads.state = SimpleNamespace(version=3)
         roll = Roll(folder, cast(Any, heads), Meter())
         await first_of(roll.follow(), asyncio.sleep(0))
         for report in reports:
@@ -44,3 +47,9 @@ def test_joiners_and_those_counted_before_are_not_counted(tmp_path: Path) -> Non
     joiner, moved = served("joiner", 3, 1, connected_s=3), served("moved", 3, 1, told=3)
     _, three = spreads(tmp_path, joiner, moved, served("own", 3, 9), served("own", 3, 9))
     assert (three.workers, three.last_worker) == (1, "own")
+
+
+@pytest.mark.parametrize("ago_s", [-1.0, 1e300, float("nan")])
+def test_a_time_that_would_spoil_the_history_is_refused(ago_s: float) -> None:
+    with pytest.raises(Corrupt):
+        messages.decode(messages.encode(served("liar", 3, ago_s)), Report)

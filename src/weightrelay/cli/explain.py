@@ -44,14 +44,14 @@ def _title(story: Story) -> str:
 
 def _outcome(story: Story) -> str:
     if waiting := sum(region.waiting for region in story.regions):
-        return f"still spreading: {waiting} workers lack it, and `weightrelay status` says why"
+        return f"still spreading, with {waiting} to go: `weightrelay status` says who, and why"
     if story.time_to_fleet_s is None:
         return "time-to-fleet unknown: no relay remembers a worker that was connected"
     return f"time-to-fleet {story.time_to_fleet_s:.3f} s; the last worker was {story.last_worker}"
 
 
 def _stages(story: Story) -> Table:
-    rows = table("stage", ">ended", ">added", "", "on", "")
+    rows = table("stage", ">ended", ">added", "", "on", "which is")
     total_s = sum(stage.took_s for stage in story.stages) or 1.0
     for stage in story.stages:
         bar = "█" * round(_BAR_CELLS * stage.took_s / total_s)

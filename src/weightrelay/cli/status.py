@@ -87,7 +87,7 @@ def _summary(found: Survey) -> Table:
     if found.head and found.head.version:
         kept = f"versions {found.floor} to {found.head.version}"
         kind = "caches" if found.bucket else "copies"
-        rows.add_row(kind, f"{kept} are each on {found.copies} machines")
+        rows.add_row(kind, f"{found.copies} of each of {kept}, on different machines")
     if bucket := found.bucket:
         whole = (
             f"version {bucket.version}, with its chain" if bucket.version else "no whole version"
@@ -171,6 +171,6 @@ def _gist(reason: str) -> str:
 def _slowest(found: Survey) -> Table:
     rows = table("slowest", ">version", ">since commit", "mostly")
     timed = [worker for worker in found.workers if worker.took_s and worker.state == "serving"]
-    for worker in sorted(timed, key=lambda worker: -(worker.took_s or 0))[:_SLOWEST]:
+    for worker in sorted(timed, key=lambda it: (-it.version, -(it.took_s or 0)))[:_SLOWEST]:
         rows.add_row(worker.name, str(worker.version), seconds(worker.took_s), worker.slowest)
     return rows

@@ -51,7 +51,7 @@ _FEW_WORKERS = 12  # So few are all asked, since their own word is newer than th
 _MOST_SILENT = 64  # that are asked in a region,
 _SAMPLE = 4  # or if it has no relay that answers
 _WORKER_GOOD_FOR_S = 3.0
-_ADDRESS = re.compile(r"[\w.:\[\]-]+:\d+")
+_ADDRESS = re.compile(r"(?<![\w.-])[\w.:\[\]-]+:\d+")
 _LATEST = (1 << 63) - 1
 
 
@@ -181,7 +181,7 @@ class Surveyor:
         listed = {node.name: node.address for node in cluster.workers if node.region == region}
         rows = _by_name([row for call in calls for row in call.rows])
         silent = [name for name, row in rows.items() if not _is_heard(row) and not _has_left(row)]
-        unheard = [name for name in listed if name not in rows]
+        unheard = [name for name in listed if name not in rows or _has_left(rows[name])]
         is_small = len(cluster.workers) <= _FEW_WORKERS and len(rows) <= _FEW_WORKERS
         asked = [*silent[-_MOST_SILENT:], *unheard[: None if has_relay else _SAMPLE]]
         addresses = listed | {name: row.address for name, row in rows.items()}
@@ -209,7 +209,7 @@ class Surveyor:
             if said is None:
                 return WorkerReport(name=name, state="unknown", reason="none of its relays answers")
             state = "unknown" if is_young else "unreachable"
-            return WorkerReport(name=name, state=state, reason=f"no relay has heard of it: {said}")
+            return WorkerReport(name=name, state=state, reason=f"no relay speaks for it: {said}")
         report = WorkerReport(**asdict(condition))
         if report.state not in fleet.WORKER_STATES:
             report.state = "unknown"
@@ -272,7 +272,9 @@ class Surveyor:
         names = self._names()
 
         def readable(text: str | None) -> str | None:
-            return text and printable(_ADDRESS.sub(lambda at: names.get(at[0], at[0]), text))
+            return text and _ADDRESS.sub(
+                lambda at: printable(names.get(at[0], at[0])), printable(text)
+            )
 
         survey.log_error = readable(survey.log_error)
         for node in [*survey.etcd, *survey.stores, *survey.relays, *survey.workers]:

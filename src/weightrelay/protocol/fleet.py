@@ -151,8 +151,10 @@ def _sum_up(region: RegionReport, workers: list[WorkerReport], head: int) -> Non
 
 def _copies(stores: list[StoreReport], versions: range) -> int:
     answering = [store for store in stores if store.state != "unreachable"]
+    gaps = (v for store in answering for v in (store.oldest - 1, store.version + 1))
+    edges = [v for v in (versions.start, *gaps) if v in versions]
     return min(
-        (len({s.machine for s in answering if s.oldest <= v <= s.version}) for v in versions),
+        (len({s.machine for s in answering if s.oldest <= v <= s.version}) for v in edges),
         default=len({store.machine for store in answering}),
     )
 
@@ -171,7 +173,7 @@ def _risks_to_versions(survey: Survey) -> Iterator[Risk]:
         if bucket.reason:
             yield Risk("publishable", bucket.reason)
     elif survey.copies < COPIES:
-        yield Risk("safe", f"a version is known to be on {survey.copies} machines, not {COPIES}")
+        yield Risk("safe", f"a version has only {survey.copies} of its {COPIES} copies in reach")
     if survey.log_error:
         yield Risk("publishable", f"the log can't be read: {survey.log_error}")
     for kind, nodes in ("etcd members", survey.etcd), ("stores", survey.stores):

@@ -130,7 +130,8 @@ def _stages(
             (str(spread.last_worker), spread.worker_s),
         ]:
             for stage, after_s in times_s.items():
-                ended_s[stage], nodes[stage] = commit_s + min(after_s, spread.served_s), node
+                if stage not in publication.ended_s:
+                    ended_s[stage], nodes[stage] = commit_s + min(after_s, spread.served_s), node
     return [
         Stage(
             printable(stage),

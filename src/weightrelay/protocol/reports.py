@@ -19,9 +19,10 @@ HISTORY_VERSIONS = 1000  # a day, at one every 90 s
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
-Span = Annotated[float, msgspec.Meta(ge=-1e9, le=1e9)]  # in seconds
+Span = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]  # in seconds
+Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Whatever is worked out from these is a Span.
 Stages = Annotated[dict[Word, Span], msgspec.Meta(max_length=8)]  # a time for each of some STAGES
-Ages = Annotated[dict[Natural, Span], msgspec.Meta(max_length=64)]  # since each version's commit
+Ages = Annotated[dict[Natural, Age], msgspec.Meta(max_length=64)]  # since each version's commit
 
 STAGES = {
     # the publisher's
@@ -70,7 +71,8 @@ class Condition(_Record, frozen=True):
 
 class Report(_Record, frozen=True):
     condition: Condition
-    ago_s: Stages = {}  # when each stage of its version ended
+    # When each stage of its version ended.
+    ago_s: Annotated[dict[Word, Age], msgspec.Meta(max_length=8)] = {}
     feeder: Address | None = None  # of that version's last piece
     told_version: Natural = 0  # the last that it knows some relay to have counted
 

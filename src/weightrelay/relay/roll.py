@@ -49,7 +49,8 @@ class _Entry:
 
     @property
     def is_connected(self) -> bool:
-        return self.silent_s < SILENT_S and self.condition.state != "stopped"
+        is_leaving = self.condition.state in ("draining", "stopped")
+        return self.silent_s < SILENT_S and self.condition.connected_s > 0 and not is_leaving
 
     def ended_s(self, since_s: float) -> dict[str, float]:
         at_s = self.reported_at_s - since_s
@@ -84,12 +85,12 @@ class Roll:
         """Opens an account of each new version, and keeps the chronicle's copies up to date."""
         heads = self._heads
         for version in sorted(heads.committed_at_s):
-            if version > max(self._open, default=heads.first_version):
+            if max(self._open, default=heads.first_version) < version <= heads.state.version:
                 self._open[version] = Spread(version, relay_s={"tell": now_s()})
-        known = dict(heads.committed_at_s)
+        known = heads.state, dict(heads.committed_at_s)
         for spread in self._open.values():
             self._record(spread)
-        await heads.changes.until(lambda: heads.committed_at_s != known)
+        await heads.changes.until(lambda: (heads.state, heads.committed_at_s) != known)
 
     def take_goodbye(self, condition: Condition) -> str | None:
         """Gives the address that it had. If that was a namesake's, the namesake soon says so."""
