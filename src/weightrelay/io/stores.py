@@ -12,7 +12,15 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Item
 from weightrelay.config import Cluster, addresses_of
-from weightrelay.errors import BadLog, Forbidden, Missing, NoSpace, Unavailable, WeightRelayError
+from weightrelay.errors import (
+    BadLog,
+    Declined,
+    Forbidden,
+    Missing,
+    NoSpace,
+    Unavailable,
+    WeightRelayError,
+)
 from weightrelay.io.client import Client, Sources
 from weightrelay.io.remote import Remote, path_of
 from weightrelay.io.tasks import cancel, mark_seen, now_s, retry
@@ -184,4 +192,6 @@ def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
     for kind in (Forbidden, NoSpace, Missing):
         if any(isinstance(error, kind) for error in errors):
             return kind(f"too few stores can hold this version: {reasons}")
+    if errors and all(isinstance(error, Declined) for error in errors):  # They are running.
+        return Unavailable(f"too few stores can do it just now: {reasons}")
     return Unavailable(f"too few stores: start at least two, on different machines ({reasons})")

@@ -15,7 +15,15 @@ from typing import Any, Literal, Self
 
 from msgspec.structs import replace
 
-from weightrelay.config import BucketSettings, Cluster, EngineSettings, Node, Settings, load_cluster
+from weightrelay.config import (
+    BucketSettings,
+    Cluster,
+    EngineSettings,
+    Node,
+    Settings,
+    load_cluster,
+    parse_cluster,
+)
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.io.authority import Authority
 from weightrelay.io.keyring import Keyring, Role
@@ -337,7 +345,8 @@ def _cluster_name(config_path: Path) -> str:
 def _write(path: Path, cluster: Cluster) -> None:
     """Scripts wait for the file to appear, so it appears whole."""
     draft = path.with_suffix(".draft")
-    draft.write_text(cluster.to_toml())
+    parse_cluster(text := cluster.to_toml(), path)  # A bad one would block the next start too.
+    draft.write_text(text)
     draft.replace(path)
 
 

@@ -1,0 +1,49 @@
+# A bucket behind the stores
+
+**Problem.** Most labs have a bucket, and would rather trust it than three disks of ours. But a store
+does more than keep files. It signs reads of the log for workers that have no credentials for etcd,
+tells relays of pieces before the commit, folds keyframes and collects garbage. And its rules assumed
+that each has a disk of its own: any store could drop a file on one bad read, since others had it.
+
+## Who talks to it
+
+These were reasoned, and only the last was built.
+
+| | For | Against |
+|---|---|---|
+| The publisher writes it and relays read it | No store in the path of a piece | Somebody must still sign, fold and collect. A bucket can't say that a piece has come, so relays would poll across the link, after a whole PUT. They would lose the pipelined window and the limit on the link. Every region would hold the bucket's keys, with which a hostile relay may do more than now. |
+| Stores with no disk: the bucket as their only archive | Least code, no scratch space | Each piece waits for a PUT and a GET before it crosses. With the bucket down, a worker that is one behind can't catch up. A damaged object has no second copy. |
+| **Stores with their disks as caches** | Pieces flow as before. Trainer, relays and workers don't change. | Scratch space of five times the model, and two stores must still be up. |
+
+So the interface has two levels. An `Archive` keeps items, on a disk or in a bucket, and one contract
+tests both. A `Vault` is what a store's word rests on, and one `Keeper` secures, repairs and collects
+either. With a bucket, a store has both vaults.
+
+## What sharing changed
+
+- **Uploading once.** All three stores get each piece, and all three are asked to secure the version.
+  Turns by the clock would treble the load on a bucket just when it is slow. Instead each item has an
+  order of stores, and a store asks those before it to upload, as it would ask them for a piece. The
+  first keeps one upload in flight however many ask. Folded pieces go the same way, unchanged.
+- **No deleting on a bad read.** The store only stops counting the object, and overwrites it.
+- **The witness.** With every disk lost, an empty or old log would be believed, and the next publisher's
+  fence would turn the only copy into garbage. We first thought that the attempts' names were evidence
+  enough. They can't show the last commit, nor the epoch that `restore` must exceed, hence the marks.
+  A mark isn't merged into what a store has seen, or whoever can write the bucket could have it signed.
+  Nor does a read of the log wait for one to be written, or the bucket's outage would cut workers off.
+- **A lagging store.** What is garbage stays garbage, except that `restore` may build on a failed
+  attempt. So a store reads the log again before each deletion, and deletes the manifest first, while
+  `restore` waits a cutoff before it chooses. A store that is frozen for longer between that read and
+  its DELETE could still take such an attempt. The caches would then put it back.
+- **An inventory** used to skip an attempt that it couldn't read. Of a bucket that had merely timed
+  out, that would have restored an older version without a word. Now it fails.
+
+## A slow bucket
+
+The first build had up to 96 MB in flight from each store. We gave SeaweedFS a NIC of 80 Mbit/s, with
+`publish_timeout_s = 9`, and published 300 MB, a keyframe of 200 MB that needs 20 s. One run each:
+
+| | Keyframe | Next delta, 3.4 MB |
+|---|---|---|
+| A fixed bound | 60.8 s: requests shared the NIC, and timed out together | 7.1 s |
+| A bound that grows while requests are quick, and shrinks when they aren't | 26.0 s | 3.1 s |
