@@ -17,8 +17,8 @@ import tomli_w
 
 from tests.cluster.kit import cli
 from tests.deploy.documents import snippets
-from tests.deploy.programs import program
 from weightrelay.config import Cluster, load_cluster, split_address
+from weightrelay.local.etcd import find_etcd
 from weightrelay.local.network import loopback_ip
 from weightrelay.local.processes import Processes
 
@@ -87,7 +87,7 @@ class Site:
         python, env = str(root / "opt/weightrelay/bin/python"), dict(os.environ)
         if role == "etcd":
             lines = re.findall(r'(\w+)="?([^"\n]*)', (root / "etc/default/etcd").read_text())
-            command, env = [program("etcd")], dict(lines)
+            command, env = [find_etcd()], dict(lines)
         elif role == "trainer":
             command = [
                 python,

@@ -103,6 +103,7 @@ def test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back(site: Site) ->
 
 
 def test_an_upgrade_stops_only_one_worker_at_a_time(tmp_path: Path) -> None:
+    program("curl")
     with open_site(tmp_path, OLD_RELEASE) as site, under_load(site) as traffic:
         before, names = (
             site.pids(),
@@ -118,7 +119,7 @@ def test_an_upgrade_stops_only_one_worker_at_a_time(tmp_path: Path) -> None:
         site.follow("A rolling upgrade", names, 0, 2)
         traffic.await_a_new_version()
         site.run(
-            f"ssh {site.trainer} 'systemctl stop trainer; ln -sfn weightrelay-new /opt/weightrelay'"
+            f"ssh {site.trainer} 'systemctl stop trainer; ln -sfT weightrelay-new /opt/weightrelay'"
         )
         site.start(site.trainer)
         traffic.await_a_new_version()

@@ -5,6 +5,7 @@ from typing import Any
 import pytest
 
 from weightrelay.protocol.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
+from weightrelay.protocol.history import Story
 from weightrelay.protocol.settling import unsettled
 
 
@@ -20,7 +21,7 @@ def reasons(name: str, **changes: Any) -> list[str]:
     nodes = [*survey.etcd, *survey.stores, *survey.relays, *survey.workers]
     for field, value in changes.items():
         setattr(next(node for node in nodes if node.name == name), field, value)
-    return list(unsettled(survey, 9, 7))
+    return list(unsettled(survey, [], 9, 7))
 
 
 @pytest.mark.parametrize(
@@ -37,6 +38,15 @@ def reasons(name: str, **changes: Any) -> list[str]:
 def test_it_names_the_node_that_is_in_the_way(name: str, changes: Any, words: str) -> None:
     [reason] = reasons(name, **changes)
     assert reason.startswith(f"{name} {words}")
+
+
+@pytest.mark.parametrize(("tag", "age_s", "count"), [(7, 80, 0), (6, 80, 1), (6, 900, 0)])
+def test_a_trainer_with_an_old_file_is_waited_for_while_it_publishes(
+    tag: int, age_s: float, count: int
+) -> None:
+    survey = Survey(head_age_s=age_s, stores=[StoreReport(name="store", version=9)])
+    stories = [Story(version=8, members_tag=tag), Story(version=9)]
+    assert len(list(unsettled(survey, stories, 9, 7))) == count
 
 
 def test_neither_a_dead_worker_nor_an_earlier_release_is_in_the_way() -> None:

@@ -14,7 +14,7 @@ def run(
     version: Annotated[int, typer.Argument(help="The last good one. It must still be kept.")],
     config: Config,
     threads: Annotated[
-        int | None, typer.Option(min=1, help="Each takes up to 0.5 GB. By default, up to 16.")
+        int | None, typer.Option(min=1, help="Each takes about 0.3 GB. By default, up to 16.")
     ] = None,
 ) -> None:
     """Publish an earlier version's weights and files again. This fences off the trainer."""

@@ -29,14 +29,16 @@ async def _settle(cluster: Cluster, deadline_s: float) -> int:
     version = None  # The first head that is read: a busy trainer's would keep moving away.
     async with surveying(cluster) as surveyor:
         while True:
-            survey = await surveyor.survey()
+            survey, stories = await asyncio.gather(surveyor.survey(), surveyor.history(2))
             if version is None and survey.head and not survey.log_error:
                 version = survey.head.version
-            reasons = list(unsettled(survey, version or 0, cluster.members_tag))
+            reasons = list(unsettled(survey, stories, version or 0, cluster.members_tag))
             if not reasons:
                 return version or 0
-            summary = reasons[0] + (f", and {len(reasons) - 1} more" if reasons[1:] else "")
+            summary = "; ".join(reasons[:3]) + (
+                f"; and {len(reasons) - 3} more" if reasons[3:] else ""
+            )
             if now_s() > deadline_s:
-                raise Unavailable(f"{summary}: see `weightrelay status`")
-            progress.begin(summary)
+                raise Unavailable(f"mend this before the next step: {summary}")
+            progress.begin(reasons[0])
             await asyncio.sleep(_LOOK_EVERY_S)

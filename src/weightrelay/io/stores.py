@@ -62,9 +62,9 @@ class Stores:
 
     def record(self, publication: Publication) -> None:
         """For the history. Only `close` waits for it."""
+        body = messages.encode(replace(publication, members_tag=self._client.cluster.members_tag))
 
         async def tell(address: str) -> None:
-            body = messages.encode(publication)
             await self._client.request(address, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
 
         self._recording = asyncio.ensure_future(self._on_two(tell))

@@ -37,6 +37,7 @@ class Story(msgspec.Struct, kw_only=True):
     changed: float | None = None  # the share of the elements, as sampled
     size_bytes: int | None = None
     raw_bytes: int | None = None
+    members_tag: int | None = None  # of the cluster.toml that the trainer went by
     time_to_fleet_s: float | None = None  # None also while a connected worker lacks it
     last_worker: str | None = None
     regions: list[RegionStory] = []
@@ -90,6 +91,7 @@ def _begin(publication: Publication) -> Story:
         changed=publication.changed,
         size_bytes=publication.size_bytes,
         raw_bytes=publication.raw_bytes,
+        members_tag=publication.members_tag,
     )
 
 

@@ -117,6 +117,7 @@ class Publication(_Record, frozen=True):
     size_bytes: Natural
     raw_bytes: Natural
     ended_s: Stages  # since the call of `publish`
+    members_tag: Natural | None = None
 
     @classmethod
     def of(

@@ -3,9 +3,14 @@
 from collections.abc import Iterator
 
 from weightrelay.protocol.fleet import NodeReport, Survey
+from weightrelay.protocol.history import Story
+
+_TRAINER_GONE_S = 300.0
 
 
-def unsettled(survey: Survey, version: int, members_tag: int) -> Iterator[str]:
+def unsettled(
+    survey: Survey, stories: list[Story], version: int, members_tag: int
+) -> Iterator[str]:
     """What stands in the way. Among hundreds of workers some are always down, and they don't."""
     if survey.log_error:
         yield f"the log can't be read: {survey.log_error}"
@@ -22,3 +27,8 @@ def unsettled(survey: Survey, version: int, members_tag: int) -> Iterator[str]:
     for node in [*survey.stores, *survey.relays, *following]:
         if node.members_tag not in (None, members_tag):
             yield f"{node.name} goes by a cluster.toml with other members"
+    # Nobody can ask the trainer, so its last word counts, until it seems to have stopped.
+    tags = [story.members_tag for story in stories if story.members_tag is not None]
+    is_training = survey.head_age_s is not None and survey.head_age_s < _TRAINER_GONE_S
+    if is_training and tags and tags[-1] != members_tag:
+        yield "the trainer has yet to publish by a cluster.toml with these members"
