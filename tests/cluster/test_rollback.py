@@ -34,9 +34,7 @@ def test_old_weights_and_files_come_back_across_layouts_and_the_trainer_is_fence
     local.wait_for_version(5)
     folder = local.dir / "exported"
     assert cli("export", "--config", local.config_path, "--folder", "-o", folder).returncode == 0
-    assert (folder / "config.json").read_bytes() + (
-        folder / "vocab.txt"
-    ).read_bytes() == b"goodgone"
+    assert {name: (folder / name).read_bytes() for name in files} == files
     assert served_by(local, "us-worker-1", 5) == (5, bits)
 
     trainer.restart()
