@@ -6,7 +6,7 @@ import pytest
 
 from weightrelay.protocol.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
 from weightrelay.protocol.history import Story
-from weightrelay.protocol.settling import unsettled
+from weightrelay.protocol.settling import unaware, unsettled
 
 
 def reasons(name: str, **changes: Any) -> list[str]:
@@ -21,7 +21,7 @@ def reasons(name: str, **changes: Any) -> list[str]:
     nodes = [*survey.etcd, *survey.stores, *survey.relays, *survey.workers]
     for field, value in changes.items():
         setattr(next(node for node in nodes if node.name == name), field, value)
-    return list(unsettled(survey, [], 9, 7))
+    return [*unsettled(survey, 9), *unaware(survey, [], 7)]
 
 
 @pytest.mark.parametrize(
@@ -46,7 +46,7 @@ def test_a_trainer_with_an_old_file_is_waited_for_while_it_publishes(
 ) -> None:
     survey = Survey(head_age_s=age_s, stores=[StoreReport(name="store", version=9)])
     stories = [Story(version=8, members_tag=tag), Story(version=9)]
-    assert len(list(unsettled(survey, stories, 9, 7))) == count
+    assert len(list(unaware(survey, stories, 7))) == count
 
 
 def test_neither_a_dead_worker_nor_an_earlier_release_is_in_the_way() -> None:

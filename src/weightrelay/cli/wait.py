@@ -10,7 +10,7 @@ from weightrelay.errors import Unavailable
 from weightrelay.io import progress
 from weightrelay.io.survey import surveying
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol.settling import unsettled
+from weightrelay.protocol.settling import unaware, unsettled
 
 _LOOK_EVERY_S = 0.5
 
@@ -18,21 +18,26 @@ _LOOK_EVERY_S = 0.5
 def run(
     config: Config,
     timeout: Annotated[float, typer.Option(min=0, help="Give up after this many seconds.")] = 1800,
+    members: Annotated[
+        bool, typer.Option(help="Check that all go by this file's members, at these addresses.")
+    ] = True,
 ) -> None:
     """Wait until the cluster has recovered from a change, and can spare a machine again."""
     with showing_progress():
-        version = asyncio.run(_settle(load_cluster(config), now_s() + timeout))
+        version = asyncio.run(_settle(load_cluster(config), now_s() + timeout, members))
     print(f"settled at version {version}")
 
 
-async def _settle(cluster: Cluster, deadline_s: float) -> int:
+async def _settle(cluster: Cluster, deadline_s: float, checks_members: bool) -> int:
     version = None  # The first head that is read: a busy trainer's would keep moving away.
     async with surveying(cluster) as surveyor:
         while True:
             survey, stories = await asyncio.gather(surveyor.survey(), surveyor.history(2))
             if version is None and survey.head and not survey.log_error:
                 version = survey.head.version
-            reasons = list(unsettled(survey, stories, version or 0, cluster.members_tag))
+            reasons = list(unsettled(survey, version or 0))
+            if checks_members:
+                reasons += unaware(survey, stories, cluster.members_tag)
             if not reasons:
                 return version or 0
             summary = "; ".join(reasons[:3]) + (
