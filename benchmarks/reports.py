@@ -1,6 +1,7 @@
 """Are the fleet's reports right, and what do they cost? See journal/status.md.
 
 python -m benchmarks.reports stopwatch    # the system's time-to-fleet beside an outside one
+python -m benchmarks.reports alarms       # does a healthy, busy fleet ever seem at risk?
 python -m benchmarks.reports cost         # 900 made-up workers report to real relays
 """
 
@@ -12,6 +13,7 @@ import sys
 import tempfile
 import threading
 import time
+from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -74,6 +76,21 @@ def served_at(local: LocalCluster, version: int, worker: str) -> float:
             time.sleep(POLL_S)
 
 
+async def alarms(local: LocalCluster, publisher: Publisher, synth: Synth) -> None:
+    def train() -> None:
+        for number in range(24):
+            synth.step()
+            publisher.publish(synth.tensors, keyframe=number in (0, 2))
+
+    training, verdicts = asyncio.ensure_future(asyncio.to_thread(train)), Counter[str]()
+    async with surveying(local.cluster) as surveyor:
+        while not training.done():
+            verdicts[str((await surveyor.survey()).risks)] += 1
+            await asyncio.sleep(0.1)
+    await training
+    print(verdicts)
+
+
 async def cost(local: LocalCluster, head_hash: str) -> None:
     relays = [Path(f"/proc/{local.pid(relay.name)}/schedstat") for relay in local.cluster.relays]
 
@@ -117,10 +134,8 @@ async def pretend(client: Client, relay: RegionNode, number: int, head_hash: str
 
 
 def main(what: str) -> None:
-    workers, synth = (
-        {"stopwatch": 3, "cost": 0}[what],
-        Synth(20_000_000, 0.03, secrets.randbits(16)),
-    )
+    workers = {"stopwatch": 3, "alarms": 8, "cost": 0}[what]
+    synth = Synth(20_000_000, 0.03, secrets.randbits(16))
     with (
         tempfile.TemporaryDirectory() as folder,
         LocalCluster(folder, 3, workers, network=ShapedProxy(50e6)) as local,
@@ -128,6 +143,8 @@ def main(what: str) -> None:
     ):
         if what == "stopwatch":
             stopwatch(local, publisher, synth)
+        elif what == "alarms":
+            asyncio.run(alarms(local, publisher, synth))
         else:
             asyncio.run(cost(local, publisher.publish(synth.tensors).hash))
 

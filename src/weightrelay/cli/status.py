@@ -153,7 +153,8 @@ def _all(found: Survey) -> list[NodeReport]:
 def _alike(found: Survey) -> list[list[NodeReport]]:
     groups = defaultdict[object, list[NodeReport]](list)
     for node in _notable(found):
-        groups[type(node), node.region, node.state, _gist(node.reason or "")].append(node)
+        region = None if node.state == "serving" else node.region  # Outages come by the region.
+        groups[type(node), region, node.state, _gist(node.reason or "")].append(node)
     return list(groups.values())
 
 

@@ -74,7 +74,7 @@ class Report(_Record, frozen=True):
     # When each stage of its version ended.
     ago_s: Annotated[dict[Word, Age], msgspec.Meta(max_length=8)] = {}
     feeder: Address | None = None  # of that version's last piece
-    told_version: Natural = 0  # the last that it knows some relay to have counted
+    told_version: Natural = 0  # the last that it has told a relay of
 
 
 class Row(_Record, frozen=True):

@@ -5,6 +5,8 @@ import math
 import secrets
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.client import Sources
@@ -133,7 +135,6 @@ class Heads:
 
         async def ask(relay: str) -> tuple[LogState, float, str, HeadAnswer]:
             accept, asked_at_s, hurries = self._witness.expect(), now_s(), urgent or relay != first
-            condition = self._condition()
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
                 self.read.version if self.read else 0,
@@ -142,10 +143,9 @@ class Heads:
                 self._active_version(),
                 self._draft.attempt if self._draft else None,
                 takes_news=not hurries and self._is_fresh(),
-                report=self.timeline.report(condition),
             )
-            answer = await self._ask(relay, query, self._timeout_s)
-            self.timeline.told_version = max(self.timeline.told_version, condition.version)
+            with self.timeline.reporting(self._condition()) as report:
+                answer = await self._ask(relay, replace(query, report=report), self._timeout_s)
             is_news = answer.is_news and query.takes_news
             nonce = PUBLIC_NONCE if is_news else query.nonce
             state = open_answer(answer, nonce, self._relays.client.keys.verify_store)

@@ -1,5 +1,9 @@
 """When each stage of the last few versions ended, for the worker's reports."""
 
+import contextlib
+from collections.abc import Iterator
+
+from weightrelay.errors import Declined, Unavailable
 from weightrelay.io.recent import Recent
 from weightrelay.io.tasks import now_s
 from weightrelay.protocol.reports import Condition, Report
@@ -11,7 +15,7 @@ class Timeline:
     def __init__(self) -> None:
         self._ended_at_s = Recent[int, dict[str, float]](_VERSIONS)
         self._feeders = Recent[int, str](_VERSIONS)
-        self.told_version = 0
+        self._told_version = 0
 
     def mark(self, version: int, stage: str) -> None:
         """Only the first time counts: a version that is mended is built and loaded again."""
@@ -22,10 +26,18 @@ class Timeline:
         if "build" not in self._of(version):
             self._of(version)["receive"], self._feeders[version] = now_s(), feeder
 
-    def report(self, condition: Condition) -> Report:
-        ended_at_s, now = self._ended_at_s.get(condition.version, {}), now_s()
-        ago_s = {stage: now - at_s for stage, at_s in ended_at_s.items()}
-        return Report(condition, ago_s, self._feeders.get(condition.version), self.told_version)
+    @contextlib.contextmanager
+    def reporting(self, condition: Condition) -> Iterator[Report]:
+        """Only one relay is to count a version: the first that is told, unless it is gone."""
+        version, told_version = condition.version, self._told_version
+        ago_s = {stage: now_s() - at_s for stage, at_s in self._ended_at_s.get(version, {}).items()}
+        self._told_version = version
+        try:
+            yield Report(condition, ago_s, self._feeders.get(version), told_version)
+        except Unavailable as error:
+            if not isinstance(error, Declined):
+                self._told_version = told_version
+            raise
 
     def _of(self, version: int) -> dict[str, float]:
         if version not in self._ended_at_s:
