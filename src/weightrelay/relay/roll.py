@@ -101,7 +101,7 @@ class Roll:
         return None
 
     async def get_report(self, _: web.Request) -> web.Response:
-        rows = [self._row(self._entries[key]) for key in sorted(self._entries)]  # It packs best.
+        rows = [self._row(entry) for entry in self._entries.values()]
         head_bytes = self._meter.crossed(self._heads.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RollCall(rows, running_s, self._meter.bytes_per_s(), head_bytes))
