@@ -1,5 +1,6 @@
 """Each of the doctor's checks, on a host that really has that fault."""
 
+import asyncio
 import re
 import shutil
 import subprocess
@@ -16,6 +17,10 @@ from tests.conftest import Launch
 from tests.deploy.programs import program
 from weightrelay.config import Cluster, StoreNode
 from weightrelay.doctor.network import is_sound_etcd
+from weightrelay.errors import Declined
+from weightrelay.io.filler import measure_bits_per_s
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.tasks import together
 from weightrelay.local.network import ShapedProxy
 
 JOINER = ("worker", "--region=eu")
@@ -68,6 +73,21 @@ def test_a_link_is_measured_and_judged_by_what_a_version_needs(launch: Launch) -
     assert_says(report, "fail +link speed .* a version of 154.0 MB")
     [mbit_per_s] = re.findall(r"([0-9.]+) Mbit/s from", report)
     assert 0 < float(mbit_per_s) < 30
+
+
+def test_a_node_is_measured_by_one_of_its_own_callers_at_a_time(
+    launch: Launch,
+) -> None:
+    local = launch(workers=0)
+    worker = Keyring(local.cluster, Role.WORKER)
+
+    async def measure(*names: str) -> None:
+        role = Role(local.hosts[names[0]].role)
+        await together(*(measure_bits_per_s(local.address(n), worker, role, 1e6) for n in names))
+
+    for names in (["us-relay-1", "us-relay-1"], ["store-1"]):
+        with pytest.raises(Declined):
+            asyncio.run(measure(*names))
 
 
 def test_nodes_that_are_down_or_of_another_cluster_are_named(
