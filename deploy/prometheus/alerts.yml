@@ -10,14 +10,14 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: A published version would not survive the loss of one more machine.
+          summary: A published version has fewer than two copies, or is not whole in the bucket.
           action: "`weightrelay status` says which store lacks it. Start or replace that store."
       - alert: WeightrelayPublishingAtRisk
         expr: weightrelay_fleet_promise_at_risk{promise="publishable"} == 1
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A store or a member of etcd is out. One more would stop the trainer.
+          summary: A store, a member of etcd or the bucket is out, so publishing may stop.
           action: "`weightrelay status` names it. Start it, or replace it by docs/operations.md."
       # A store is up only while it can read the log.
       - alert: WeightrelayCannotPublish
