@@ -4,7 +4,14 @@ from typing import Any
 
 import pytest
 
-from weightrelay.protocol.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
+from weightrelay.protocol.fleet import (
+    HeadReport,
+    NodeReport,
+    RelayReport,
+    StoreReport,
+    Survey,
+    WorkerReport,
+)
 from weightrelay.protocol.history import Story
 from weightrelay.protocol.settling import unaware, unsettled
 
@@ -40,12 +47,16 @@ def test_it_names_the_node_that_is_in_the_way(name: str, changes: Any, words: st
     assert reason.startswith(f"{name} {words}")
 
 
-@pytest.mark.parametrize(("tag", "age_s", "count"), [(7, 80, 0), (6, 80, 1), (6, 900, 0)])
+@pytest.mark.parametrize(
+    ("tags", "age_s", "count"),
+    [((6, 7), 80, 0), ((6, 6), 80, 1), ((6, None), 0.1, 1), ((6, 6), 900, 0), ((6, None), 9, 0)],
+    ids=["reached", "not reached", "not recorded yet", "stopped", "fenced by a restore"],
+)
 def test_a_trainer_with_an_old_file_is_waited_for_while_it_publishes(
-    tag: int, age_s: float, count: int
+    tags: tuple[int, int | None], age_s: float, count: int
 ) -> None:
-    survey = Survey(head_age_s=age_s, stores=[StoreReport(name="store", version=9)])
-    stories = [Story(version=8, members_tag=tag), Story(version=9)]
+    survey = Survey(head=HeadReport(9, None), head_age_s=age_s)
+    stories = [Story(version=version, members_tag=tag) for version, tag in enumerate(tags, 8)]
     assert len(list(unaware(survey, stories, 7))) == count
 
 

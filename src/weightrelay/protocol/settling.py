@@ -6,6 +6,7 @@ from weightrelay.protocol.fleet import NodeReport, Survey
 from weightrelay.protocol.history import Story
 
 _TRAINER_GONE_S = 300.0
+_RECORDING_S = 3.0  # Its account of a version follows the commit.
 
 
 def unsettled(survey: Survey, version: int) -> Iterator[str]:
@@ -29,8 +30,14 @@ def unaware(survey: Survey, stories: list[Story], members_tag: int) -> Iterator[
     for node in [*survey.stores, *survey.relays, *following]:
         if node.members_tag not in (None, members_tag):
             yield f"{node.name} goes by a cluster.toml with other members"
-    # Nobody can ask the trainer, so its last word counts, until it seems to have stopped.
-    tags = [story.members_tag for story in stories if story.members_tag is not None]
-    is_training = survey.head_age_s is not None and survey.head_age_s < _TRAINER_GONE_S
-    if is_training and tags and tags[-1] != members_tag:
+    if _trainer_s_tag(survey, stories) not in (None, members_tag):
         yield "the trainer's last version, under 5 minutes ago, went by other members"
+
+
+def _trainer_s_tag(survey: Survey, stories: list[Story]) -> int | None:
+    """Nobody can ask it. Its last word counts, until it has stopped or a restore has fenced it."""
+    age_s = survey.head_age_s
+    if survey.head is None or age_s is None or age_s > _TRAINER_GONE_S:
+        return None
+    current = [it for it in stories if it.version >= survey.head.version or age_s < _RECORDING_S]
+    return next((it.members_tag for it in reversed(current) if it.members_tag is not None), None)
