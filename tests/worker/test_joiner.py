@@ -90,7 +90,7 @@ def test_a_gift_that_fails_does_not_cost_those_that_are_on_their_way(tmp_path: P
         await failed.wait()
         await asyncio.sleep(0.01)
 
-    assert region.join(tmp_path, give, width=3) == 1
+    assert region.join(tmp_path, give, width=3) == 2
     assert region.gifts == dict.fromkeys(range(SPANS), 1) | {2: 2}
 
 
@@ -102,3 +102,13 @@ def test_one_refusal_does_not_send_a_joiner_to_the_relays_keyframe(tmp_path: Pat
             raise Missing("its donor has yet to build the head")
 
     assert region.join(tmp_path, give, width=1) == 1
+
+
+def test_what_is_gathered_follows_the_head_so_that_no_old_delta_is_needed(tmp_path: Path) -> None:
+    region = Region()
+
+    async def give_in_a_whole_step(span: int) -> None:
+        if span < SPANS - 1:
+            region.commit()
+
+    assert region.join(tmp_path, give_in_a_whole_step, width=1) == region.version

@@ -1,8 +1,8 @@
 """Fills the standby buffer of a worker that has nothing, or is far behind, from its peers' buffers.
 
 Each span is taken at the head of its moment, so nothing comes twice, however many steps the whole
-takes. Deltas then bring it all level, as they would for any worker that is a few versions behind.
-What has been gathered is also brought level whenever the deltas after it may soon be deleted.
+takes. What has been gathered follows the head by deltas, while the peers still have those at hand:
+old ones would have to come from a relay again.
 """
 
 import asyncio
@@ -94,10 +94,9 @@ class Joiner:
         return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))
 
     async def _level(self, standby: Buffer, target: Manifest) -> None:
-        """The next keyframe will release the deltas before the newest. If this fails, the next
-        round tries again."""
-        assert self._heads.state and self._oldest
-        if self._oldest.version >= min(self._heads.state.keyframes[-1].version, target.version):
+        """If this fails, the next round tries again."""
+        assert self._oldest
+        if self._oldest.version >= target.version:
             return
         spans = [span for span in target.spans if not self._lacks(standby, span)]
         with contextlib.suppress(WeightRelayError):
