@@ -175,3 +175,22 @@ The 49 joins that took over 90 s were all in one region and in the first four mi
 eight that I looked at had all started on the same relay. Probably most workers had failed over to the
 other one during version 1, and stayed. New workers came to both, so half of them shared a few donors.
 A joiner now moves to a relay that has a donor for it. **That has not been run with 900.**
+
+## Joiners that wanted old deltas
+
+On separate machines a relay sent up to 9.9 copies while 290 joined. A joiner took each span at the head
+of its moment, and fetched all the deltas since only at the end, or when a keyframe was folded. Peers keep
+eight versions at most, so the older ones came down from the relay again, for each joiner in its turn.
+Now it applies each delta when its peers do.
+
+`--profile fleet900 --scenario crowd --workers 8 --rest 0.1 --link-mbit 1.5`, on five cores, in turn. The
+slow link makes a join last about 20 versions. With joins of 13 versions there was little to see.
+
+| | Versions with over 4 copies | Most copies | Joins: median; worst | Others, worst |
+|---|---|---|---|---|
+| Before | 10 and 2 | 14.7 and 4.6 | 108; 133 s and 96; 103 s | 9.0 and 6.1 s |
+| After | 1 and 1 | 6.1 and 4.9 | 102; 104 s and 108; 112 s | 7.0 and 5.1 s |
+
+What is left is always the version that has just been folded. Relays then hold its keyframe, so a donor that
+is still building it sends a joiner's request on to them, and those pieces count as copies. Keeping the
+joiner itself from the relays gave 4.6 and 3.5, and needed a flag across three classes, so it was dropped.

@@ -48,7 +48,8 @@ class Round:
 
     @property
     def time_to_fleet_s(self) -> float:
-        return max(self.serving_since.values()) - self.published.called_at
+        done = self.published
+        return max(self.serving_since.values(), default=done.returned_at) - done.called_at
 
 
 class Run:
@@ -145,7 +146,7 @@ class Run:
             self.load_next(number + 1)
         # A publish that came sooner after the last would only wait for its turn to commit.
         turn_at = published.returned_at + self.profile.settings.spacing_s * DRIFT_MARGIN
-        rested_at = max(serving_since.values()) + (self.profile.rest_s if rest else 0)
+        rested_at = max(serving_since.values(), default=0) + (self.profile.rest_s if rest else 0)
         time.sleep(max(rested_at - time.monotonic(), turn_at - time.monotonic(), 0))
         spent, log = self.read_counters() - before, read_log(self.cluster)
         load = os.getloadavg()[0]
@@ -254,7 +255,7 @@ class Run:
     def _swap_pause_s(self, workers: list[str]) -> float:
         asked = self.random.sample(workers, min(len(workers), SWAPS_ASKED))
         statuses = self._pool.map(self.cluster.status, asked)
-        return max(float(status["swap_pause_s"] or 0) for status in statuses)
+        return max((float(status["swap_pause_s"] or 0) for status in statuses), default=0)
 
     def _rest(self) -> None:
         before = self.read_counters()
