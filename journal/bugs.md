@@ -292,3 +292,10 @@ resolve. If the request ends in that same turn of the loop, it resolves a cancel
 `InvalidStateError` is logged. The reply has been sent by then. Twelve stops of a loaded cluster didn't
 show it; it was found by reading aiohttp, and a loop held up for 0.3 s shows it every time. That one
 error from that one function is now left out of the log (`tests/cluster/test_server.py`).
+
+## A joiner among liars
+
+- **A joiner missed its 90 s when half of its peers withheld** (`hostile` seed 71013). A donor offered only what was in
+  its active buffer, so once the head had moved no honest one owned up to the span, and the joiner waited for the liar
+  until the head moved again. A donor now offers out of either buffer. Over 140 such schedules, joins of over 45 s
+  went from at least 10 to 6, though the slowest went from 65 to 78 s. One whose donors all lie still waits 58 s.

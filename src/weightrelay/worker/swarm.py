@@ -224,14 +224,16 @@ class Swarm:
     async def _get_offer(self, request: web.Request) -> web.Response:
         item = item_of(request)
         held = self._at_hand(item)
-        if held and now_s() - held.since_s >= RESTED_S:
-            return web.Response()
-        active = self._buffers.manifest
-        if (
-            isinstance(item, PieceName)
-            and item.folded
-            and active
-            and active.attempt == item.attempt
-        ):
+        if (held and now_s() - held.since_s >= RESTED_S) or self._could_give(item):
             return web.Response()
         raise Missing(f"{item} is not held")
+
+    def _could_give(self, item: Item) -> bool:
+        """Out of either buffer: a joiner's question may outlast a swap."""
+        held = self._at_hand(attempt_of(item))
+        if not (held and isinstance(item, PieceName) and item.folded):
+            return False
+        manifest = held.opened
+        assert isinstance(manifest, Manifest)
+        spans = manifest.spans[item.index : item.index + 1]
+        return any(self._buffers.holding(manifest, span) for span in spans)
