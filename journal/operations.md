@@ -60,7 +60,8 @@ By hand, with the same load:
 the log at old pieces would break the one chain that retention and catching up rest on. `rollback` codes an
 ordinary delta instead. For each piece it builds the good version from the keyframe, and the head from that.
 
-1.4 GB, 21 versions at 3%, with pieces forced to their full 128 MiB as at 140 GB; seed 1574242390, one run
+`weightrelay rollback N --threads T` on 1.4 GB, after 21 versions at 3%,
+with pieces forced to their full 128 MiB as at 140 GB; seed 1574242390, one run
 each, in this order, with the stores on the same cores. Each hash was the trainer's.
 
 | To version | Steps between the bits | Threads | Delta, MB | Time, s | CPU, s | Peak, MB |
@@ -77,7 +78,7 @@ nothing makes use of that. A rollback that was killed, and run again with a stor
 ## Restoring, with the default settings
 
 By hand, all three members were put back on disks from two versions earlier. `status` said so, and named the
-command. The procedure took 21.6 s, begun 6 s after the loss, and each worker refused for 13.9 s.
+command. The procedure took 21.6 s, begun about 6 s after the loss, and each worker refused for 13.9 s.
 
 ## What broke
 
