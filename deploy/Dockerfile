@@ -30,5 +30,5 @@ ENV PATH=/opt/weightrelay/bin:$PATH
 ENV WEIGHTRELAY_CONFIG=/etc/weightrelay/cluster.toml
 USER 10001:10001
 EXPOSE 7400 7401 7402 7403
-ENTRYPOINT ["tini", "-s", "--", "weightrelay"]
+ENTRYPOINT ["tini", "--", "weightrelay"]
 CMD ["--help"]

@@ -32,7 +32,8 @@ class Box:
         shared = ["/usr", "/bin", "/lib", "/lib64", sys.base_prefix, sys.prefix, ROOT / "src"]
         shared += ["/etc/alternatives", "/etc/ld.so.cache", "/etc/nsswitch.conf", "/etc/ssl"]
         options = [
-            *("--die-with-parent", "--unshare-uts", "--hostname", host),
+            *("--die-with-parent", "--unshare-pid", "--as-pid-1"),  # Its children end with it.
+            *("--unshare-uts", "--hostname", host),
             *("--proc", "/proc", "--dev", "/dev", "--dir", "/etc"),
             *mounts,
             *(word for path in shared for word in _at(path, path)),

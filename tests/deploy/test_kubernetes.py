@@ -23,7 +23,7 @@ from weightrelay.local.probe import Probe
 MANIFESTS = sorted(DEPLOY.glob("kubernetes/*/*.yaml"))
 OBJECTS = [each for path in MANIFESTS for each in yaml.safe_load_all(path.read_text())]
 WORKLOADS = [each for each in OBJECTS if "template" in each["spec"]]
-ENTRYPOINTS = {"weightrelay": ["tini", "-s", "--", "weightrelay"], "weightrelay-etcd": ["etcd"]}
+ENTRYPOINTS = {"weightrelay": ["tini", "--", "weightrelay"], "weightrelay-etcd": ["etcd"]}
 
 
 def test_the_dockerfile_passes_its_linter_and_copies_what_is_there() -> None:
@@ -152,7 +152,7 @@ def test_the_pods_make_a_cluster_that_serves(tmp_path: Path) -> None:
         client = Probe(f"{worker.ip}:7402", weightrelay.worker_tls(lab / "keys/trust/ca.pem"))
         reply = send(client, "POST", "/rollout", b'{"prompt": "hi"}', api_key).json
         assert (reply["worker"], reply["version"]) == ("host-of-worker-1", 1)
-        doctor = worker.box.run(["weightrelay", "doctor", *worker.command[4:]])
+        doctor = worker.box.run(["weightrelay", "doctor", *worker.command[3:]])
         assert doctor.stdout.endswith("0 failed, 0 warned\n"), doctor.stdout
         for pod in pods.values():
             assert pod in members or pod.box.stop() == 0
