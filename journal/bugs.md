@@ -299,3 +299,6 @@ error from that one function is now left out of the log (`tests/cluster/test_ser
   its active buffer, so once the head had moved no honest one owned up to the span, and the joiner waited for the liar
   until the head moved again. A donor now offers out of either buffer. Over 140 such schedules, joins of over 45 s
   went from at least 10 to 6, though the slowest went from 65 to 78 s. One whose donors all lie still waits 58 s.
+- **A worker waited 300 s for a request that both relays had swallowed** (`crowd` seed 71123), though both were honest
+  again. Whoever was being asked was never asked anew. When a race has had no winner and no newcomer for 20 s, its
+  oldest request is now dropped, and that feeder is a spare again.

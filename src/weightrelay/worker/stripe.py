@@ -26,6 +26,7 @@ T = TypeVar("T")
 
 _BULK_PATIENCE_S = 20.0  # while bytes are flowing: a second copy of a large piece is dear
 _GIFT_PATIENCE_S = 4.0  # A donor lets deltas go first.
+_LOST_S = 20.0  # with a race that nobody wins: a feeder that is well again may have lost the request
 _LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
 
 
@@ -40,6 +41,7 @@ class Want(Generic[T]):
     since_s: float = field(default_factory=now_s)
     hopeful_at_s: float = field(default_factory=now_s)  # when somebody last might have sent it
     looked_at_s: float = field(default_factory=now_s)
+    asked_at_s: float = 0.0  # of the latest in the race
     asks: dict[str, asyncio.Task[T]] = field(default_factory=dict)  # by feeder; they race
     offers: set[str] = field(default_factory=set)  # the spares that were asked on their word
     errors: dict[str, WeightRelayError] = field(default_factory=dict)
@@ -174,7 +176,7 @@ class Stripe(Generic[T]):
     # The race.
 
     def _ask(self, want: Want[T], feeder: str) -> None:
-        want.asks[feeder] = asyncio.create_task(want.ask(feeder))
+        want.asks[feeder], want.asked_at_s = asyncio.create_task(want.ask(feeder)), now_s()
         want.asks[feeder].add_done_callback(partial(self._on_answer, want, feeder))
 
     def _on_answer(self, want: Want[T], feeder: str, ask: asyncio.Task[T]) -> None:
@@ -227,6 +229,8 @@ class Stripe(Generic[T]):
             self._ask(want, spare)
         elif want.asks and self._stalled_s > fanout.STALLED_S:
             want.errors.clear()  # Those that failed may have recovered.
+            if len(want.asks) > 1 and now_s() - want.asked_at_s > _LOST_S:
+                want.drop([next(iter(want.asks))])  # It is a spare again.
 
     async def _borrow(self, want: Want[T], relay: str, may_insist: bool) -> str | None:
         """A relay may have the piece and no help to spare. But a worker to which nothing comes
