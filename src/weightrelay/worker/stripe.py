@@ -26,7 +26,7 @@ T = TypeVar("T")
 
 _BULK_PATIENCE_S = 20.0  # while bytes are flowing: a second copy of a large piece is dear
 _GIFT_PATIENCE_S = 4.0  # A donor lets deltas go first.
-_LOST_S = 20.0  # with a race that nobody wins: a feeder that is well again may have lost the request
+_LOST_S = 20.0  # of a race that nobody wins: a feeder may have lost the request
 _LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
 
 
