@@ -24,11 +24,11 @@ from weightrelay import Publisher
 from weightrelay.config import RegionNode
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.survey import history, surveying
 from weightrelay.io.tasks import first_of, together
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.local.synth import Synth
+from weightrelay.monitor.survey import history, surveying
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition, Report

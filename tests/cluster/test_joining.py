@@ -18,10 +18,10 @@ from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
 from weightrelay.io.keyring import Role
-from weightrelay.io.survey import survey
 from weightrelay.joining import default_name, find_worker
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.monitor.survey import survey
 from weightrelay.trust import WORKER_HOST_NAME
 
 LISTED = RegionNode(name="listed", region="eu", address="w.lab:1")

@@ -12,9 +12,9 @@ from tests.cluster.kit import Train, assert_one_clear_line, cli
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
-from weightrelay.io.survey import history, survey
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.protocol.fleet import Survey, WorkerReport
+from weightrelay.monitor.fleet import Survey, WorkerReport
+from weightrelay.monitor.survey import history, survey
 
 FIRST, SECOND = "us-worker-1", "us-worker-2"
 
@@ -33,7 +33,7 @@ def worker(found: Survey, name: str) -> WorkerReport:
 
 @pytest.fixture(autouse=True)
 def _as_in_a_large_fleet(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("weightrelay.io.survey._FEW_WORKERS", 0)
+    monkeypatch.setattr("weightrelay.monitor.survey._FEW_WORKERS", 0)
 
 
 def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(

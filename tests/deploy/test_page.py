@@ -13,7 +13,7 @@ from tests.deploy.programs import program
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
-from weightrelay.protocol import fleet
+from weightrelay.monitor import fleet
 
 MARKUP = "<img src=x onerror=alert(1)>"
 

@@ -9,8 +9,8 @@ import typer
 from weightrelay.cli.options import AsJson, Config
 from weightrelay.cli.tables import UNKNOWN, seconds, show, show_json, size, table, warn_of
 from weightrelay.config import load_cluster
-from weightrelay.io.survey import history
-from weightrelay.protocol.history import Story
+from weightrelay.monitor.history import Story
+from weightrelay.monitor.survey import history
 from weightrelay.protocol.reports import HISTORY_VERSIONS
 
 

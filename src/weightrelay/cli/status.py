@@ -17,8 +17,8 @@ from rich.text import Text
 from weightrelay.cli.options import AsJson, Config
 from weightrelay.cli.tables import UNKNOWN, console, seconds, show, show_json, size, table
 from weightrelay.config import Cluster, load_cluster
-from weightrelay.io.survey import survey, surveying
-from weightrelay.protocol.fleet import NodeReport, RegionReport, Survey, WorkerReport
+from weightrelay.monitor.fleet import NodeReport, RegionReport, Survey, WorkerReport
+from weightrelay.monitor.survey import survey, surveying
 
 _WATCH_S = 1.0
 _MOST_GROUPS = 6

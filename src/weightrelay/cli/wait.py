@@ -8,9 +8,9 @@ from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
 from weightrelay.io import progress
-from weightrelay.io.survey import surveying
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol.settling import unaware, unsettled
+from weightrelay.monitor.settling import unaware, unsettled
+from weightrelay.monitor.survey import surveying
 
 _LOOK_EVERY_S = 0.5
 

@@ -7,8 +7,8 @@ from urllib.parse import urlsplit
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 
-from weightrelay.protocol.fleet import PROMISES, WORKER_STATES, NodeReport, Survey
-from weightrelay.protocol.history import Story
+from weightrelay.monitor.fleet import PROMISES, WORKER_STATES, NodeReport, Survey
+from weightrelay.monitor.history import Story
 
 _STATES = ("up", "unready", "unreachable")
 

@@ -17,11 +17,11 @@ from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.metrics import REGISTRIES
 from weightrelay.io.server import WATCHERS, Routes, serving
-from weightrelay.io.survey import Surveyor
 from weightrelay.io.tasks import Changes, forever, now_s, together
 from weightrelay.monitor import metrics, page
-from weightrelay.protocol.fleet import Survey
-from weightrelay.protocol.history import Story
+from weightrelay.monitor.fleet import Survey
+from weightrelay.monitor.history import Story
+from weightrelay.monitor.survey import Surveyor
 
 _SURVEY_PAUSE_S = 0.25
 _HISTORY_PAUSE_S = 2.0

@@ -16,6 +16,7 @@ MAX_TEXT = 300
 MAX_WORD = 64
 NO_MAJORITY = "it answers, but has no majority"
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
+SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]

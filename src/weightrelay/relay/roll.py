@@ -14,9 +14,9 @@ from weightrelay.io.chronicle import Chronicle, packed
 from weightrelay.io.recent import Recent
 from weightrelay.io.tasks import now_s
 from weightrelay.protocol.fanout import MAX_SEATS
-from weightrelay.protocol.fleet import SILENT_S
 from weightrelay.protocol.reports import (
     MAX_TEXT,
+    SILENT_S,
     Condition,
     Report,
     RollCall,

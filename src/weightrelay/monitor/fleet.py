@@ -13,7 +13,6 @@ from weightrelay.protocol.reports import printable
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
 JOINING_S = 90.0  # for one that has just started, or come back
-SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
 _SETTLING_S = 5.0  # Two machines vouch for a version before its commit, and say so a little after.
 COPIES = 2
 

@@ -17,21 +17,23 @@ from msgspec.structs import asdict, replace
 from weightrelay.codec import packing
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
-from weightrelay.io.answers import Answers
 from weightrelay.io.chronicle import SURVEYORS
 from weightrelay.io.client import Client
 from weightrelay.io.keyring import Keyring
 from weightrelay.io.stores import Stores
 from weightrelay.io.tasks import each, together
-from weightrelay.protocol import fleet, messages
-from weightrelay.protocol.fleet import HeadReport, NodeReport, RegionReport, Survey, WorkerReport
-from weightrelay.protocol.history import Account, Story, tell
+from weightrelay.monitor import fleet
+from weightrelay.monitor.answers import Answers
+from weightrelay.monitor.fleet import HeadReport, NodeReport, RegionReport, Survey, WorkerReport
+from weightrelay.monitor.history import Account, Story, tell
+from weightrelay.protocol import messages
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import (
     HISTORY_VERSIONS,
     MAX_WORD,
     NO_MAJORITY,
+    SILENT_S,
     Condition,
     LogReport,
     Publication,
@@ -215,7 +217,7 @@ class Surveyor:
             report.state = "unknown"
         if row and row.condition.version == report.version:
             report.took_s, report.slowest = row.took_s, row.slowest
-        limit_s = fleet.SILENT_S if said else self._client.cluster.settings.cutoff_s
+        limit_s = SILENT_S if said else self._client.cluster.settings.cutoff_s
         if row and condition is row.condition and row.silent_s >= limit_s and not _has_left(row):
             report.state, report.staging = "unreachable", False
             report.reason = f"silent for {row.silent_s} s" + (f": {said}" if said else "")
@@ -314,7 +316,7 @@ def _has_left(row: Row) -> bool:
 
 
 def _is_heard(row: Row) -> bool:
-    return row.silent_s < fleet.SILENT_S and not _has_left(row)
+    return row.silent_s < SILENT_S and not _has_left(row)
 
 
 def _recency(row: Row) -> tuple[int, bool, int]:

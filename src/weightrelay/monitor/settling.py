@@ -2,8 +2,8 @@
 
 from collections.abc import Iterator
 
-from weightrelay.protocol.fleet import NodeReport, Survey
-from weightrelay.protocol.history import Story
+from weightrelay.monitor.fleet import NodeReport, Survey
+from weightrelay.monitor.history import Story
 
 _TRAINER_GONE_S = 300.0
 _RECORDING_S = 3.0  # Its account of a version follows the commit.

@@ -4,8 +4,8 @@ import pytest
 from rich.console import Console
 
 from weightrelay.cli.status import screen
-from weightrelay.protocol import fleet
-from weightrelay.protocol.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
+from weightrelay.monitor import fleet
+from weightrelay.monitor.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
 from weightrelay.protocol.reports import charged
 
 REGIONS = ("us", "eu", "ap")

@@ -4,7 +4,7 @@ from typing import Any
 
 import pytest
 
-from weightrelay.protocol.fleet import (
+from weightrelay.monitor.fleet import (
     HeadReport,
     NodeReport,
     RelayReport,
@@ -12,8 +12,8 @@ from weightrelay.protocol.fleet import (
     Survey,
     WorkerReport,
 )
-from weightrelay.protocol.history import Story
-from weightrelay.protocol.settling import unaware, unsettled
+from weightrelay.monitor.history import Story
+from weightrelay.monitor.settling import unaware, unsettled
 
 
 def reasons(name: str, **changes: Any) -> list[str]:
