@@ -47,3 +47,38 @@ The first build had up to 96 MB in flight from each store. We gave SeaweedFS a N
 |---|---|---|
 | A fixed bound | 60.8 s: requests shared the NIC, and timed out together | 7.1 s |
 | A bound that grows while requests are quick, and shrinks when they aren't | 26.0 s | 3.1 s |
+
+## Time-to-fleet, both ways
+
+`python -m benchmarks.fleet --profile standin --versions 12 --compare none`, with and without `--bucket`,
+in turn, at 36cb366, on a 32-core AMD EPYC VM that ran nothing else. Each run had a fresh seed, and
+every version was exact on every worker. SeaweedFS had one core, and a NIC like a store's.
+
+| | Own disks | Bucket |
+|---|---|---|
+| Median time-to-fleet, in each of three runs | 3.53, 3.53, 3.66 s | 3.69, 3.51, 3.72 s |
+| Worst | 3.94, 3.95, 3.95 s | 4.28, 3.90, 4.20 s |
+| `publish` blocks, median | 3.2, 3.4, 3.4 s | 3.5, 3.4, 3.6 s |
+| A store's CPU for a version | 3.0 to 3.3 s | 3.4 to 3.6 s |
+| A store's peak memory | 141 to 195 MB | 319 to 333 MB |
+
+The bucket costs about 0.16 s, or 4.5%, by the middle run of each, and the ranges overlap. That is a
+best case: this server is next door and doesn't sync. A cloud's takes tens of milliseconds for a request,
+and the commit waits for about five in a row after the last piece, and for a listing of the keyframe,
+which is nine pages at 140 GB. We have not measured that.
+
+One run on own disks (seed 779150055) missed the limit on the link's bytes, at 1.82. The other five had
+1.07. Its logs were not kept, and we don't know why.
+
+## Under faults
+
+`make faults ARGS=--bucket` adds six kinds: the S3 server killed or frozen, objects rotten or lost, and
+every store's disk lost, with the log or without. On six cores of the shared 32-core Xeon:
+
+| Seed | Kinds | Faults | Rollouts checked | Violations |
+|---|---|---|---|---|
+| 1 | 30, chiefly of stores, the log and the trainer | 30 | 17,649 | 0 |
+| 2 | 22 such | 66 | 25,993 | 0 |
+| 3 | all but the engines' | 73 | 37,083 | 0 |
+
+The six kinds were written with the code, by the same hand.
