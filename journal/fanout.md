@@ -49,7 +49,7 @@ All of it ran on a shared 32-core Xeon (Sapphire Rapids), whose load average was
 `make bench-fanout` follows every piece through the encoder, stores, link, relays and workers. Flows
 share each NIC equally, each request costs time on one event loop, and workers poll for the head.
 Machines differ in speed by 5%, and pieces in size by 40%. It uses the real seating, and a copy of
-`worker/stripe.py`'s rule. It leaves out TCP's losses and ramp, TLS handshakes, disks, hedged polls
+`worker/fanout/stripe.py`'s rule. It leaves out TCP's losses and ramp, TLS handshakes, disks, hedged polls
 and joiners: churn only kills.
 
 - **One tree** is our code with rows of one, and two below each.

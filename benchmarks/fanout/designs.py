@@ -44,7 +44,7 @@ class _Stripe:
 
 class Rows(RelaysOnly):
     """Ours. The seating and the times are the real ones, and the rule for leaving a feeder is a
-    copy of worker/stripe.py's."""
+    copy of worker/fanout/stripe.py's."""
 
     def __init__(self, shape: Shape, relays: Sequence[Host], workers: Sequence[Host]) -> None:
         super().__init__(relays, workers)

@@ -42,5 +42,5 @@ class Turncoat:
 
 
 if __name__ == "__main__":
-    with patch("weightrelay.worker.swarm.send_bytes", Turncoat().send):
+    with patch("weightrelay.worker.fanout.swarm.send_bytes", Turncoat().send):
         cli.main()

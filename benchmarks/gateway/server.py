@@ -14,8 +14,8 @@ import msgspec
 from aiohttp import web
 
 from weightrelay.io.tensorfile import TensorFiles
-from weightrelay.worker.chunks import encode
 from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.serving.replies import encode
 from weightrelay.worker.standin_engine import StandinEngine
 
 

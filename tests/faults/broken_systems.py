@@ -42,7 +42,7 @@ def before(path: str, line: str, statement: str) -> Patch:
 
 
 def before_swap(statement: str) -> Patch:
-    return before("worker/builder.py", "        self._buffers.swap(", statement)
+    return before("worker/building/builder.py", "        self._buffers.swap(", statement)
 
 
 def pause(duration_s: str) -> str:
@@ -107,7 +107,7 @@ BROKEN = {
         "http rollout was not of version",
         [
             before(
-                "worker/rollouts.py",
+                "worker/serving/rollouts.py",
                 "        reply = {",
                 "with await self._admission.admit() as pin: pass",
             )
@@ -134,7 +134,7 @@ BROKEN = {
         "went back from version 3 to 2",
         [
             before(
-                "worker/builder.py",
+                "worker/building/builder.py",
                 "        route = await self._choose_route(",
                 "if target.version == 3 and not self._buffers.manifest:"
                 " target = await named_manifest(self._swarm, target.base)",
@@ -193,7 +193,7 @@ BROKEN = {
         "no such thing was committed",
         [
             Patch(
-                "worker/builder.py",
+                "worker/building/builder.py",
                 ".items, take, width=_WIDTH)\n",
                 ".items, take, width=_WIDTH);"
                 " self._buffers.swap(await self._swarm.manifest(draft.attempt))\n",
@@ -212,7 +212,7 @@ BROKEN = {
         "into the next",
         [
             Patch(
-                "worker/loader.py",
+                "worker/serving/loader.py",
                 "        _cut(held)\n        if not await",
                 "        if not held and await",
             )
@@ -222,7 +222,7 @@ BROKEN = {
         stage.gateway_swaps,
         promises.pinned,
         "cut early",
-        [Patch("worker/loader.py", "self._trouble, self._drain_s)", "self._trouble, 0)")],
+        [Patch("worker/serving/loader.py", "self._trouble, self._drain_s)", "self._trouble, 0)")],
     ),
     "loads its engine only once": Broken(
         stage.gateway_swaps,
@@ -242,7 +242,7 @@ BROKEN = {
         promises.tagged,
         "when asked for",
         [
-            Patch("worker/gateway.py", "admit(_min_version(http, asked))", "admit(0)"),
+            Patch("worker/serving/gateway.py", "admit(_min_version(http, asked))", "admit(0)"),
             before_swap(pause("__import__('random').random()")),
         ],
     ),
@@ -250,7 +250,7 @@ BROKEN = {
         stage.engine_fails,
         promises.converged,
         "could not load",
-        [Patch("worker/loader.py", "self._is_replaced, retry_s)", "lambda: False)")],
+        [Patch("worker/serving/loader.py", "self._is_replaced, retry_s)", "lambda: False)")],
     ),
 }
 # What shows that each story took place.

@@ -17,7 +17,7 @@ from weightrelay.errors import BadConfig, Missing
 from weightrelay.io.keyring import Keyring, Role
 from weightrelay.io.remote import item_of
 from weightrelay.protocol.heads import HeadQuery
-from weightrelay.worker.swarm import Swarm
+from weightrelay.worker.fanout.swarm import Swarm
 
 LIES = ("withholds", "corrupts", "trickles", "refuses", "boasts", "sends_a_failed_attempt")
 READY, LIED = "ready to lie", "lied to a peer"

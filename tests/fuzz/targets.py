@@ -336,7 +336,7 @@ def use_state(state: LogState) -> None:
 
 
 DRAFT = Draft(ATTEMPT, OLDER.attempt, [1, 0, 2])
-GUIDE = Guide([["a.lab:1", "10.0.0.1:2"], [], ["[::1]:3"]], seeded=True)
+GUIDE = Guide([["a.lab:1", "10.0.0.1:2"], [], ["[::1]:3"]], has_donors=True)
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)
 REPORT = Report(CONDITION, {"hear": 0.5, "build": 0.25}, "a.lab:1")
 MESSAGES: list[object] = [

@@ -65,7 +65,7 @@ def test_nobody_who_is_current_waits_for_a_joiner(current: int, joiners: int) ->
     for worker, guide in seated(current, joiners).items():
         if worker.startswith("c"):
             assert all(feeder.startswith("c") for f in guide.feeders for feeder in f)
-        assert guide.seeded == (worker.startswith("j") and current > 0)
+        assert guide.has_donors == (worker.startswith("j") and current > 0)
 
 
 def test_a_worker_that_stops_asking_loses_its_seat_and_few_others_move() -> None:

@@ -9,8 +9,8 @@ from weightrelay.errors import Corrupt
 from weightrelay.io.tasks import Changes, first_of, now_s
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Spread
-from weightrelay.relay.meter import Meter
 from weightrelay.relay.roll import Roll
+from weightrelay.relay.traffic import Traffic
 
 EVERYTHING: Any = SimpleNamespace(match_info={"up_to": "99", "count": "99"})
 
@@ -22,7 +22,7 @@ def spreads(folder: Path, *reports: Report) -> list[Spread]:
         commits = {2: now_s() - 20, 3: now_s() - 10}
         heads = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
         heads.state = SimpleNamespace(version=3)
-        roll = Roll(folder, cast(Any, heads), Meter())
+        roll = Roll(folder, cast(Any, heads), Traffic())
         await first_of(roll.follow(), asyncio.sleep(0))
         for report in reports:
             with roll.attending("worker:1", report):

@@ -135,7 +135,7 @@ class Crowd(RealFleet):
         rng = self.rng
 
         def guide(address: Callable[[], str]) -> Guide:
-            return Guide([[address() for _ in range(8)] for _ in range(STRIPES)], seeded=True)
+            return Guide([[address() for _ in range(8)] for _ in range(STRIPES)], has_donors=True)
 
         if advice == "black holes":
             return replace(true, guide=guide(lambda: f"nowhere:{rng.randrange(2, 60_000)}"))

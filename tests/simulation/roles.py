@@ -129,10 +129,10 @@ class RealFleet(Fleet):
             # So that neither the machine nor addresses in memory can change a run.
             "weightrelay.io.depot.FOLD_THREADS": 2,
             "weightrelay.store.keeper.FOLD_THREADS": 2,
-            "weightrelay.worker.builder._THREADS": 1,
-            "weightrelay.worker.builder._WIDTH": 8,
-            "weightrelay.worker.builder._GATHER_WIDTH": 3,
-            "weightrelay.worker.donor._THREADS": 1,
+            "weightrelay.worker.building.builder._THREADS": 1,
+            "weightrelay.worker.building.builder._WIDTH": 8,
+            "weightrelay.worker.building.builder._GATHER_WIDTH": 3,
+            "weightrelay.worker.fanout.donor._THREADS": 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,
         }
 

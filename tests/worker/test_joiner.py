@@ -17,7 +17,7 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 from weightrelay.worker.buffers import Buffer, Buffers
-from weightrelay.worker.joiner import Joiner
+from weightrelay.worker.building.joiner import Joiner
 
 SPANS, KEYFRAME_EVERY = 12, 2
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (SPANS * CHUNK_BYTES,))])
@@ -26,7 +26,7 @@ LAYOUT = Layout([Tensor("w", DTYPES["U8"], (SPANS * CHUNK_BYTES,))])
 class Region:
     """Stands in for both the worker's view of the head and its supply."""
 
-    guide, is_current = Guide(seeded=True), False
+    guide, is_current = Guide(has_donors=True), False
 
     def __init__(self) -> None:
         self.manifests: list[Manifest] = []
@@ -45,7 +45,7 @@ class Region:
         kept = (Keyframe(each.entry, 1, True) for each in self.manifests[::KEYFRAME_EVERY][-2:])
         self.state = LogState("test", head=made.entry, keyframes=tuple(kept))
 
-    async def find_seed(self) -> None: ...
+    async def find_donors(self) -> None: ...
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt.version < self.state.floor:

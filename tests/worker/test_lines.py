@@ -4,7 +4,7 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
-from weightrelay.worker.lines import Lines
+from weightrelay.worker.fanout.lines import Lines
 
 ATTEMPT, RETRY = Attempt(2, 1, 1), Attempt(2, 2, 1)
 

@@ -11,7 +11,7 @@ import pytest
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Declined, Missing
 from weightrelay.io.tasks import first_of, forever
-from weightrelay.worker.stripe import Stripe, Want
+from weightrelay.worker.fanout.stripe import Stripe, Want
 
 PIECES = [PieceName(Attempt(1, 1, 1), index) for index in range(2)]
 
@@ -43,7 +43,7 @@ def test_it_insists_before_it_gives_up_and_does_not_wait_again_for_the_next_piec
         return feeder
 
     async def fetch(each: Stripe[str], item: Item) -> str:
-        want = Want(item, ask, bulk=False, peers_only=False, is_expired=lambda: False)
+        want = Want(item, ask, is_of_keyframe=False, is_gift=False, is_expired=lambda: False)
         return await first_of(each.fetch(want), forever("watch", each.watch))
 
     async def scenario() -> list[str]:

@@ -26,7 +26,7 @@ SPARES = 2
 MAX_SEATS = 20_000
 # A node offers only what it has had for this long: a near thing is no reason to change feeders.
 RESTED_S = 0.5
-# When a worker leaves a feeder. `worker/stripe.py` has the rule.
+# When a worker leaves a feeder. `worker/fanout/stripe.py` has the rule.
 TICK_S = 0.25
 PROMPT_S = 0.1  # A feeder that answers within this is not keeping anyone waiting.
 PATIENCE_S = 1.0  # between two questions to the spares
@@ -50,13 +50,13 @@ class Guide(msgspec.Struct, frozen=True, array_like=True):
     # For each stripe, the worker to ask and then the spares. After them come the relays.
     feeders: Annotated[list[_Feeders], msgspec.Meta(max_length=16)] = []
     # It is a joiner, and above it sit workers that can give it the head out of their buffers.
-    seeded: bool = False
-    roomy: bool = False  # And there is one of those for every joiner.
+    has_donors: bool = False
+    has_donor_each: bool = False  # And there is one of those for every joiner.
 
     @property
     def prospects(self) -> tuple[bool, bool]:
         """A joiner is better off with the relay where this is greater."""
-        return self.seeded, self.roomy
+        return self.has_donors, self.has_donor_each
 
     def feeders_of(self, stripe: int) -> list[str]:
         return self.feeders[stripe] if stripe < len(self.feeders) else []
@@ -71,7 +71,7 @@ def stripe_of(item: Item) -> int:
     return (item.version if isinstance(item, Attempt) else item.index) % STRIPES
 
 
-def is_bulk(item: Item, state: LogState | None) -> bool:
+def is_of_keyframe(item: Item, state: LogState | None) -> bool:
     """Whether it is part of a keyframe."""
     keyframes = state.keyframes if state else ()
     return isinstance(item, PieceName) and (
@@ -151,7 +151,7 @@ class Seating:
     def outlook(self) -> Guide:
         """For a joiner that thinks of coming here."""
         donors = len(self._current.seats) // STRIPES * STRIPES
-        return Guide(seeded=self.has_current, roomy=len(self._joiners.seats) < donors)
+        return Guide(has_donors=self.has_current, has_donor_each=len(self._joiners.seats) < donors)
 
     def guide(self, worker: str) -> Guide:
         bench = self._joiners if worker in self._joiners.seats else self._current
@@ -163,7 +163,7 @@ class Seating:
             donors = _Row(self._current, ~seat % full_rows)  # The last have least to do.
             rows = [donors, *self._beside(donors, seat)]
             feeders = [[row.bringer(stripe) for row in rows] for stripe in range(STRIPES)]
-            return Guide(feeders, seeded=True, roomy=True)
+            return Guide(feeders, has_donors=True, has_donor_each=True)
         row = _Row(bench, seat // STRIPES)
         above = self._above(row)
         # Spares are as near to the relay as the feeder, and so don't depend on it.
@@ -173,7 +173,7 @@ class Seating:
             [feeder.bringer(stripe) for feeder in (outer if row.bringer(stripe) == worker else own)]
             for stripe in range(STRIPES)
         ]
-        return Guide(feeders, seeded=bench is self._joiners and self.has_current)
+        return Guide(feeders, has_donors=bench is self._joiners and self.has_current)
 
     def _top_rows(self, bench: _Bench) -> int:
         """A row of joiners hangs from each current row. With none, one row hangs from the relay,

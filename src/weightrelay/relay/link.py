@@ -27,7 +27,7 @@ from weightrelay.io.tasks import Budget, cancel, logger, now_s
 from weightrelay.protocol.patience import Debt, LinkRate, RightOfWay
 from weightrelay.protocol.window import RateLimit
 from weightrelay.relay.lane import Lane, Turn
-from weightrelay.relay.meter import Meter
+from weightrelay.relay.traffic import Traffic
 
 _SIBLING_BYTES = 48 << 20
 _SIBLING_REQUESTS = 16
@@ -92,7 +92,7 @@ class Link:
             for held in (False, True)
         }
         self._taken_on: set[Item] = set()
-        self.meter = Meter()
+        self.traffic = Traffic()
         self._rate = LinkRate()
         self._open_crossings = 0
         self._metered_at_s = 0.0
@@ -210,7 +210,7 @@ class Link:
         try:
             size_bytes = await crossing
             self._rate.add(size_bytes, now_s() - self._metered_at_s)
-            self.meter.add(item, size_bytes)
+            self.traffic.add(item, size_bytes)
             self._metered_at_s = now_s()
         finally:
             self._open_crossings -= 1

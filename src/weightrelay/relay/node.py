@@ -22,10 +22,10 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
-from weightrelay.relay.ahead import Ahead
 from weightrelay.relay.drafts import Drafts
 from weightrelay.relay.heads import Heads
 from weightrelay.relay.link import Link
+from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.roll import Roll
 from weightrelay.relay.usher import Usher
 
@@ -53,8 +53,8 @@ class Relay:
             ),
             draft_piece_bytes=self._drafts.typical_piece_bytes,
         )
-        self._roll = Roll(cluster.data_dir(node), self._heads, self._link.meter)
-        self._ahead = Ahead(cluster, node, client, self._heads, self._drafts, self._depot)
+        self._roll = Roll(cluster.data_dir(node), self._heads, self._link.traffic)
+        self._prefetcher = Prefetcher(cluster, node, client, self._heads, self._drafts, self._depot)
         metrics.HEAD_VERSION.set_function(lambda: self._heads.state.version)
 
     async def run(self) -> None:
@@ -65,7 +65,7 @@ class Relay:
             forever("watch siblings", self._link.watch_siblings),
             forever("time the versions", self._roll.follow),
             forever("save the history", self._roll.chronicle.save_changes),
-            self._ahead.run(),
+            self._prefetcher.run(),
         )
 
     async def drain(self) -> None:

@@ -27,7 +27,7 @@ from weightrelay.protocol.reports import (
     describe,
 )
 from weightrelay.relay.heads import Heads
-from weightrelay.relay.meter import Meter
+from weightrelay.relay.traffic import Traffic
 
 _FORGET_S = 900.0
 _OPEN_VERSIONS = 8
@@ -58,9 +58,9 @@ class _Entry:
 
 
 class Roll:
-    def __init__(self, folder: Path, heads: Heads, meter: Meter) -> None:
+    def __init__(self, folder: Path, heads: Heads, traffic: Traffic) -> None:
         self._heads = heads
-        self._meter = meter
+        self._traffic = traffic
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
@@ -102,9 +102,9 @@ class Roll:
 
     async def get_report(self, _: web.Request) -> web.Response:
         rows = [self._row(entry) for entry in self._entries.values()]
-        head_bytes = self._meter.crossed(self._heads.state.version)[0]
+        head_bytes = self._traffic.crossed(self._heads.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
-        return packed(RollCall(rows, running_s, self._meter.bytes_per_s(), head_bytes))
+        return packed(RollCall(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
 
     async def get_history(self, request: web.Request) -> web.Response:
         connected = [entry for entry in self._entries.values() if entry.is_connected]
@@ -159,7 +159,7 @@ class Roll:
     def _record(self, spread: Spread) -> None:
         if (committed_at_s := self._heads.committed_at_s.get(spread.version)) is None:
             return
-        spread.link_bytes, crossed_at_s = self._meter.crossed(spread.version)
+        spread.link_bytes, crossed_at_s = self._traffic.crossed(spread.version)
         if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for joiners.
             spread.relay_s["cross"] = crossed_at_s
         relay_s, worker_s = (

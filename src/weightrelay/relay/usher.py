@@ -6,7 +6,14 @@ from collections import Counter
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.config import Settings
 from weightrelay.io.tasks import now_s
-from weightrelay.protocol.fanout import RELAY_COPIES, STRIPES, Guide, Seating, is_bulk, is_current
+from weightrelay.protocol.fanout import (
+    RELAY_COPIES,
+    STRIPES,
+    Guide,
+    Seating,
+    is_current,
+    is_of_keyframe,
+)
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import LogState
 
@@ -43,7 +50,7 @@ class Usher:
         the same, and leaves the relay idle, so only a keyframe is lent beyond the ration."""
         version = max(attempt_of(item).version, state.version)  # Old ones share the head's ration.
         has_room = self._seating.rows_fed + (self._loans[version] + 1) / STRIPES <= RELAY_COPIES
-        if not (has_room or (is_bulk(item, state) and now_s() - self._busy_at_s >= _IDLE_S)):
+        if not (has_room or (is_of_keyframe(item, state) and now_s() - self._busy_at_s >= _IDLE_S)):
             return False
         self._loans = Counter({v: n for v, n in self._loans.items() if v >= state.version})
         self._loans[version] += 1

@@ -8,9 +8,9 @@ from weightrelay.io.client import Client
 from weightrelay.io.server import API_KEY, Routes
 from weightrelay.io.tasks import now_s, together
 from weightrelay.worker.engine import MakeEngine, Setup
-from weightrelay.worker.gateway import Gateway
-from weightrelay.worker.loader import Loader
 from weightrelay.worker.node import Worker
+from weightrelay.worker.serving.gateway import Gateway
+from weightrelay.worker.serving.loader import Loader
 
 
 class EngineWorker(Worker):

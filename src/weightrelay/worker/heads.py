@@ -21,7 +21,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Condition
 from weightrelay.worker.timeline import Timeline
 
-_SEED_TIMEOUT_S = 1.0
+_DONORS_TIMEOUT_S = 1.0
 _GOODBYE_TIMEOUT_S = 0.5
 _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 
@@ -102,14 +102,14 @@ class Heads:
         self.changes.announce()
         await self.changes.until(lambda: self.read and self.read.asked_at_s > after_s, timeout_s)
 
-    async def find_seed(self) -> None:
+    async def find_donors(self) -> None:
         """A joiner moves to another relay, if that one has current workers and its own is short."""
-        if self.guide.roomy:
+        if self.guide.has_donor_each:
             return
         for relay in self._relays.addresses[1:]:
             query = HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent=True)
             with contextlib.suppress(WeightRelayError):
-                other = (await self._ask(relay, query, _SEED_TIMEOUT_S)).guide
+                other = (await self._ask(relay, query, _DONORS_TIMEOUT_S)).guide
                 if other.prospects > self.guide.prospects:
                     self._relays.prefer(relay)
                     await self._read(urgent=True)

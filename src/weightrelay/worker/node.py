@@ -21,13 +21,13 @@ from weightrelay.io.stopping import Errands, run_and_drain
 from weightrelay.io.tasks import first_of, forever, now_s, together
 from weightrelay.io.witness import Witness
 from weightrelay.protocol.reports import Condition
-from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Buffers
-from weightrelay.worker.builder import Builder
+from weightrelay.worker.building.builder import Builder
+from weightrelay.worker.fanout.swarm import Swarm
 from weightrelay.worker.heads import Heads
-from weightrelay.worker.readers import serving_readers
-from weightrelay.worker.rollouts import Rollouts
-from weightrelay.worker.swarm import Swarm
+from weightrelay.worker.serving.admission import Admission
+from weightrelay.worker.serving.readers import serving_readers
+from weightrelay.worker.serving.rollouts import Rollouts
 
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine

@@ -10,7 +10,7 @@ _WINDOW_S = 180  # two steps
 _VERSIONS = 32
 
 
-class Meter:
+class Traffic:
     def __init__(self) -> None:
         self._began_at_s = now_s()
         self._bytes_by_second = Recent[int, int](_WINDOW_S)

@@ -24,7 +24,7 @@ from weightrelay.protocol import fanout
 
 T = TypeVar("T")
 
-_BULK_PATIENCE_S = 20.0  # while bytes are flowing: a second copy of a large piece is dear
+_KEYFRAME_PATIENCE_S = 20.0  # while bytes are flowing: a second copy of a large piece is dear
 _GIFT_PATIENCE_S = 4.0  # A donor lets deltas go first.
 _LOST_S = 20.0  # of a race that nobody wins: a feeder may have lost the request
 _LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
@@ -34,8 +34,8 @@ _LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
 class Want(Generic[T]):
     item: Item
     ask: Callable[[str], Coroutine[Any, Any, T]]
-    bulk: bool  # part of a keyframe
-    peers_only: bool
+    is_of_keyframe: bool
+    is_gift: bool
     is_expired: Callable[[], bool]  # whether those who had it may have let it go
     home: str = ""  # the relay that this worker had when it last looked
     since_s: float = field(default_factory=now_s)
@@ -129,20 +129,20 @@ class Stripe(Generic[T]):
         """A worker waits before it insists, but not for each item: it needs a manifest before its
         pieces and one version before the next, so the waits would add up to more than 30 s."""
         insisted_at_s = max(stripe.insisted_at_s for stripe in self._stripes)
-        return not want.bulk and now_s() - insisted_at_s < fanout.CHOSEN_S
+        return not want.is_of_keyframe and now_s() - insisted_at_s < fanout.CHOSEN_S
 
     # Whom to ask.
 
     def _feeders(self, want: Want[T]) -> list[str]:
         """Those that may be asked without an offer. A worker that has spares spares the relays."""
-        peers, relays = self._peers(want), [] if want.peers_only else self._relays.addresses
+        peers, relays = self._peers(want), [] if want.is_gift else self._relays.addresses
         # A relay lends its help for one version. Otherwise a few slow moments would add up.
         is_lent = self._chosen in relays and attempt_of(want.item) <= self._chosen_for
         holds = (is_lent or self._chosen in peers) and now_s() < self._chosen_until_s
         return [*([self._chosen] if holds else []), *peers, *(relays if len(peers) < 2 else [])]
 
     def _spares(self, want: Want[T]) -> list[str]:
-        everyone = [*self._peers(want), *([] if want.peers_only else self._relays.addresses)]
+        everyone = [*self._peers(want), *([] if want.is_gift else self._relays.addresses)]
         return [spare for spare in everyone if spare not in want.asks and spare not in want.errors]
 
     def _steer(self, want: Want[T]) -> None:
@@ -170,7 +170,7 @@ class Stripe(Generic[T]):
 
     def _is_arriving(self, want: Want[T]) -> bool:
         """A large piece that is on its way in good time."""
-        in_time = want.bulk and now_s() - want.since_s < _BULK_PATIENCE_S
+        in_time = want.is_of_keyframe and now_s() - want.since_s < _KEYFRAME_PATIENCE_S
         return in_time and not all(map(self._client.is_quiet, want.asks))
 
     # The race.
@@ -210,7 +210,7 @@ class Stripe(Generic[T]):
     # Offers.
 
     async def _look_elsewhere(self, want: Want[T]) -> None:
-        is_yielding = want.peers_only and want.asks and now_s() - want.since_s < _GIFT_PATIENCE_S
+        is_yielding = want.is_gift and want.asks and now_s() - want.since_s < _GIFT_PATIENCE_S
         if is_yielding or self._is_arriving(want):
             return
         spares, errors = self._spares(want), list[WeightRelayError]()
@@ -219,9 +219,9 @@ class Stripe(Generic[T]):
         # A spare that lacks it too shows that the trouble, if any, is for those above to mend.
         is_above = any(isinstance(error, Missing) for error in errors)
         is_stalled = self._stalled_s >= fanout.STALLED_S or self._is_let_down(want)
-        if want.bulk or not is_above or is_stalled:
+        if want.is_of_keyframe or not is_above or is_stalled:
             # A keyframe rightly takes long to get down the rows, so silent spares must show it.
-            may_insist = not want.bulk or (len(errors) > 1 and not is_above)
+            may_insist = not want.is_of_keyframe or (len(errors) > 1 and not is_above)
             for relay in relays:
                 spare = spare or await self._borrow(want, relay, may_insist)
         if spare and not want.outcome.done() and spare not in want.asks:

@@ -9,9 +9,9 @@ import msgspec
 
 from weightrelay.errors import Stale
 from weightrelay.io.tasks import cancel
-from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.grants import REVOKED, SOUND, Grant, socket_path
+from weightrelay.worker.serving.admission import Admission
 
 
 @contextlib.asynccontextmanager

@@ -43,9 +43,9 @@ class Joiner:
         """Returns the oldest version that went into it, or None if the peers can't give it all."""
         if self._heads.is_current:  # whatever its relay says
             return None
-        await self._heads.find_seed()
+        await self._heads.find_donors()
         self._gained_at_s = now_s()
-        while self._heads.guide.seeded:
+        while self._heads.guide.has_donors:
             assert self._heads.state and self._heads.state.head
             target = await named_manifest(self._supply, self._heads.state.head)
             claimed_at_s = now_s()

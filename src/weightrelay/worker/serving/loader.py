@@ -15,10 +15,10 @@ from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
 from weightrelay.io import metrics
 from weightrelay.io.tasks import first_of, logger, now_s
-from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.heads import Heads
+from weightrelay.worker.serving.admission import Admission
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout

@@ -26,10 +26,10 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.joiner import Joiner
+from weightrelay.worker.building.scrubber import Scrubber
+from weightrelay.worker.fanout.swarm import Swarm
 from weightrelay.worker.heads import Heads
-from weightrelay.worker.joiner import Joiner
-from weightrelay.worker.scrubber import Scrubber
-from weightrelay.worker.swarm import Swarm
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched

@@ -19,10 +19,10 @@ from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRela
 from weightrelay.io.client import STATUS_OF
 from weightrelay.io.server import openai_error, read_body
 from weightrelay.io.stopping import Errands
-from weightrelay.worker.admission import counted
-from weightrelay.worker.chunks import Tally, as_chunk, as_reply, encode, join
 from weightrelay.worker.engine import Engine, Json, Load, Request, Route
-from weightrelay.worker.loader import Loader, Turn, describe
+from weightrelay.worker.serving.admission import counted
+from weightrelay.worker.serving.loader import Loader, Turn, describe
+from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
 
 _BODY_BYTES = 32 << 20
 _ALL_BODIES_BYTES = 1 << 30

@@ -33,7 +33,7 @@ _STREAM_AGAIN_S = 0.25
 _LOOK_AGAIN_S = 5.0
 
 
-class Ahead:
+class Prefetcher:
     def __init__(
         self,
         cluster: Cluster,

@@ -1,8 +1,8 @@
 import json
 from typing import Any
 
-from weightrelay.worker.chunks import Tally, as_chunk, as_reply, encode, join
 from weightrelay.worker.engine import Json, Request
+from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
 
 
 def chat(*choices: Json, **more: object) -> Json:

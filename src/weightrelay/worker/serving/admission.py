@@ -8,7 +8,7 @@ from weightrelay.io import metrics
 from weightrelay.io.tasks import now_s
 from weightrelay.protocol.freshness import Verdict, judge
 from weightrelay.worker.buffers import Buffers, Pin
-from weightrelay.worker.builder import Builder
+from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.heads import Heads
 
 _PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.

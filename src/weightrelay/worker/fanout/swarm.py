@@ -28,17 +28,17 @@ from weightrelay.io.remote import (
 )
 from weightrelay.io.tasks import SingleFlight, forever, in_thread, now_s, together
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.fanout import RESTED_S, STRIPES, is_bulk, stripe_of
+from weightrelay.protocol.fanout import RESTED_S, STRIPES, is_of_keyframe, stripe_of
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffers
-from weightrelay.worker.donor import Donor
+from weightrelay.worker.fanout.donor import Donor
+from weightrelay.worker.fanout.lines import Lines
+from weightrelay.worker.fanout.stripe import Stripe, Want
 from weightrelay.worker.heads import Heads
-from weightrelay.worker.lines import Lines
-from weightrelay.worker.stripe import Stripe, Want
 
 # Room for two or three usual deltas. Peers ask within moments, and what is gone is fetched again.
 _CACHE_BYTES, _CACHE_SHARE = 48 << 20, 0.025
-_BULK_KEPT_S = 5.0  # after the swap, for peers that are a little behind or have been let down
+_KEYFRAME_KEPT_S = 5.0  # after the swap, for peers that are a little behind or have been let down
 _MOST_FLIGHTS = 256
 _GIFT_TIMEOUT_S = 60.0
 _INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
@@ -118,8 +118,10 @@ class Swarm:
         for item in list(self._cache):
             if attempt_of(item).version <= up_to_version:
                 self._drop(item)
-        if bulk := list(filter(self._is_bulk, self._cache)):
-            asyncio.get_running_loop().call_later(_BULK_KEPT_S, lambda: [*map(self._drop, bulk)])
+        if bulk := list(filter(self._is_of_keyframe, self._cache)):
+            asyncio.get_running_loop().call_later(
+                _KEYFRAME_KEPT_S, lambda: [*map(self._drop, bulk)]
+            )
 
     # Getting what is missing.
 
@@ -152,15 +154,15 @@ class Swarm:
             if item.index >= len(step.manifest.spans):
                 raise Missing(f"there is no piece {item}")
             # One who is current has it, or is about to. A joiner has to ask those above it.
-            patient = self._is_gift(item) and not self._heads.guide.seeded
+            patient = self._is_gift(item) and not self._heads.guide.has_donors
             if data := await self._donor.give(step.manifest, item.index, patient=patient):
                 return _Held(data, await in_thread(None, decode_piece, data), now_s())  # not kept
             if patient:
                 raise Missing(f"{item} can't be made from this worker's buffers")
         ask, is_expired = partial(self._ask, item, step), partial(self._is_expired, item)
-        want = Want(item, ask, self._is_bulk(item), self._is_gift(item), is_expired)
+        want = Want(item, ask, self._is_of_keyframe(item), self._is_gift(item), is_expired)
         try:  # A gift has no relay to fall back on, however often its feeders are changed.
-            async with asyncio.timeout(_GIFT_TIMEOUT_S if want.peers_only else None):
+            async with asyncio.timeout(_GIFT_TIMEOUT_S if want.is_gift else None):
                 return await self._stripes[stripe_of(item)].fetch(want)
         except TimeoutError:
             raise Unavailable(f"no peer gave {item} in time") from None
@@ -168,14 +170,14 @@ class Swarm:
     def _peers(self, want: Want[_Held]) -> list[str]:
         """Anyone can give any gift, so for those the other stripes' feeders are spares too."""
         guide = self._heads.guide
-        others = [feeders[0] for feeders in guide.feeders if feeders and want.peers_only]
+        others = [feeders[0] for feeders in guide.feeders if feeders and want.is_gift]
         return list(dict.fromkeys([*guide.feeders_of(stripe_of(want.item)), *others]))
 
     async def _ask(self, item: Item, step: Step | None, feeder: str) -> _Held:
         data = await self._lines.get(feeder, item)
         check = partial(self._open, item, step, data)
         opened = await in_thread(None, check) if step or len(data) > _INLINE_BYTES else check()
-        if attempt_of(item).version >= self._heads.version and not self._is_bulk(item):
+        if attempt_of(item).version >= self._heads.version and not self._is_of_keyframe(item):
             self._delta_at_s = now_s()
         self._heads.timeline.mark_received(attempt_of(item).version, feeder)
         return self._keep(item, data, opened)
@@ -187,8 +189,8 @@ class Swarm:
             return prove_piece(step, item.index, data)
         return open_signed_piece(self._client.keys, item, data)
 
-    def _is_bulk(self, item: Item) -> bool:
-        return is_bulk(item, self._heads.state)
+    def _is_of_keyframe(self, item: Item) -> bool:
+        return is_of_keyframe(item, self._heads.state)
 
     def _is_gift(self, item: Item) -> bool:
         """A keyframe's piece that no relay has, but that peers can make from their buffers."""

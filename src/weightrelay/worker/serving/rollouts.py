@@ -8,8 +8,8 @@ import msgspec
 from aiohttp import web
 
 from weightrelay.errors import Corrupt, Stale, Unavailable
-from weightrelay.worker.admission import Admission
 from weightrelay.worker.buffers import Pin
+from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.standin import generate
 
 _MAX_RUNNING = 4096

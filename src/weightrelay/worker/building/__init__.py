@@ -1,0 +1,1 @@
+"""Builds each version in the standby buffer, swaps to it, and keeps it sound."""

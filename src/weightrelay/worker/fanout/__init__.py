@@ -1,0 +1,1 @@
+"""Takes pieces from feeders, and passes them on to peers."""

@@ -1,0 +1,1 @@
+"""Admits rollouts, pins a version for each and tags it: with an engine, or without."""
