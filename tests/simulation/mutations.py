@@ -105,7 +105,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a peer's inventions hide a delay", "peer", "worker/fanout/stripe.py",
      "if w.item in self._own and", "if"),
     ("a relay's advice overrides a worker's choice", "hostile", "worker/fanout/stripe.py",
-     "[self._chosen] if holds else []", "[]"),
+     "[winner.feeder] if holds else []", "[]"),
     ("a worker never insists on a relay's help", "hostile", "worker/fanout/stripe.py",
      "> fanout.INSIST_S", "> 999"),
     ("what has been deleted is awaited for ever", "hostile", "worker/fanout/stripe.py",

@@ -59,7 +59,7 @@ class Region:
             if route.origin is None:
                 self.gifts[span.start] += 1
                 await give(span.start)
-            standby.close(span, list(map(target.chunk_hash, span)), 0.0)
+            standby.end_write(span, list(map(target.chunk_hash, span)), 0.0)
 
         region = cast(Any, self)
         joiner = Joiner(region, region, Buffers(folder, Settings()), build, SPANS)

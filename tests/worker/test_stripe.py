@@ -11,7 +11,8 @@ import pytest
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Declined, Missing
 from weightrelay.io.tasks import first_of, forever
-from weightrelay.worker.fanout.stripe import Stripe, Want
+from weightrelay.worker.fanout.stripe import Stripe
+from weightrelay.worker.fanout.want import Want
 
 PIECES = [PieceName(Attempt(1, 1, 1), index) for index in range(2)]
 

@@ -21,10 +21,10 @@ from weightrelay.protocol.log import LogState
 
 STRIPES = 4
 TOP_ROWS = 2
-ROWS_BELOW = 3  # each row
+ROWS_BELOW = 3  # that each row feeds
 SPARES = 2
 MAX_SEATS = 20_000
-# A node offers only what it has had for this long: a near thing is no reason to change feeders.
+# A node offers only what it has had for this long: a close race is no reason to change feeders.
 RESTED_S = 0.5
 # When a worker leaves a feeder. `worker/fanout/stripe.py` has the rule.
 TICK_S = 0.25
@@ -49,9 +49,9 @@ class Guide(msgspec.Struct, frozen=True, array_like=True):
 
     # For each stripe, the worker to ask and then the spares. After them come the relays.
     feeders: Annotated[list[_Feeders], msgspec.Meta(max_length=16)] = []
-    # It is a joiner, and above it sit workers that can give it the head out of their buffers.
+    # It is a joiner, and above it sit donors, which can give it the head out of their buffers.
     has_donors: bool = False
-    has_donor_each: bool = False  # And there is one of those for every joiner.
+    has_donor_each: bool = False  # There is a donor for every joiner.
 
     @property
     def prospects(self) -> tuple[bool, bool]:
@@ -72,7 +72,6 @@ def stripe_of(item: Item) -> int:
 
 
 def is_of_keyframe(item: Item, state: LogState | None) -> bool:
-    """Whether it is part of a keyframe."""
     keyframes = state.keyframes if state else ()
     return isinstance(item, PieceName) and (
         item.folded or any(k.entry.attempt == item.attempt and not k.folded for k in keyframes)
@@ -149,7 +148,7 @@ class Seating:
         self._joiners.remove(worker)
 
     def outlook(self) -> Guide:
-        """For a joiner that thinks of coming here."""
+        """What a joiner would find here, if it came from another relay."""
         donors = len(self._current.seats) // STRIPES * STRIPES
         return Guide(has_donors=self.has_current, has_donor_each=len(self._joiners.seats) < donors)
 
@@ -164,16 +163,19 @@ class Seating:
             rows = [donors, *self._beside(donors, seat)]
             feeders = [[row.bringer(stripe) for row in rows] for stripe in range(STRIPES)]
             return Guide(feeders, has_donors=True, has_donor_each=True)
-        row = _Row(bench, seat // STRIPES)
+        feeders = self._feeders_in_tree(worker, _Row(bench, seat // STRIPES), seat)
+        return Guide(feeders, has_donors=bench is self._joiners and self.has_current)
+
+    def _feeders_in_tree(self, worker: str, row: _Row, seat: int) -> list[list[str]]:
+        """It takes the stripes that it brings in from above, and the rest from its own row."""
         above = self._above(row)
         # Spares are as near to the relay as the feeder, and so don't depend on it.
         own = [row, *self._beside(row, seat), *filter(None, [above])][: 1 + SPARES]
         outer = [above, *self._beside(above, seat)] if above else []
-        feeders = [
+        return [
             [feeder.bringer(stripe) for feeder in (outer if row.bringer(stripe) == worker else own)]
             for stripe in range(STRIPES)
         ]
-        return Guide(feeders, has_donors=bench is self._joiners and self.has_current)
 
     def _top_rows(self, bench: _Bench) -> int:
         """A row of joiners hangs from each current row. With none, one row hangs from the relay,
@@ -188,13 +190,13 @@ class Seating:
             return _Row(self._current, top_rows - 1 - row.number)  # The last have least to do.
         return None
 
-    def _beside(self, row: _Row, turn: int) -> list[_Row]:
+    def _beside(self, row: _Row, seat: int) -> list[_Row]:
         """Near rows at the same depth, so that they stay the same as rows come and go at the end.
-        Each `turn` gets different ones, to spread the load."""
+        Each seat gets different ones, to spread the load."""
         first, count = 0, self._top_rows(row.bench)
         while row.number >= first + count:
             first, count = first + count, count * ROWS_BELOW
         level = range(first, min(first + count, row.bench.row_count))
         near = [row.number + step for step in (-1, 2, -2, 1) if row.number + step in level]
-        turns = range(turn, turn + min(SPARES, len(near)))
-        return [_Row(row.bench, near[each % len(near)]) for each in turns]
+        picks = range(seat, seat + min(SPARES, len(near)))
+        return [_Row(row.bench, near[each % len(near)]) for each in picks]

@@ -1,7 +1,8 @@
 """How long to wait for a node that looks healthy, and may be holding pieces back.
 
-A timeout for each request is not enough: a hostile relay would answer each just in time. So both
-of these keep accounts across requests. journal/security.md has the attacks and the figures.
+A timeout for each request is not enough: a hostile relay would answer each just in time. So `Debt`
+judges a relay's sibling, and `Paces` any node's sources, across requests. journal/security.md has
+the attacks and the figures. `RightOfWay` bounds another wait: a keyframe's for the deltas.
 """
 
 import math

@@ -46,9 +46,9 @@ class Buffer:
             ) from None
         self.data = self._file[len(self.header) :]  # the weights, without the files
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
-        self.hashed_at_s = [-math.inf] * layout.chunk_count  # if since it was last active
+        self.hashed_at_s = [-math.inf] * layout.chunk_count  # Its swap resets these.
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
-        self.scrubbed_at_s = 0.0  # or hashed by its activation, which is as good
+        self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
         self.write_header()
 
@@ -78,12 +78,11 @@ class Buffer:
     def chunks(self, span: range) -> tuple[Chunk, ...]:
         return self.layout.chunks[span.start : span.stop]
 
-    def open(self, span: range) -> None:
-        """Before a span is written."""
+    def begin_write(self, span: range) -> None:
         self.holds[span.start : span.stop] = [None] * len(span)
 
-    def close(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
-        """After it has been written and hashed where it lies, all of that later than `since_s`."""
+    def end_write(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
+        """The span has been written, and hashed where it lies, all of it later than `since_s`."""
         self.holds[span.start : span.stop] = hashes
         self.hashed_at_s[span.start : span.stop] = [since_s] * len(span)
 
@@ -133,9 +132,12 @@ class Buffers:
         self._pin_timer: asyncio.TimerHandle | None = None
         self.changes = Changes()
         self.active: Buffer | None = None
-        self.manifest: Manifest | None = None  # of the active buffer
-        self.damaged = False
+        self.damaged = False  # The active buffer has rotted.
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
+
+    @property
+    def manifest(self) -> Manifest | None:
+        return self.active.manifest if self.active else None
 
     @property
     def version(self) -> int:
@@ -206,7 +208,7 @@ class Buffers:
         self._standby.scrubbed_at_s = min(self._standby.hashed_at_s, default=now_s())
         self._standby.hashed_at_s = [-math.inf] * manifest.layout.chunk_count
         self.active, self._standby = self._standby, self.active
-        self.manifest, self.damaged = manifest, False
+        self.damaged = False
         if self._pin_timer:
             self._pin_timer.cancel()
         self._pin_timer = asyncio.get_running_loop().call_later(
@@ -225,7 +227,8 @@ class Buffers:
         self.on_condemned(buffer)
 
     def _revoke(self, buffer: Buffer | None) -> None:
-        for pin in [p for p in buffer.pins if p.unsound or not p.is_firm] if buffer else ():
+        pins = buffer.pins if buffer else ()
+        for pin in [pin for pin in pins if pin.unsound or not pin.is_firm]:
             pin.buffer.pins.remove(pin)
             metrics.CUT_ROLLOUTS.inc(not pin.is_firm)  # An engine counts its own.
             pin.revoked.set()

@@ -4,8 +4,7 @@ import contextlib
 import math
 import secrets
 from collections.abc import Callable
-
-from msgspec.structs import replace
+from typing import NamedTuple
 
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
@@ -24,6 +23,13 @@ from weightrelay.worker.timeline import Timeline
 _DONORS_TIMEOUT_S = 1.0
 _GOODBYE_TIMEOUT_S = 0.5
 _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
+
+
+class _Reply(NamedTuple):
+    state: LogState  # checked
+    asked_at_s: float
+    relay: str
+    answer: HeadAnswer
 
 
 class Heads:
@@ -47,7 +53,7 @@ class Heads:
         self._timeout_s = max(4.0, 1.5 * cluster.settings.spacing_s)
         # A worker that changes relays changes seats, so it is patient where the cutoff allows.
         self._patience_s = max(self._period_s * 1.5 + 0.3, self._cutoff_s / 4)
-        self._wanted = False
+        self._wanted = False  # A rollout is waiting for a newer read.
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
         self.state: LogState | None = None
@@ -57,7 +63,6 @@ class Heads:
         self.guide = Guide()
         self._draft: Draft | None = None
         self.timeline = Timeline()
-        self.connected_at_s = now_s()  # when it joined, or was last cut off
 
     @property
     def version(self) -> int:
@@ -103,7 +108,7 @@ class Heads:
         await self.changes.until(lambda: self.read and self.read.asked_at_s > after_s, timeout_s)
 
     async def find_donors(self) -> None:
-        """A joiner moves to another relay, if that one has current workers and its own is short."""
+        """A joiner whose relay is short of donors moves to one that has more to offer."""
         if self.guide.has_donor_each:
             return
         for relay in self._relays.addresses[1:]:
@@ -133,25 +138,8 @@ class Heads:
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
 
-        async def ask(relay: str) -> tuple[LogState, float, str, HeadAnswer]:
-            accept, asked_at_s, hurries = self._witness.expect(), now_s(), urgent or relay != first
-            query = HeadQuery(
-                secrets.token_bytes(NONCE_BYTES),
-                self.read.version if self.read else 0,
-                hurries,
-                self._address,
-                self._active_version(),
-                self._draft.attempt if self._draft else None,
-                takes_news=not hurries and self._is_fresh(),
-            )
-            with self.timeline.reporting(self._condition()) as report:
-                answer = await self._ask(relay, replace(query, report=report), self._timeout_s)
-            is_news = answer.is_news and query.takes_news
-            nonce = PUBLIC_NONCE if is_news else query.nonce
-            state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
-            if is_news:  # It may be of any age, so an older one is no sign that the log went back.
-                state, asked_at_s = self._witness.seen.or_later(state), -math.inf
-            return accept(state), asked_at_s, relay, answer
+        async def ask(relay: str) -> _Reply:
+            return await self._read_from(relay, urgent=urgent or relay != first)
 
         hedge_s = max(0.3, self._period_s / 2) if urgent else self._patience_s
         try:
@@ -161,7 +149,7 @@ class Heads:
             raise
         read = Read.of(state, asked_at_s, self._cutoff_s)
         if self.is_cut_off:
-            self.connected_at_s = now_s()
+            self.timeline.mark_connected()
         self.timeline.mark(state.version, "hear")
         self.read = self.read.merged(read) if self.read else read
         if self.state is None or state.is_after(self.state):
@@ -170,6 +158,27 @@ class Heads:
             self.guide, self._draft = answer.guide, answer.draft
         self.trouble = "no relay is answering"
         self.changes.announce()
+
+    async def _read_from(self, relay: str, *, urgent: bool) -> _Reply:
+        accept, asked_at_s = self._witness.expect(), now_s()
+        with self.timeline.reporting(self._condition()) as report:
+            query = HeadQuery(
+                secrets.token_bytes(NONCE_BYTES),
+                known_version=self.read.version if self.read else 0,
+                urgent=urgent,
+                address=self._address,
+                active_version=self._active_version(),
+                known_draft=self._draft.attempt if self._draft else None,
+                takes_news=not urgent and self._is_fresh(),
+                report=report,
+            )
+            answer = await self._ask(relay, query, self._timeout_s)
+        is_news = answer.is_news and query.takes_news
+        nonce = PUBLIC_NONCE if is_news else query.nonce
+        state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
+        if is_news:  # It may be of any age, so an older one is no sign that the log went back.
+            state, asked_at_s = self._witness.seen.or_later(state), -math.inf
+        return _Reply(accept(state), asked_at_s, relay, answer)
 
     def _is_fresh(self) -> bool:
         """If not it wants a true read, or a relay could keep it busy with news and nothing else."""

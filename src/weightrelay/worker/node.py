@@ -1,4 +1,8 @@
-"""Puts a worker together."""
+"""Puts a worker together: its parts, loops, routes and planned stop.
+
+`heads.py` learns of a version, `fanout/` fetches its pieces, `building/` makes it in one of the
+`buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
+"""
 
 import contextlib
 import os
@@ -141,7 +145,7 @@ class Worker:
             "swap_pause_s": self._builder.swap_pause_s,
             "delay": self._builder.delay(),
             "staging": self._builder.is_staging,
-            "connected_s": 0 if heads.is_cut_off else int(now_s() - heads.connected_at_s),
+            "connected_s": 0 if heads.is_cut_off else heads.timeline.connected_s,
             "members_tag": self._client.cluster.members_tag,
         }
 

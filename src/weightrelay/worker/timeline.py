@@ -16,13 +16,22 @@ class Timeline:
         self._ended_at_s = Recent[int, dict[str, float]](_VERSIONS)
         self._feeders = Recent[int, str](_VERSIONS)
         self._told_version = 0
+        self._connected_at_s = now_s()
+
+    @property
+    def connected_s(self) -> int:
+        return int(now_s() - self._connected_at_s)
+
+    def mark_connected(self) -> None:
+        """The worker has joined, or is back after being cut off."""
+        self._connected_at_s = now_s()
 
     def mark(self, version: int, stage: str) -> None:
         """Only the first time counts: a version that is mended is built and loaded again."""
         self._of(version).setdefault(stage, now_s())
 
     def mark_received(self, version: int, feeder: str) -> None:
-        """Here the last counts, but for what peers ask for after the swap."""
+        """Here the last time counts, until the swap. What comes after that is only for peers."""
         if "build" not in self._of(version):
             self._of(version)["receive"], self._feeders[version] = now_s(), feeder
 

@@ -33,11 +33,11 @@ from weightrelay.worker.heads import Heads
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
-_VERSIONS_KEPT = 8  # while they fit, for joiners to come level without troubling a relay
+_VERSIONS_KEPT = 8  # in the cache, while they fit, so that joiners catch up without a relay
 _STAGE_AGAIN_S = 0.25
-_STAGE_ON_S = 4.0  # at most, since a false draft may name pieces that will never come
+_STAGE_ON_S = 4.0  # after the commit, at most: a false draft may name pieces that never come
 _ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
-# Each piece comes from another peer at full speed. Many at once overflow this NIC, and what is sent
+# Each gift comes from another peer at full speed. Many at once overflow this NIC, and what is sent
 # again fills the peers' NICs, which other workers need for deltas.
 _GATHER_WIDTH = min(_THREADS + 1, 3)
 _BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
@@ -145,12 +145,12 @@ class Builder:
 
         def apply(span: range) -> None:
             began_s = now_s()
-            standby.open(span)
+            standby.begin_write(span)
             chains: Iterator[list[Decoding]] = (
                 [(piece.chunk(c.index), active.view(c), standby.view(c), c.tensor.dtype)]
                 for c in standby.chunks(span)
             )
-            standby.close(span, list(make_chunks(chains)), began_s)
+            standby.end_write(span, list(make_chunks(chains)), began_s)
 
         is_small = standby.layout.span_bytes(piece.span) <= _ONE_THREAD_BYTES
         within = slice(piece.span.start, piece.span.stop)
@@ -173,37 +173,27 @@ class Builder:
         standby = await self._buffers.claim_standby(target.layout)
         ahead = sum(standby.has(target, span) for span in target.spans)
         await self._stage_the_rest(route, standby)
-
-        async def build_all_but_fresh() -> None:
-            # Nothing scrubs the standby buffer, so what was made long ago is hashed again.
-            due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
-            spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
-            build = partial(self._build, standby, route, target)
-            await each(spans, build, width=min(len(spans), _WIDTH))
-
         # Every chunk is hashed where it will be served, changed or not. These hashes are the
         # manifest's, and `named_manifest` has matched that with the log's.
-        await build_all_but_fresh()
+        await self._build_all_but_fresh(standby, route, target)
         await self._witness.save()
-        await build_all_but_fresh()
+        await self._build_all_but_fresh(standby, route, target)  # The disk may have taken long.
         swapped_s, held_nothing = now_s(), self._buffers.manifest is None
         self._buffers.swap(target)
         self.swap_pause_s = now_s() - swapped_s
         self._heads.timeline.mark(target.version, "build")
         if held_nothing and target.version > 1:  # A joiner counts as connected from here.
-            self._heads.connected_at_s = now_s()
+            self._heads.timeline.mark_connected()
         self._joiner.forget()
         self._swarm.forget(up_to_version=target.version - _VERSIONS_KEPT)
-        way = "a chain" if route.origin else "a keyframe and chain"
-        if gathered:
-            way = "peers and a chain"
-        is_routine = route.origin and not gathered and len(route.steps) == 1
-        (logger.debug if is_routine else logger.info)(
-            "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
-            *(target.version, way, len(route.steps), now_s() - began_s),
-            *(ahead, len(target.spans)),
-            extra={"version": target.version},
-        )
+        _log_swap(target, route, now_s() - began_s, ahead, from_peers=gathered is not None)
+
+    async def _build_all_but_fresh(self, standby: Buffer, route: Route, target: Manifest) -> None:
+        """Nothing scrubs the standby buffer, so what was made long ago is hashed again."""
+        due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
+        spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
+        build = partial(self._build, standby, route, target)
+        await each(spans, build, width=min(len(spans), _WIDTH))
 
     async def _stage_the_rest(self, route: Route, standby: Buffer) -> None:
         """One delta is taken piece by piece, as its draft was. By spans, few pieces would be on
@@ -224,10 +214,10 @@ class Builder:
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
         began_s = now_s()
-        standby.open(span)
+        standby.begin_write(span)
         mended = await self._rebuilder.fill(route, target, slots)
         # Mending can take long, and comes after the other chunks were hashed.
-        standby.close(span, list(map(target.chunk_hash, span)), began_s if mended else now_s())
+        standby.end_write(span, list(map(target.chunk_hash, span)), began_s if mended else now_s())
         if mended:
             metrics.BAD_CHUNKS.labels("build").inc(len(mended))
         # Their base may have rotted, and rollouts are reading it.
@@ -251,3 +241,20 @@ class Builder:
         if (chunk_hash := standby.holds[chunk.index]) is not None:
             slot.held[chunk_hash] = slot.out
         return slot
+
+
+def _log_swap(
+    target: Manifest, route: Route, took_s: float, spans_ahead: int, *, from_peers: bool
+) -> None:
+    way = "a chain" if route.origin else "a keyframe and chain"
+    is_routine = route.origin and not from_peers and len(route.steps) == 1
+    (logger.debug if is_routine else logger.info)(
+        "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
+        target.version,
+        "peers and a chain" if from_peers else way,
+        len(route.steps),
+        took_s,
+        spans_ahead,
+        len(target.spans),
+        extra={"version": target.version},
+    )

@@ -57,7 +57,7 @@ class Joiner:
             if not (spans := [span for span in target.spans if self._lacks(standby, span)]):
                 return self._oldest
             try:
-                work = self._level(standby, target), self._round(standby, target, spans, width)
+                work = self._catch_up(standby, target), self._round(standby, target, spans, width)
                 await first_of(together(*work), self._fail_if_fruitless())
             except WeightRelayError as error:
                 if await self._gives_up(target):
@@ -93,22 +93,22 @@ class Joiner:
     def _lacks(self, standby: Buffer, span: range) -> bool:
         return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))
 
-    async def _level(self, standby: Buffer, target: Manifest) -> None:
-        """If this fails, the next round tries again."""
+    async def _catch_up(self, standby: Buffer, target: Manifest) -> None:
+        """Applies deltas to what has been gathered. If this fails, the next round tries again."""
         assert self._oldest
         if self._oldest.version >= target.version:
             return
         spans = [span for span in target.spans if not self._lacks(standby, span)]
         with contextlib.suppress(WeightRelayError):
             route = await find_route(self._supply, self._oldest, target)
-            level = partial(self._build, standby, route, target)
-            await each(spans, level, width=self._build_width)
+            build = partial(self._build, standby, route, target)
+            await each(spans, build, width=self._build_width)
             self._oldest = target
 
     async def _round(
         self, standby: Buffer, target: Manifest, spans: list[range], width: int
     ) -> None:
-        """Until the head moves or a span fails. Those on their way by then are still kept."""
+        """Gathers until the head moves or a span fails. Those on their way by then are kept."""
         route, errors = Route(None, (Step(target, folded=True),)), list[WeightRelayError]()
 
         async def take(span: range) -> None:

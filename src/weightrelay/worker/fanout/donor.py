@@ -1,4 +1,4 @@
-"""Makes keyframe pieces out of the buffers, so that a joiner costs relay and link nothing."""
+"""Makes gifts: keyframe pieces out of the buffers, so a joiner costs relay and link nothing."""
 
 import asyncio
 from collections.abc import Callable
@@ -21,7 +21,7 @@ class Donor:
         self._buffers = buffers
         self._delta_at_s = delta_at_s
         self._pool = background_pool(_THREADS)
-        self._turns = asyncio.Semaphore(_THREADS)
+        self._free_threads = asyncio.Semaphore(_THREADS)
 
     async def give(self, manifest: Manifest, index: int, *, patient: bool) -> bytes | None:
         """If `patient`, it waits a while for this worker to build that version."""
@@ -33,7 +33,7 @@ class Donor:
             await asyncio.sleep(_TICK_S)
         while now_s() - self._delta_at_s() < _LULL_S and now_s() - began_s < _YIELD_S:
             await asyncio.sleep(_TICK_S)
-        async with self._turns:
+        async with self._free_threads:
             return await self._make(manifest, index)
 
     async def _make(self, manifest: Manifest, index: int) -> bytes | None:

@@ -5,22 +5,23 @@ second spent waiting, the spares are asked whether they have had the piece for a
 has is asked for it *as well*, and the stripe stays with whoever delivers. A false offer therefore
 costs nothing, and a dead, frozen, slow or lying feeder loses in the same way.
 
-A relay is the last spare, and has little help to give (`relay/usher.py`).
+A relay is the last spare. It has little help to lend (`relay/usher.py`), and declines once that is
+used up. A worker to which nothing comes for long after that *insists*: it asks the relay anyway.
 """
 
 import asyncio
 import math
-from collections.abc import Callable, Container, Coroutine, Iterable, Sequence
-from dataclasses import dataclass, field
+from collections.abc import Callable, Container, Sequence
 from functools import partial
-from typing import Any, Generic, TypeVar
+from typing import Generic, NamedTuple, TypeVar
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Declined, Missing, WeightRelayError
 from weightrelay.io.client import Sources, summarize
-from weightrelay.io.remote import offer_path
 from weightrelay.io.tasks import Changes, cancel, mark_seen, now_s
 from weightrelay.protocol import fanout
+from weightrelay.worker.fanout.offers import poll
+from weightrelay.worker.fanout.want import Want
 
 T = TypeVar("T")
 
@@ -30,26 +31,12 @@ _LOST_S = 20.0  # of a race that nobody wins: a feeder may have lost the request
 _LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
 
 
-@dataclass(eq=False)
-class Want(Generic[T]):
-    item: Item
-    ask: Callable[[str], Coroutine[Any, Any, T]]
-    is_of_keyframe: bool
-    is_gift: bool
-    is_expired: Callable[[], bool]  # whether those who had it may have let it go
-    home: str = ""  # the relay that this worker had when it last looked
-    since_s: float = field(default_factory=now_s)
-    hopeful_at_s: float = field(default_factory=now_s)  # when somebody last might have sent it
-    looked_at_s: float = field(default_factory=now_s)
-    asked_at_s: float = 0.0  # of the latest in the race
-    asks: dict[str, asyncio.Task[T]] = field(default_factory=dict)  # by feeder; they race
-    offers: set[str] = field(default_factory=set)  # the spares that were asked on their word
-    errors: dict[str, WeightRelayError] = field(default_factory=dict)
-    outcome: asyncio.Future[T] = field(default_factory=asyncio.Future)
+class _Winner(NamedTuple):
+    """The spare that last won a race. For a while it comes first, whatever the guide says."""
 
-    def drop(self, feeders: Iterable[str]) -> None:
-        for feeder in self.asks.keys() & feeders:
-            self.asks.pop(feeder).cancel()
+    feeder: str = ""
+    attempt: Attempt = Attempt(0, 0, 0)
+    until_s: float = 0.0
 
 
 class Stripe(Generic[T]):
@@ -60,20 +47,19 @@ class Stripe(Generic[T]):
         own: Container[Item],
         stripes: Sequence["Stripe[T]"],
     ) -> None:
-        """`own` is what this worker is waiting for itself. The rest, only peers have asked for."""
+        """`peers` gives the guide's feeder for a want, and then its spares. `own` is what this
+        worker is waiting for itself, and not just for its peers. `stripes` is all of them."""
         self._client = relays.client
         self._relays = relays
         self._peers = peers
         self._own = own
         self._stripes = stripes
         self._wants: list[Want[T]] = []  # oldest first
-        self._chosen = ""  # the spare that last won, which comes first whatever the relay says
-        self._chosen_for = Attempt(0, 0, 0)
-        self._chosen_until_s = 0.0
+        self._winner = _Winner()
         self._waited_s = 0.0  # since the spares were last asked
         self._stalled_s = 0.0  # since the last delivery
-        self._declined_at_s = math.inf  # when a relay first had what hasn't come, and kept it
-        self.insisted_at_s = -math.inf  # after waiting that out in full
+        self._declined_at_s = math.inf  # when a relay first declined, since the last delivery
+        self._insisted_at_s = -math.inf
         self._changes = Changes()
 
     async def fetch(self, want: Want[T]) -> T:
@@ -98,80 +84,86 @@ class Stripe(Generic[T]):
         self._waited_s += fanout.TICK_S * (fanout.ALL_LATE_WEIGHT if self._are_all_late() else 1)
         if self._waited_s >= fanout.PATIENCE_S:
             self._waited_s = 0.0
-            # The first of the newest attempt, and of each other in turn: a stalled draft's piece
-            # will never come, and mustn't hide a delay.
-            firsts = {attempt_of(want.item): want for want in reversed(late)}
-            in_turn = min(firsts.values(), key=lambda want: want.looked_at_s)
-            for want in dict.fromkeys([firsts[max(firsts)], in_turn]):
+            for want in _worth_a_look(late):
                 want.looked_at_s = now_s()
                 await self._look_elsewhere(want)
+
+    # Who is late.
 
     @property
     def late_feeders(self) -> set[str]:
         return {feeder for want in self._late(fanout.TICK_S) for feeder in want.asks}
 
-    @property
-    def late_peers(self) -> set[str]:
+    def _late_peers(self) -> set[str]:
         return self.late_feeders - {*self._relays.addresses}
 
     def _late(self, after_s: float) -> list[Want[T]]:
         """Not what only peers asked for. It may be an invention, and they have their own spares."""
-        return [w for w in self._wants if w.item in self._own and now_s() - w.since_s > after_s]
+        return [w for w in self._wants if w.item in self._own and w.age_s > after_s]
 
     def _are_all_late(self) -> bool:
         """One bad peer holds up only its own stripes. When several are late the cause is shared,
         and if it is a shortage of cores, then asking round would add to it."""
-        own = self.late_peers
-        others = set().union(*(stripe.late_peers for stripe in self._stripes)) - own
+        own = self._late_peers()
+        others = set().union(*(stripe._late_peers() for stripe in self._stripes)) - own
         return len(own) == 1 and len(others) > 1
 
-    def _is_let_down(self, want: Want[T]) -> bool:
-        """A worker waits before it insists, but not for each item: it needs a manifest before its
-        pieces and one version before the next, so the waits would add up to more than 30 s."""
-        insisted_at_s = max(stripe.insisted_at_s for stripe in self._stripes)
-        return not want.is_of_keyframe and now_s() - insisted_at_s < fanout.CHOSEN_S
+    def _is_arriving(self, want: Want[T]) -> bool:
+        """A large piece that is on its way in good time."""
+        in_time = want.is_of_keyframe and want.age_s < _KEYFRAME_PATIENCE_S
+        return in_time and not all(map(self._client.is_quiet, want.asks))
 
     # Whom to ask.
 
+    def _relays_for(self, want: Want[T]) -> list[str]:
+        return [] if want.is_gift else self._relays.addresses
+
     def _feeders(self, want: Want[T]) -> list[str]:
-        """Those that may be asked without an offer. A worker that has spares spares the relays."""
-        peers, relays = self._peers(want), [] if want.is_gift else self._relays.addresses
+        """Those that may be asked without an offer. Relays are among them only for a stripe that
+        has no spare."""
+        peers, relays, winner = self._peers(want), self._relays_for(want), self._winner
         # A relay lends its help for one version. Otherwise a few slow moments would add up.
-        is_lent = self._chosen in relays and attempt_of(want.item) <= self._chosen_for
-        holds = (is_lent or self._chosen in peers) and now_s() < self._chosen_until_s
-        return [*([self._chosen] if holds else []), *peers, *(relays if len(peers) < 2 else [])]
+        is_lent = winner.feeder in relays and attempt_of(want.item) <= winner.attempt
+        holds = (is_lent or winner.feeder in peers) and now_s() < winner.until_s
+        return [*([winner.feeder] if holds else []), *peers, *(relays if len(peers) < 2 else [])]
 
     def _spares(self, want: Want[T]) -> list[str]:
-        everyone = [*self._peers(want), *([] if want.is_gift else self._relays.addresses)]
+        everyone = [*self._peers(want), *self._relays_for(want)]
         return [spare for spare in everyone if spare not in want.asks and spare not in want.errors]
 
     def _steer(self, want: Want[T]) -> None:
         """Sees that somebody is being asked, or gives the want up."""
         if want.outcome.done():
             return
-        if not self._is_arriving(want):  # The worker may have been seated elsewhere.
-            home, want.home = want.home, self._relays.addresses[0]
-            named = {*self._peers(want), *self._relays.addresses} - ({home} - {want.home})
-            want.drop(want.asks.keys() - named)
-        untried = [feeder for feeder in self._feeders(want) if feeder not in want.errors]
-        if untried and not want.asks and not self._was_refused(want):
-            self._ask(want, untried[0])
-        may_be_offered = want.item in self._own and self._spares(want)
-        if self._is_arriving(want) or (want.asks and not want.is_expired()):
-            want.hopeful_at_s = now_s()
-        elif now_s() - want.hopeful_at_s > _LAST_CHANCE_S or not (want.asks or may_be_offered):
-            gone = Missing(f"{want.item} is no longer kept")
-            want.outcome.set_exception(gone if want.asks else summarize([*want.errors.values()]))
+        if not self._is_arriving(want):
+            self._drop_former_feeders(want)
+        if not want.asks and not self._was_refused(want):
+            untried = (feeder for feeder in self._feeders(want) if feeder not in want.errors)
+            if feeder := next(untried, None):
+                self._ask(want, feeder)
+        self._give_up_if_hopeless(want)
+
+    def _drop_former_feeders(self, want: Want[T]) -> None:
+        """The worker may have been given another seat, or have moved to another relay."""
+        named = {*self._peers(want), *self._relays.addresses}
+        if want.relay != self._relays.addresses[0]:
+            named.discard(want.relay)
+            want.relay = self._relays.addresses[0]
+        want.drop(want.asks.keys() - named)
 
     def _was_refused(self, want: Want[T]) -> bool:
         """A peer that answers has tried its own feeders. Trying ours too would multiply that."""
         peers = want.errors.keys() - self._relays.addresses
         return any(isinstance(want.errors[peer], Missing | Declined) for peer in peers)
 
-    def _is_arriving(self, want: Want[T]) -> bool:
-        """A large piece that is on its way in good time."""
-        in_time = want.is_of_keyframe and now_s() - want.since_s < _KEYFRAME_PATIENCE_S
-        return in_time and not all(map(self._client.is_quiet, want.asks))
+    def _give_up_if_hopeless(self, want: Want[T]) -> None:
+        if self._is_arriving(want) or (want.asks and not want.is_expired()):
+            want.hopeful_at_s = now_s()
+            return
+        may_yet_come = want.asks or (want.item in self._own and self._spares(want))
+        if not may_yet_come or now_s() - want.hopeful_at_s > _LAST_CHANCE_S:
+            gone = Missing(f"{want.item} is no longer kept")
+            want.outcome.set_exception(gone if want.asks else summarize([*want.errors.values()]))
 
     # The race.
 
@@ -192,14 +184,14 @@ class Stripe(Generic[T]):
         else:
             want.outcome.set_result(ask.result())
             self._stalled_s, self._declined_at_s = 0.0, math.inf
-            if want.errors or feeder in want.offers:
-                self._move(want, feeder)
+            if want.errors or feeder in want.offerers:
+                self._move_to(feeder, want)
 
-    def _move(self, won: Want[T], winner: str) -> None:
-        self._chosen, self._chosen_for = winner, attempt_of(won.item)
-        self._chosen_until_s = now_s() + fanout.CHOSEN_S
-        if winner in won.offers and winner in self._relays.addresses:
-            self._relays.prefer(winner)  # If that is another, its own relay has let it down.
+    def _move_to(self, winner: str, won: Want[T]) -> None:
+        """The stripe's other wants leave the losers too."""
+        self._winner = _Winner(winner, attempt_of(won.item), now_s() + fanout.CHOSEN_S)
+        if winner in won.offerers and winner in self._relays.addresses:
+            self._relays.prefer(winner)  # If that is not the worker's own, its own has failed it.
         losers = {*won.asks, *won.errors}
         for want in self._wants:
             if not want.outcome.done() and not self._is_arriving(want):
@@ -207,63 +199,68 @@ class Stripe(Generic[T]):
                 if not want.asks and winner in self._feeders(want) and winner not in want.errors:
                     self._ask(want, winner)
 
-    # Offers.
+    # Finding a spare to join the race.
 
     async def _look_elsewhere(self, want: Want[T]) -> None:
-        is_yielding = want.is_gift and want.asks and now_s() - want.since_s < _GIFT_PATIENCE_S
-        if is_yielding or self._is_arriving(want):
+        donor_may_be_busy = want.is_gift and want.asks and want.age_s < _GIFT_PATIENCE_S
+        if donor_may_be_busy or self._is_arriving(want):
             return
-        spares, errors = self._spares(want), list[WeightRelayError]()
-        relays = [spare for spare in spares if spare in self._relays.addresses]
-        spare = await self._first_to_offer(want, [s for s in spares if s not in relays], errors)
-        # A spare that lacks it too shows that the trouble, if any, is for those above to mend.
-        is_above = any(isinstance(error, Missing) for error in errors)
-        is_stalled = self._stalled_s >= fanout.STALLED_S or self._is_let_down(want)
-        if want.is_of_keyframe or not is_above or is_stalled:
-            # A keyframe rightly takes long to get down the rows, so silent spares must show it.
-            may_insist = not want.is_of_keyframe or (len(errors) > 1 and not is_above)
-            for relay in relays:
-                spare = spare or await self._borrow(want, relay, may_insist)
+        spare = await self._find_spare(want)
         if spare and not want.outcome.done() and spare not in want.asks:
-            want.offers.add(spare)
+            want.offerers.add(spare)
             self._ask(want, spare)
         elif want.asks and self._stalled_s > fanout.STALLED_S:
             want.errors.clear()  # Those that failed may have recovered.
             if len(want.asks) > 1 and now_s() - want.asked_at_s > _LOST_S:
-                want.drop([next(iter(want.asks))])  # It is a spare again.
+                want.drop([next(iter(want.asks))])  # The oldest is a spare again.
 
-    async def _borrow(self, want: Want[T], relay: str, may_insist: bool) -> str | None:
+    async def _find_spare(self, want: Want[T]) -> str | None:
+        """A peer that offers it, or else a relay to borrow it from."""
+        spares = self._spares(want)
+        relays = [spare for spare in spares if spare in self._relays.addresses]
+        peers = await poll(self._client, [s for s in spares if s not in relays], want.item)
+        if peers.offerer:
+            return peers.offerer
+        # A spare that lacks it too shows that the trouble, if any, is for the rows above to mend.
+        is_above = peers.heard(Missing)
+        if want.is_of_keyframe:
+            # It rightly takes long to get down the rows, so only spares that all fail show a fault.
+            may_insist = len(peers.errors) > 1 and not is_above
+        elif is_above and self._stalled_s < fanout.STALLED_S and not self._has_just_insisted():
+            return None
+        else:
+            may_insist = True
+        for relay in relays:
+            if await self._may_borrow(want, relay, may_insist):
+                return relay
+        return None
+
+    async def _may_borrow(self, want: Want[T], relay: str, may_insist: bool) -> bool:
         """A relay may have the piece and no help to spare. But a worker to which nothing comes
         for long after that has no honest feeder, and the 30 s matter more than the ration."""
-        errors: list[WeightRelayError] = []
-        if want.outcome.done() or await self._first_to_offer(want, [relay], errors):
-            return relay
-        if not (may_insist and isinstance(errors[0], Declined)):
-            return None
+        if want.outcome.done():
+            return True  # That ends the search.
+        answer = await poll(self._client, [relay], want.item)
+        if answer.offerer:
+            return True
+        if not (may_insist and answer.heard(Declined)):
+            return False
         want.hopeful_at_s = now_s()  # To give up first would start the build, and the wait, anew.
         self._declined_at_s = min(self._declined_at_s, now_s())
         if now_s() - self._declined_at_s > fanout.INSIST_S:
-            self.insisted_at_s = now_s()
-            return relay
-        return relay if self._is_let_down(want) else None
+            self._insisted_at_s = now_s()
+            return True
+        return not want.is_of_keyframe and self._has_just_insisted()
 
-    async def _first_to_offer(
-        self, want: Want[T], spares: list[str], errors: list[WeightRelayError]
-    ) -> str | None:
-        """All are asked at once, since any of them may be silent."""
+    def _has_just_insisted(self) -> bool:
+        """On any stripe. If so the worker doesn't wait again: it needs a manifest before its pieces
+        and one version before the next, so a wait for each would add up to more than 30 s."""
+        return now_s() - max(stripe._insisted_at_s for stripe in self._stripes) < fanout.CHOSEN_S
 
-        async def offer(spare: str) -> str:
-            path = offer_path(want.item)
-            await self._client.ask(spare, "GET", path, timeout_s=fanout.OFFER_TIMEOUT_S)
-            return spare
 
-        asked = [asyncio.create_task(offer(spare)) for spare in spares]
-        try:
-            for answer in asyncio.as_completed(asked):
-                try:
-                    return await answer
-                except WeightRelayError as error:
-                    errors.append(error)
-        finally:
-            await cancel(asked)
-        return None
+def _worth_a_look(late: list[Want[T]]) -> list[Want[T]]:
+    """The oldest want of the newest attempt, and that of each other attempt in turn: a stalled
+    draft's piece will never come, and mustn't hide a delay."""
+    oldest = {attempt_of(want.item): want for want in reversed(late)}
+    in_turn = min(oldest.values(), key=lambda want: want.looked_at_s)
+    return list(dict.fromkeys([oldest[max(oldest)], in_turn]))

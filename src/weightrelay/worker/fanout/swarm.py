@@ -8,7 +8,6 @@ import asyncio
 import math
 from collections import Counter
 from functools import partial
-from typing import NamedTuple
 
 from aiohttp import web
 
@@ -31,23 +30,17 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.fanout import RESTED_S, STRIPES, is_of_keyframe, stripe_of
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.fanout.cache import Cache, Held
 from weightrelay.worker.fanout.donor import Donor
 from weightrelay.worker.fanout.lines import Lines
-from weightrelay.worker.fanout.stripe import Stripe, Want
+from weightrelay.worker.fanout.stripe import Stripe
+from weightrelay.worker.fanout.want import Want
 from weightrelay.worker.heads import Heads
 
-# Room for two or three usual deltas. Peers ask within moments, and what is gone is fetched again.
-_CACHE_BYTES, _CACHE_SHARE = 48 << 20, 0.025
 _KEYFRAME_KEPT_S = 5.0  # after the swap, for peers that are a little behind or have been let down
 _MOST_FLIGHTS = 256
 _GIFT_TIMEOUT_S = 60.0
 _INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
-
-
-class _Held(NamedTuple):
-    data: bytes | bytearray
-    opened: Piece | Manifest
-    since_s: float
 
 
 class Swarm:
@@ -57,15 +50,14 @@ class Swarm:
         self._buffers = buffers
         self._donor = Donor(buffers, lambda: self._delta_at_s)
         self._own = Counter[Item]()  # what the worker's builds are waiting for
-        self._stripes: list[Stripe[_Held]] = []
+        self._stripes: list[Stripe[Held]] = []
         self._stripes += [
             Stripe(relays, self._peers, self._own, self._stripes) for _ in range(STRIPES)
         ]
         self._lines = Lines(relays.client)
-        self._flights = SingleFlight[Item, _Held]()
-        self._cache: dict[Item, _Held] = {}  # oldest first
-        self._cache_bytes = 0
-        self._delta_at_s = -math.inf
+        self._flights = SingleFlight[Item, Held]()
+        self._cache = Cache(lambda: buffers.size_bytes)
+        self._delta_at_s = -math.inf  # when a piece of a new delta last came
         self._remote = Remote(relays)
 
     async def run(self) -> None:
@@ -107,7 +99,7 @@ class Swarm:
         try:
             check_piece(step, index, piece)
         except Corrupt:
-            self._drop(piece.name)
+            self._cache.drop(piece.name)
             raise
         return piece
 
@@ -115,17 +107,15 @@ class Swarm:
         await self._remote.chunk(manifest, index, out)
 
     def forget(self, *, up_to_version: int) -> None:
-        for item in list(self._cache):
-            if attempt_of(item).version <= up_to_version:
-                self._drop(item)
-        if bulk := list(filter(self._is_of_keyframe, self._cache)):
-            asyncio.get_running_loop().call_later(
-                _KEYFRAME_KEPT_S, lambda: [*map(self._drop, bulk)]
-            )
+        """A keyframe's pieces go too, whatever their version, a little later."""
+        cache = self._cache
+        cache.drop(*(item for item in cache.items if attempt_of(item).version <= up_to_version))
+        if large := list(filter(self._is_of_keyframe, cache.items)):
+            asyncio.get_running_loop().call_later(_KEYFRAME_KEPT_S, cache.drop, *large)
 
     # Getting what is missing.
 
-    async def _obtain_own(self, item: Item) -> _Held:
+    async def _obtain_own(self, item: Item) -> Held:
         if attempt_of(item).version > self._heads.version:  # A relay may invent drafts without end.
             self._check_room(item)
         self._own[item] += 1
@@ -138,27 +128,21 @@ class Swarm:
         if len(self._flights) >= _MOST_FLIGHTS and not self._at_hand(item):
             raise Unavailable("too many pieces are being fetched")
 
-    async def _obtain(self, item: Item) -> _Held:
+    async def _obtain(self, item: Item) -> Held:
         return self._at_hand(item) or await self._flights.join(item, lambda: self._acquire(item))
 
-    def _at_hand(self, item: Item) -> _Held | None:
-        active = self._buffers.manifest
-        if active and active.attempt == item and item not in self._cache:
-            return _Held(active.encoded, active, -math.inf)
-        return self._cache.get(item)
+    def _at_hand(self, item: Item) -> Held | None:
+        held, active = self._cache.get(item), self._buffers.manifest
+        if held is None and active and active.attempt == item:
+            return Held(active.encoded, active, -math.inf)
+        return held
 
-    async def _acquire(self, item: Item) -> _Held:
+    async def _acquire(self, item: Item) -> Held:
         step = None
         if isinstance(item, PieceName) and item.folded:
             step = Step(await self.manifest(item.attempt), folded=True)
-            if item.index >= len(step.manifest.spans):
-                raise Missing(f"there is no piece {item}")
-            # One who is current has it, or is about to. A joiner has to ask those above it.
-            patient = self._is_gift(item) and not self._heads.guide.has_donors
-            if data := await self._donor.give(step.manifest, item.index, patient=patient):
-                return _Held(data, await in_thread(None, decode_piece, data), now_s())  # not kept
-            if patient:
-                raise Missing(f"{item} can't be made from this worker's buffers")
+            if made := await self._make(item, step.manifest):
+                return made
         ask, is_expired = partial(self._ask, item, step), partial(self._is_expired, item)
         want = Want(item, ask, self._is_of_keyframe(item), self._is_gift(item), is_expired)
         try:  # A gift has no relay to fall back on, however often its feeders are changed.
@@ -167,20 +151,33 @@ class Swarm:
         except TimeoutError:
             raise Unavailable(f"no peer gave {item} in time") from None
 
-    def _peers(self, want: Want[_Held]) -> list[str]:
+    async def _make(self, name: PieceName, manifest: Manifest) -> Held | None:
+        """A keyframe's piece out of this worker's buffers, or None if it should be fetched."""
+        if name.index >= len(manifest.spans):
+            raise Missing(f"there is no piece {name}")
+        # A current worker has that version, or is about to. A joiner has to ask its own donors.
+        is_only_source = self._is_gift(name) and not self._heads.guide.has_donors
+        if data := await self._donor.give(manifest, name.index, patient=is_only_source):
+            return Held(data, await in_thread(None, decode_piece, data), now_s())  # not cached
+        if is_only_source:
+            raise Missing(f"{name} can't be made from this worker's buffers")
+        return None
+
+    def _peers(self, want: Want[Held]) -> list[str]:
         """Anyone can give any gift, so for those the other stripes' feeders are spares too."""
         guide = self._heads.guide
         others = [feeders[0] for feeders in guide.feeders if feeders and want.is_gift]
         return list(dict.fromkeys([*guide.feeders_of(stripe_of(want.item)), *others]))
 
-    async def _ask(self, item: Item, step: Step | None, feeder: str) -> _Held:
+    async def _ask(self, item: Item, step: Step | None, feeder: str) -> Held:
         data = await self._lines.get(feeder, item)
         check = partial(self._open, item, step, data)
         opened = await in_thread(None, check) if step or len(data) > _INLINE_BYTES else check()
         if attempt_of(item).version >= self._heads.version and not self._is_of_keyframe(item):
             self._delta_at_s = now_s()
         self._heads.timeline.mark_received(attempt_of(item).version, feeder)
-        return self._keep(item, data, opened)
+        self._cache.put(item, held := Held(data, opened, now_s()))
+        return held
 
     def _open(self, item: Item, step: Step | None, data: bytearray) -> Piece | Manifest:
         if isinstance(item, Attempt):
@@ -200,21 +197,10 @@ class Swarm:
 
     def _is_expired(self, item: Item) -> bool:
         """A gift is made from a buffer, and a worker has only two."""
-        state = self._heads.state
-        floor = 0 if state is None else state.version - 1 if self._is_gift(item) else state.floor
+        if (state := self._heads.state) is None:
+            return False
+        floor = state.version - 1 if self._is_gift(item) else state.floor
         return attempt_of(item).version < floor
-
-    def _keep(self, item: Item, data: bytes | bytearray, opened: Piece | Manifest) -> _Held:
-        self._drop(item)
-        held = self._cache[item] = _Held(data, opened, now_s())
-        self._cache_bytes += len(data)
-        while self._cache_bytes > _CACHE_BYTES + _CACHE_SHARE * self._buffers.size_bytes:
-            self._drop(next(iter(self._cache)))
-        return held
-
-    def _drop(self, item: Item) -> None:
-        if held := self._cache.pop(item, None):
-            self._cache_bytes -= len(held.data)
 
     # Routes.
 

@@ -33,9 +33,7 @@ class Turn:
     def __init__(self, load: Load, ended: Callable[["Turn"], None]) -> None:
         self.load = load
         self.is_cut = False
-        self.unsound = (
-            False  # The weights were found damaged, so even its tokens so far are suspect.
-        )
+        self.unsound = False  # The weights were found damaged, so even its tokens are suspect.
         self.on_cut: Callable[[], None] = lambda: None
         self._ended = ended
 
@@ -48,6 +46,8 @@ class Turn:
 
 @dataclass
 class _Held:
+    """A load, and what hangs on it."""
+
     load: Load
     pin: Pin
     turns: set[Turn] = field(default_factory=set)
@@ -185,7 +185,8 @@ class Loader:
         await self._changes.until(lambda: buffers.version >= head, patience_s)
         await self._changes.until(lambda: buffers.manifest and not buffers.damaged)
         pin = buffers.pin()
-        pin.is_firm = True  # Or an engine that loads more slowly than versions come never would.
+        # If this could be revoked, an engine that is slower than the trainer would finish no load.
+        pin.is_firm = True
         buffer, token = pin.buffer, secrets.token_hex(16)
         layout = buffer.layout.weights
         load = Load(token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder)
@@ -222,9 +223,8 @@ class Loader:
         if not self._engine.maps_buffer:
             held.pin.release()
         self._changes.announce()
-        await asyncio.sleep(
-            0
-        )  # Those who waited take their turns, even if a newer version is here.
+        # Those who waited take their turns, even if a newer version is here.
+        await asyncio.sleep(0)
         is_over = self._changes.until(lambda: self._is_replaced() or self._trouble)
         await first_of(is_over, self._watch(held.load))
         self._closed_at_s = began_s = self._closed_at_s or now_s()

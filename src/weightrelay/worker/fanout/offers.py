@@ -1,0 +1,40 @@
+"""Asks spares whether they would send an item at once. One that says so has made an offer."""
+
+import asyncio
+from typing import NamedTuple
+
+from weightrelay.codec.piece import Item
+from weightrelay.errors import WeightRelayError
+from weightrelay.io.client import Client
+from weightrelay.io.remote import offer_path
+from weightrelay.io.tasks import cancel
+from weightrelay.protocol.fanout import OFFER_TIMEOUT_S
+
+
+class Poll(NamedTuple):
+    offerer: str | None  # the first
+    # Missing from a spare that lacks it, Declined from one that has no help to give, and
+    # Unavailable for silence.
+    errors: list[WeightRelayError]
+
+    def heard(self, kind: type[WeightRelayError]) -> bool:
+        return any(isinstance(error, kind) for error in self.errors)
+
+
+async def poll(client: Client, spares: list[str], item: Item) -> Poll:
+    """All are asked at once, since any of them may be silent."""
+
+    async def ask(spare: str) -> str:
+        await client.ask(spare, "GET", offer_path(item), timeout_s=OFFER_TIMEOUT_S)
+        return spare
+
+    asked, errors = [asyncio.create_task(ask(spare)) for spare in spares], list[WeightRelayError]()
+    try:
+        for answer in asyncio.as_completed(asked):
+            try:
+                return Poll(await answer, errors)
+            except WeightRelayError as error:
+                errors.append(error)
+    finally:
+        await cancel(asked)
+    return Poll(None, errors)
