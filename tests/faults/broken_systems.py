@@ -173,7 +173,7 @@ BROKEN = {
         stage.calm,
         promises.once,
         "link carried",
-        [Patch("relay/link.py", "for sibling in siblings:", "for sibling in []:")],
+        [Patch("relay/siblings.py", "for sibling in siblings:", "for sibling in []:")],
     ),
     "doesn't forward": Broken(
         stage.crowd_under_one_relay,

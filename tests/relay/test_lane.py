@@ -56,8 +56,8 @@ class Stores:
             assert data == body_of(index)
 
         name = PieceName(Attempt(1, 1, 1), index)
-        async with self.lane.turn(name, 1000) as turn:
-            await self.lane.cross(turn, name, take)
+        async with self.lane.reserve(name, 1000) as reserved:
+            await self.lane.cross(reserved, name, take)
 
     async def fetch_many(self, count: int) -> None:
         await asyncio.gather(*map(self.fetch, range(count)))
@@ -145,8 +145,8 @@ def test_a_piece_that_is_asked_for_too_early_is_not_asked_of_every_store(tmp_pat
         async with two_stores(tmp_path) as stores:
             stores.faults = {0: lack, 1: lack}
             with pytest.raises(Missing):
-                async with stores.lane.turn(name, 1000) as turn:
-                    await stores.lane.cross(turn, name, lambda _: None, is_early=True)
+                async with stores.lane.reserve(name, 1000) as reserved:
+                    await stores.lane.cross(reserved, name, lambda _: None, is_early=True)
             assert stores.connections.total() == 1
 
     asyncio.run(scenario())
@@ -159,8 +159,8 @@ def test_a_lane_that_gives_way_stops_in_mid_piece_and_finishes_later(tmp_path: P
             return await send_bytes(request, bytes(MAX_PIECE_BYTES))
 
         async def fetch() -> int:
-            async with stores.lane.turn(name, MAX_PIECE_BYTES) as turn:
-                return await stores.lane.cross(turn, name, lambda _: None)
+            async with stores.lane.reserve(name, MAX_PIECE_BYTES) as reserved:
+                return await stores.lane.cross(reserved, name, lambda _: None)
 
         name = PieceName(Attempt(1, 1, 1), 0, folded=True)
         async with two_stores(tmp_path) as stores:

@@ -25,7 +25,7 @@ def test_it_crosses_only_if_the_sibling_goes_on_lacking_what_is_due(
     monkeypatch: pytest.MonkeyPatch, is_due: bool, refusals: int, crossings: int
 ) -> None:
     sibling, cross = AsyncMock(side_effect=[*[Missing("not yet")] * refusals, None]), AsyncMock()
-    monkeypatch.setattr("weightrelay.relay.link.get_item", sibling)
+    monkeypatch.setattr("weightrelay.relay.siblings.get_item", sibling)
     monkeypatch.setattr(Link, "_cross", cross)
     cluster = Cluster(cluster="link", etcd=["etcd:1"], stores=STORES, relays=RELAYS)
     client: Any = SimpleNamespace(cluster=cluster, is_suspect=lambda _: False)

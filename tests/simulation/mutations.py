@@ -80,7 +80,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())", "pass"),
     ("a restore doesn't wait out the cutoff", "roles", "publisher/restore.py",
      "await asyncio.sleep(cutoff_s * DRIFT_MARGIN)", "pass"),
-    ("each relay crosses the link", "service", "relay/link.py",
+    ("each relay crosses the link", "service", "relay/siblings.py",
      "for sibling in siblings:", "for sibling in siblings[:0]:"),
     ("nobody hedges against a frozen node", "ambush", "io/client.py",
      "if not ready and self.is_quiet(address):", "if False:"),

@@ -81,6 +81,10 @@ def attempt_of(item: Item) -> Attempt:
     return item if isinstance(item, Attempt) else item.attempt
 
 
+def is_folded(item: Item) -> bool:
+    return isinstance(item, PieceName) and item.folded
+
+
 @dataclass(frozen=True, slots=True)
 class Piece:
     name: PieceName

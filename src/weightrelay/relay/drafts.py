@@ -2,10 +2,16 @@
 
 A piece is asked for over the link so that the request reaches the store at about the time that the
 piece does. It is held there only for a moment, so one that takes long is slow, and not just early.
+
+An item is *expected* from that moment, and *due* once a store has said that it holds it. Between
+the two, Missing only means "too early". Nobody then looks elsewhere, neither at another store
+(`lane.py`) nor across the link in a sibling's place (`siblings.py`), and `prefetch.py` asks again
+when the item is due.
 """
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Callable
 from functools import partial
 from itertools import islice
@@ -19,8 +25,8 @@ from weightrelay.relay.heads import Heads
 
 _MIN_GAP_S = 0.01
 _STALLED_S = 10.0  # A draft that gains nothing for this long is set aside until it does.
-_HOLD_S = 60.0
-_UNHEARD_OF_S = 1.0
+_HOLD_S = 60.0  # the longest that a request waits for its item to be due
+_UNHEARD_OF_S = 1.0  # or this, if its attempt is not the live draft
 # Word of a piece is up to one and a half round trips old, and the request takes another half.
 _LEAD_ROUND_TRIPS = 2
 _FIRST_GUESS = 4  # pieces, before any has shown the trainer's pace
@@ -31,7 +37,7 @@ class Drafts:
         self._heads = heads
         self._arrivals: Arrivals | None = None
         self._began_at_s = self._gained_at_s = -math.inf
-        self._items: list[Item] = []  # of the draft, in order
+        self._coming = deque[Item]()  # the draft's items, from the first that has not arrived
         self._expected: set[Item] = set()
         self._fetched: set[Item] = set()
 
@@ -85,11 +91,14 @@ class Drafts:
 
     def _take(self, arrivals: Arrivals) -> None:
         if self._arrivals is None or self._arrivals.draft.attempt != arrivals.draft.attempt:
-            self._began_at_s, self._items, self._fetched = now_s(), arrivals.draft.items, set()
+            self._began_at_s, self._fetched = now_s(), set()
+            self._coming = deque(arrivals.draft.items)
         self._arrivals, self._gained_at_s = arrivals, now_s()
+        while self._coming and self._coming[0] in arrivals:
+            self._coming.popleft()
         lead_s = min(_LEAD_ROUND_TRIPS * self._heads.round_trip_s + _MIN_GAP_S, FLOWING_S)
         per_s = (arrivals.count + _FIRST_GUESS) / max(now_s() - self._began_at_s, lead_s)
-        coming = (item for item in self._items if item not in arrivals)
+        coming = (item for item in self._coming if item not in arrivals)
         self._expected = set(islice(coming, round(per_s * lead_s)))
 
     async def _until(self, item: Item, is_due: Callable[[], bool]) -> None:

@@ -31,7 +31,7 @@ _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
 _HURRIED_GAP_S = 0.3
 _NEWS_TIMEOUT_S = 25.0
-_COMMITS = 16
+_COMMITS = 16  # whose times are remembered
 
 
 class Heads:
@@ -64,9 +64,8 @@ class Heads:
             return self._news
         answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
         self._waiting[answer] = query
-        if query.urgent and not self._hurried:
-            self._hurried = True
-            self.changes.announce()
+        if query.urgent:
+            self._hurry()
         try:
             return await answer
         finally:
@@ -79,17 +78,9 @@ class Heads:
             raise Unavailable(f"cut off from the stores: {self._trouble}")
 
     async def read_once(self) -> None:
-        await asyncio.sleep(
-            max(_MIN_GAP_S, min(self._may_hurry_at_s, self._all_due_at_s) - now_s())
-        )
-        await self.changes.until(lambda: self._hurried, self._all_due_at_s - now_s())
-        for_all = not self._hurried or now_s() >= self._all_due_at_s
-        if for_all:
-            self._all_due_at_s = math.inf
-        else:
-            self._may_hurry_at_s = now_s() + min(_HURRIED_GAP_S, self._period_s / 4)
+        for_all = await self._until_read_is_due()
         waiting, self._hurried = dict(self._waiting), False
-        own = secrets.token_bytes(NONCE_BYTES)
+        own = secrets.token_bytes(NONCE_BYTES)  # so that no store can answer with an old read
         batch = Batch([PUBLIC_NONCE, own, *(query.nonce for query in waiting.values())])
         try:
             head, state = await self._stores.race(
@@ -106,8 +97,8 @@ class Heads:
         if self._read_at_s == -math.inf:
             self.first_version = state.version
         self._read_at_s, self._trouble = now_s(), "no store is answering"
-        # All ask again at once, so if one worker's hurry had all answered, a few in a hurry would
-        # keep the relay too busy to answer any in time.
+        # Whoever is answered asks again at once. If a hurried read answered everyone, a few workers
+        # in a hurry would keep the relay too busy to answer any in time.
         for index, (answer, query) in enumerate(waiting.items(), 2):
             is_owed = for_all or query.urgent or query.known_version < state.version
             if is_owed and not answer.done():
@@ -137,10 +128,25 @@ class Heads:
         try:
             await first_of(reply, self.changes.until(lambda: self._stores.addresses[0] != store))
         except Unavailable:  # Only a read finds another store, and the next may be a second away.
-            self._hurried = True
-            self.changes.announce()
+            self._hurry()
             raise
         return None if reply.cancelled() else reply.result()
+
+    def _hurry(self) -> None:
+        if not self._hurried:
+            self._hurried = True
+            self.changes.announce()
+
+    async def _until_read_is_due(self) -> bool:
+        """Whether it is the periodic read, which answers all. Otherwise it is a hurried one."""
+        earliest_s = min(self._may_hurry_at_s, self._all_due_at_s)
+        await asyncio.sleep(max(_MIN_GAP_S, earliest_s - now_s()))
+        await self.changes.until(lambda: self._hurried, self._all_due_at_s - now_s())
+        if self._hurried and now_s() < self._all_due_at_s:
+            self._may_hurry_at_s = now_s() + min(_HURRIED_GAP_S, self._period_s / 4)
+            return False
+        self._all_due_at_s = math.inf  # The next period counts from the end of this read.
+        return True
 
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
         before, asked_at_s = self.state, now_s()

@@ -42,7 +42,7 @@ class _Connection:
         return self.meter.owed_bytes / max(self.meter.bytes_per_s, 1.0)
 
 
-class Turn:
+class Reservation:
     """Room in the window for one piece, and the connection that it is to come on."""
 
     def __init__(self, window: Window, connection: _Connection, size_bytes: int) -> None:
@@ -77,57 +77,62 @@ class Lane:
         self._connections: list[_Connection] = []
         self._spread_over(stores.addresses)
         self._window = Window()
-        self._line = asyncio.Lock()
+        self._queue = asyncio.Lock()
         self._room = Changes()
         self._backlog_bytes = 0
         self._checked = Changes()
         self._usual_bytes = MAX_PIECE_BYTES
 
     @contextlib.asynccontextmanager
-    async def turn(self, item: Item, size_bytes: int) -> AsyncIterator[Turn]:
-        """A manifest doesn't stand in line. A piece of unknown size counts as the last one did."""
+    async def reserve(self, item: Item, size_bytes: int) -> AsyncIterator[Reservation]:
+        """A manifest doesn't queue. A piece of unknown size counts as the last one did."""
         if isinstance(item, Attempt):
             connection, size_bytes = self._best_first()[0], 1
         else:
-            async with self._line:
+            async with self._queue:
                 while (roomy := self._with_room()) is None:
                     await self._room.next()
                 connection = roomy
             if item.folded or not size_bytes:
                 size_bytes = min(size_bytes or MAX_PIECE_BYTES, self._usual_bytes)
-        turn = Turn(self._window, connection, size_bytes)
+        reserved = Reservation(self._window, connection, size_bytes)
         try:
-            yield turn
+            yield reserved
         finally:
-            turn.end()
+            reserved.end()
             self._room.announce()
 
     async def cross(
-        self, turn: Turn, item: Item, take: Callable[[bytearray], None], *, is_early: bool = False
+        self,
+        reserved: Reservation,
+        item: Item,
+        take: Callable[[bytearray], None],
+        *,
+        is_early: bool = False,
     ) -> int:
-        """Returns the item's size. If the turn's store fails, the others are asked at once.
+        """Returns the item's size. If the reserved store fails, the others are asked at once.
 
-        To lack an item that `is_early` is no failure, and that store has asked the others itself.
+        But not for lacking an item that `is_early`: that store has asked the others itself.
         """
         errors: list[WeightRelayError] = []
         asked: list[str] = []
         while True:
             try:
-                return await self._get(turn, item, take)
+                return await self._get(reserved, item, take)
             except WeightRelayError as error:
                 if is_early and isinstance(error, Missing):
                     raise
                 errors.append(error)
             finally:
-                turn.end()
-            asked.append(turn.connection.store)
+                reserved.end()
+            asked.append(reserved.connection.store)
             others = [each for each in self._best_first() if each.store not in asked]
             if not others:
                 raise summarize(errors)
-            turn = Turn(self._window, others[0], self._usual_bytes)
+            reserved = Reservation(self._window, others[0], self._usual_bytes)
 
     def _best_first(self) -> list[_Connection]:
-        """Among those that have shown no rate, one that has been opened spares opening another."""
+        """Of those that have shown no rate, an open one comes first, to save a handshake."""
         suspect = {store: self._client.is_suspect(store) for store in self._stores.addresses}
         if suspect.keys() != {each.store for each in self._connections}:
             self._spread_over(self._stores.addresses)
@@ -151,7 +156,7 @@ class Lane:
         return min(wanted, len(self._connections))
 
     def _with_room(self) -> _Connection | None:
-        """One that is idle always has room, or large pieces would never try a second."""
+        """An idle connection always has room, or large pieces would never try a second one."""
         window, width = self._window, self._width()
         all_busy = sum(each.meter.owed_bytes > 0 for each in self._connections) >= width
         if window.is_draining or (all_busy and not window.has_room):
@@ -161,9 +166,11 @@ class Lane:
         soonest = min(in_use, key=lambda each: each.busy_s)
         return soonest if window.has_room or not soonest.meter.owed_bytes else None
 
-    async def _get(self, turn: Turn, item: Item, take: Callable[[bytearray], None]) -> int:
-        data = await self._receive(turn, item)
-        turn.end()
+    async def _get(
+        self, reserved: Reservation, item: Item, take: Callable[[bytearray], None]
+    ) -> int:
+        data = await self._receive(reserved, item)
+        reserved.end()
         self._room.announce()
         if not isinstance(item, Attempt):
             self._usual_bytes = len(data)
@@ -171,15 +178,15 @@ class Lane:
         try:
             await in_thread(None, take, data)
         except Corrupt as error:
-            raise Corrupt(f"{turn.connection.store}: {error}") from None
+            raise Corrupt(f"{reserved.connection.store}: {error}") from None
         finally:
             self._backlog_bytes -= len(data)
             self._checked.announce()
         return len(data)
 
-    async def _receive(self, turn: Turn, item: Item) -> bytearray:
+    async def _receive(self, reserved: Reservation, item: Item) -> bytearray:
         await self._let_pass()
-        connection, window, asked_at_s = turn.connection, self._window, now_s()
+        connection, window, asked_at_s = reserved.connection, self._window, now_s()
         connection.pipeline = pipeline = self._client.pipeline(
             connection.store, connection.pipeline
         )
@@ -193,7 +200,7 @@ class Lane:
                 window.answered(at_s - max(asked_at_s, pipeline.opened_at_s), at_s)
             window.arrived(size_bytes, at_s)
             connection.meter.arrived(size_bytes, at_s, window.round_s)
-            turn.settle(size_bytes)
+            reserved.settle(size_bytes)
             self._room.announce()
             await self._hold_back(pipeline, size_bytes)
             has_started = connection.meter.rounds >= _STARTING_ROUNDS

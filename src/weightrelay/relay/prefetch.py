@@ -28,7 +28,7 @@ from weightrelay.relay.heads import Heads
 _DELTA_WIDTH = 2048
 _SENT_KEYFRAME_WIDTH = 128
 _KEYFRAME_WIDTH = 4
-_NOT_YET_DUE = 64  # Each of these is woken by all news.
+_MOST_WAITING = 64  # for their moment to be asked for: every change wakes each of them
 _STREAM_AGAIN_S = 0.25
 _LOOK_AGAIN_S = 5.0
 
@@ -52,7 +52,7 @@ class Prefetcher:
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[tuple[Attempt, bool]] = set()
         self._streamed: Attempt | None = None
-        self._level_version = 0  # up to which the deltas have been seen to
+        self._caught_up_version = 0  # the head when it last had all the deltas that it wants
 
     async def run(self) -> None:
         await together(
@@ -72,23 +72,24 @@ class Prefetcher:
 
     async def _fetch_draft(self) -> None:
         """Each piece as it reaches the stores, unless the link has older deltas to carry."""
-        waiting = asyncio.Semaphore(_NOT_YET_DUE)
+        waiting = asyncio.Semaphore(_MOST_WAITING)
 
-        def is_due() -> bool:
-            draft, level = self._drafts.live, self._level_version == self._heads.state.version
-            return draft is not None and level and draft.attempt != self._streamed
+        def may_stream() -> bool:
+            draft, head = self._drafts.live, self._heads.state.version
+            is_new = draft is not None and draft.attempt != self._streamed
+            return is_new and self._caught_up_version == head
 
         async def fetch(item: Item) -> None:
             async with waiting:
                 await self._drafts.until_expected(item)
             try:
                 await self._depot.obtain(item)
-            except Missing:  # The trainer has paused.
+            except Missing:  # Too early: the trainer has paused.
                 await self._drafts.until_due(item)
                 await self._depot.obtain(item)
             self._drafts.note_fetched(item)
 
-        await self._heads.changes.until(is_due)
+        await self._heads.changes.until(may_stream)
         if draft := self._drafts.live:
             try:
                 await each(draft.items, fetch, width=min(_DELTA_WIDTH, len(draft.items)))
@@ -105,17 +106,17 @@ class Prefetcher:
             if manifest.version > self._heads.state.keyframes[-1].version:
                 is_new = manifest.version > self._heads.first_version
                 await self._fetch(Step(manifest), _DELTA_WIDTH, may_cross=is_new)
-        self._level_version = state.version
+        self._caught_up_version = state.version
         self._heads.changes.announce()
 
     async def _fetch_keyframe(self, state: LogState) -> None:
         keyframe = state.keyframes[-1]
         step = Step(await named_manifest(self._depot, keyframe.entry), keyframe.folded)
-        is_new = keyframe.version > self._heads.first_version
-        sent = not keyframe.folded or is_sent(state, keyframe.version, self._send_every)
-        folded_width = _SENT_KEYFRAME_WIDTH if is_new and sent else _KEYFRAME_WIDTH
+        is_sent_whole = not keyframe.folded or is_sent(state, keyframe.version, self._send_every)
+        may_cross = is_sent_whole and keyframe.version > self._heads.first_version
+        folded_width = _SENT_KEYFRAME_WIDTH if may_cross else _KEYFRAME_WIDTH
         width = folded_width if keyframe.folded else _DELTA_WIDTH
-        await self._fetch(step, width, may_cross=is_new and sent)
+        await self._fetch(step, width, may_cross=may_cross)
 
     async def _fetch(self, step: Step, width: int, *, may_cross: bool) -> None:
         key = (step.manifest.attempt, step.folded)

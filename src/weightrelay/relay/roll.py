@@ -30,12 +30,12 @@ from weightrelay.relay.heads import Heads
 from weightrelay.relay.traffic import Traffic
 
 _FORGET_S = 900.0
-_OPEN_VERSIONS = 8
+_OPEN_VERSIONS = 8  # whose spreads still take reports
 
 
 @dataclass(slots=True)
 class _Entry:
-    report: Report  # the first that named its version
+    report: Report  # the first that named its present version
     reported_at_s: float
     condition: Condition  # the latest
     address: str
@@ -52,7 +52,8 @@ class _Entry:
         is_leaving = self.condition.state in ("draining", "stopped")
         return self.silent_s < SILENT_S and self.condition.connected_s > 0 and not is_leaving
 
-    def ended_s(self, since_s: float) -> dict[str, float]:
+    def ended_s(self, since_s: float = 0.0) -> dict[str, float]:
+        """When each stage of its version ended, counted from `since_s` on the relay's clock."""
         at_s = self.reported_at_s - since_s
         return {stage: at_s - ago_s for stage, ago_s in self.report.ago_s.items()}
 
@@ -64,7 +65,8 @@ class Roll:
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
-        # These have times on this relay's clock, as its idea of when the commit was may improve.
+        # Times here are on this relay's clock, since its idea of when the commit was may improve.
+        # Those in the chronicle's copies count from the commit.
         self._open = Recent[int, Spread](_OPEN_VERSIONS)
         self.chronicle = Chronicle(folder, Spread)
 
@@ -82,7 +84,7 @@ class Roll:
             entry.questions, entry.heard_at_s = entry.questions - 1, now_s()
 
     async def follow(self) -> None:
-        """Opens an account of each new version, and keeps the chronicle's copies up to date."""
+        """Opens a spread for each new version, and keeps the chronicle's copies up to date."""
         heads = self._heads
         for version in sorted(heads.committed_at_s):
             if max(self._open, default=heads.first_version) < version <= heads.state.version:
@@ -93,7 +95,8 @@ class Roll:
         await heads.changes.until(lambda: (heads.state, heads.committed_at_s) != known)
 
     def take_goodbye(self, condition: Condition) -> str | None:
-        """Gives the address that it had. If that was a namesake's, the namesake soon says so."""
+        """Gives the address last heard from under that name. If that is another worker's, its next
+        question puts the roll right."""
         for (name, address), entry in reversed(self._entries.items()):
             if name == condition.name:
                 entry.condition, entry.heard_at_s = condition, now_s()
@@ -115,19 +118,21 @@ class Roll:
         spreads, head = self.chronicle.asked_for(request), self._heads.state.version
         return packed(Spreads(spreads, waiting, head, len(connected)))
 
+    # The workers.
+
     def _take(self, address: str, report: Report) -> _Entry:
         now, condition = now_s(), report.condition
         known = self._entries.pop((condition.name, address), None)
         self._make_room()
         entry = known or _Entry(report, now, condition, address, heard_at_s=now)
         self._entries[condition.name, address] = entry
-        before = max(report.told_version, known.condition.version if known else 0)
+        counted_version = max(report.told_version, known.condition.version if known else 0)
         is_new = known is None or entry.condition.version != condition.version
         entry.condition = condition
         entry.connected_at_s = now - condition.connected_s - 1  # It has rounded down.
         if is_new:
             entry.report, entry.reported_at_s = report, now
-            self._note_served(entry, before)
+            self._note_served(entry, counted_version)
         return entry
 
     def _make_room(self) -> None:
@@ -137,11 +142,23 @@ class Roll:
                 return
             del self._entries[key]
 
-    def _note_served(self, entry: _Entry, before: int) -> None:
+    def _row(self, entry: _Entry) -> Row:
+        version, took_s, slowest = entry.report.condition.version, None, None
+        if entry.report.ago_s and self._was_connected(entry, version):
+            stages_s = charged(entry.ended_s(self._heads.committed_at_s[version]))
+            took_s = round(sum(stages_s.values()), 2)
+            stage = max(stages_s, key=stages_s.__getitem__)
+            slowest = describe(stage, entry.report.feeder)[:MAX_TEXT]
+        return Row(entry.condition, entry.address, int(entry.silent_s), took_s, slowest)
+
+    # The versions.
+
+    def _note_served(self, entry: _Entry, counted_version: int) -> None:
         """A version that was skipped is served by the next."""
-        ended_at_s, served = entry.ended_s(0.0), entry.condition.version
+        ended_at_s, served = entry.ended_s(), entry.condition.version
         for version, spread in self._open.items():
-            if before < version <= served and ended_at_s and self._was_connected(entry, version):
+            is_new = counted_version < version <= served
+            if is_new and ended_at_s and self._was_connected(entry, version):
                 spread.workers += 1
                 if max(ended_at_s.values()) > spread.served_s:
                     spread.last_worker, spread.feeder = entry.condition.name, entry.report.feeder
@@ -167,12 +184,3 @@ class Roll:
             for times in (spread.relay_s, spread.worker_s)
         )
         self.chronicle.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
-
-    def _row(self, entry: _Entry) -> Row:
-        version, took_s, slowest = entry.report.condition.version, None, None
-        if entry.report.ago_s and self._was_connected(entry, version):
-            stages_s = charged(entry.ended_s(self._heads.committed_at_s[version]))
-            took_s = round(sum(stages_s.values()), 2)
-            stage = max(stages_s, key=stages_s.__getitem__)
-            slowest = describe(stage, entry.report.feeder)[:MAX_TEXT]
-        return Row(entry.condition, entry.address, int(entry.silent_s), took_s, slowest)

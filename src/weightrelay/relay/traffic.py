@@ -2,7 +2,7 @@
 
 import math
 
-from weightrelay.codec.piece import Item, PieceName, attempt_of
+from weightrelay.codec.piece import Item, attempt_of, is_folded
 from weightrelay.io.recent import Recent
 from weightrelay.io.tasks import now_s
 
@@ -19,7 +19,7 @@ class Traffic:
     def add(self, item: Item, size_bytes: int) -> None:
         second, version = int(now_s()), attempt_of(item).version
         self._bytes_by_second[second] = self._bytes_by_second.get(second, 0) + size_bytes
-        if not (isinstance(item, PieceName) and item.folded):
+        if not is_folded(item):
             self._by_version[version] = self.crossed(version)[0] + size_bytes, now_s()
 
     def crossed(self, version: int) -> tuple[int, float]:

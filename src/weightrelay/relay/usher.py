@@ -17,7 +17,7 @@ from weightrelay.protocol.fanout import (
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import LogState
 
-_IDLE_S = 1.0
+_IDLE_S = 1.0  # with nothing sent, before a keyframe's piece is lent beyond the ration
 
 
 class Usher:
@@ -46,8 +46,11 @@ class Usher:
         self._busy_at_s = now_s()
 
     def lend(self, item: Item, state: LogState) -> bool:
-        """A worker whose feeders have failed may take a stripe from the relay. A slow fleet looks
-        the same, and leaves the relay idle, so only a keyframe is lent beyond the ration."""
+        """Whether a worker whose feeders have failed may take a stripe from the relay.
+
+        Being idle is no reason to lend a delta beyond the ration: a fleet that is merely slow also
+        asks for help, and also leaves the relay idle.
+        """
         version = max(attempt_of(item).version, state.version)  # Old ones share the head's ration.
         has_room = self._seating.rows_fed + (self._loans[version] + 1) / STRIPES <= RELAY_COPIES
         if not (has_room or (is_of_keyframe(item, state) and now_s() - self._busy_at_s >= _IDLE_S)):
