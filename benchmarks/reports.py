@@ -22,9 +22,9 @@ from pathlib import Path
 
 from weightrelay import Publisher
 from weightrelay.config import RegionNode
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.tasks import first_of, together
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.process.tasks import first_of, together
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.local.synth import Synth

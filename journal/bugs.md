@@ -261,7 +261,7 @@ Still open, all by reading:
 ## By a third reader
 
 - **Anyone who could answer a connection could crash the caller** (by reading, then a script of five lines).
-  After an orderly end and then a reset, `ssl` wraps a socket and gives it no session, and `io/records.py`
+  After an orderly end and then a reset, `ssl` wraps a socket and gives it no session, and `io/net/openssl.py`
   took `None` for one: a segmentation fault in a worker, relay or trainer, before any certificate was shown.
   It is now a lost connection (`tests/io/test_pipeline.py`).
 - **A piece crossed a link twice with no fault** (`make test-checker`, on crowded cores: 3.85 MB for 3.39).

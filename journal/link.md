@@ -34,13 +34,13 @@ possible 9.56 (`python -m benchmarks.shaping --mbit 10000 --streams 9 --seconds 
 
 libcurl is the cheapest for large pieces and can use several cores, but it has dropped pipelining,
 and reqwest has none. Both would need a connection for each piece on its way. So crossings use a small
-client of our own (`io/pipeline.py`), which sends requests back to back and decrypts into the piece's
+client of our own (`io/net/pipeline.py`), which sends requests back to back and decrypts into the piece's
 buffer. This kernel has no kTLS. Helper processes were not tried.
 
 - **A wrong guess:** that TLS was most of the cost. Under aiohttp, aiofastnet gains little. What the
   pipelines save is copying, and growing a buffer.
 - aiofastnet 1.2 crashes on an SNI callback, strands what it has received when reading is paused, and
-  logs a hang-up during the handshake as a bug. `io/transport.py` steps round all three.
+  logs a hang-up during the handshake as a bug. `io/net/transport.py` steps round all three.
 
 ## What a relay takes in
 

@@ -22,12 +22,12 @@ import typer
 from aiohttp import web
 
 from weightrelay.config import Cluster, Security, StoreNode
-from weightrelay.io.authority import Authority
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.pipeline import Pipeline
-from weightrelay.io.remote import send_bytes
-from weightrelay.io.tasks import each
-from weightrelay.io.transport import listening, take_over_connections
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.bodies import send_bytes
+from weightrelay.io.net.pipeline import Pipeline
+from weightrelay.io.net.transport import listening, take_over_connections
+from weightrelay.io.process.tasks import each
 
 ADDRESS, NAME = "127.0.0.1:20987", Role.STORE.host_name
 COUNT_OF_SIZE = {11_000_000: 120, 180_000: 4000}

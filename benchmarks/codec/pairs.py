@@ -12,8 +12,8 @@ import numpy as np
 from benchmarks.alternatives.planes import Words
 from benchmarks.update_statistics import describe_step, load
 from weightrelay.errors import BadConfig
-from weightrelay.io import deltafile
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files import deltafile
+from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES

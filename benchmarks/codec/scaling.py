@@ -20,7 +20,7 @@ from benchmarks.codec.race import WrongBytes
 from benchmarks.codec.results import Scaling
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import MAX_SPAN_BYTES
-from weightrelay.io.rebuild import make_chunks
+from weightrelay.io.pieces.rebuild import make_chunks
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays

@@ -19,7 +19,7 @@ from benchmarks.fanout.jobs import Cost, Costs
 from benchmarks.fanout.real import run_torrent, run_workers
 from benchmarks.fanout.studies import Figures
 from benchmarks.fleet.report import machine
-from weightrelay.io.logs import LEVEL_VARIABLE
+from weightrelay.io.process.logging import LEVEL_VARIABLE
 
 OUTPUT = Path("results/fanout.json")
 STUDIES = {"designs": studies.designs, "shapes": studies.shapes, "growth": studies.growth}

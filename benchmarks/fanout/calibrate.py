@@ -17,9 +17,9 @@ import weightrelay
 from benchmarks.fanout.jobs import Cost, Costs
 from weightrelay.codec import piece
 from weightrelay.config import Settings
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.tasks import each
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.process.tasks import each
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.synth import Synth
 from weightrelay.protocol import messages

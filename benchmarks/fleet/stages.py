@@ -24,8 +24,8 @@ from benchmarks.fleet.weights import SharedWeights, tensors_of
 from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Unavailable
-from weightrelay.io.client import rotated
-from weightrelay.io.rebuild import make_chunks
+from weightrelay.io.net.sources import rotated
+from weightrelay.io.pieces.rebuild import make_chunks
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
 from weightrelay.publisher.base import Base

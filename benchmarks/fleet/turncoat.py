@@ -12,7 +12,7 @@ from unittest.mock import patch
 from aiohttp import web
 
 from weightrelay import cli
-from weightrelay.io.remote import send_bytes
+from weightrelay.io.net.bodies import send_bytes
 
 Conduct = Literal["honest", "withholding", "corrupt"]
 

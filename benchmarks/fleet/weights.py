@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from weightrelay.errors import BadConfig
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.hashing import hash_chunk, hash_weights

@@ -25,7 +25,7 @@ from benchmarks.machines.records import Called, Published, append, digest_of, to
 from weightrelay import Publisher, Ranks, Rows
 from weightrelay.config import load_cluster
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.tasks import core_count
+from weightrelay.io.process.threads import core_count
 from weightrelay.local.synth import Synth
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk, hash_weights

@@ -28,7 +28,7 @@ from benchmarks.machines.records import (
 )
 from weightrelay.config import Cluster, Node, find_node, split_address
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.probe import Probe
 from weightrelay.worker.attachment import Attachment
 

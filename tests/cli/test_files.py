@@ -12,7 +12,7 @@ import pytest
 
 from tests.weights.files import Tensors, frame, read_with_safetensors, write_tensors
 from weightrelay.errors import Corrupt, WrongBase
-from weightrelay.io import deltafile
+from weightrelay.io.files import deltafile
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 

@@ -9,8 +9,8 @@ import pytest
 
 from weightrelay.cli import diff, export, patch, publish, synth
 from weightrelay.config import Settings
-from weightrelay.io import progress
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
+from weightrelay.io.process import progress
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.restore import restore
 

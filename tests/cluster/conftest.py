@@ -3,7 +3,7 @@ from collections.abc import Iterator
 import pytest
 
 from tests.cluster.kit import Train, Trainer
-from weightrelay.io.logs import LEVEL_VARIABLE
+from weightrelay.io.process.logging import LEVEL_VARIABLE
 from weightrelay.local.launcher import LocalCluster
 
 

@@ -8,8 +8,8 @@ from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Settings, load_cluster, split_address
 from weightrelay.errors import Corrupt
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 

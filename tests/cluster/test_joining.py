@@ -17,7 +17,7 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
-from weightrelay.io.keyring import Role
+from weightrelay.io.keys.keyring import Role
 from weightrelay.joining import default_name, find_worker
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe

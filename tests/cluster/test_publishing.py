@@ -26,8 +26,8 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import split_address
 from weightrelay.errors import BadLog, BadWeights, NoSpace
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.witness import Witness
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.log.witness import Witness
 from weightrelay.local.launcher import LocalCluster
 
 STORES = ["store-1", "store-2", "store-3"]

@@ -15,7 +15,7 @@ from tests.cluster.rank import Rank, model
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 

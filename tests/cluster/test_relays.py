@@ -9,10 +9,10 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.codec.piece import decode_piece
 from weightrelay.config import Settings
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.stores import ask_head
-from weightrelay.io.tasks import cancel
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.stores import ask_head
+from weightrelay.io.process.tasks import cancel
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.protocol import messages

@@ -17,8 +17,8 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, Settings
 from weightrelay.errors import Forbidden, Missing, Unavailable
-from weightrelay.io.archive import Archive, DiskArchive, key_of
-from weightrelay.io.bucket import Bucket, BucketArchive, Marks, try_bucket
+from weightrelay.io.pieces.archive import Archive, DiskArchive, key_of
+from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks, try_bucket
 from weightrelay.local import s3
 from weightrelay.local.network import loopback_ip
 from weightrelay.protocol.catchup import Step

@@ -16,8 +16,8 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
 from weightrelay.errors import BadLog
-from weightrelay.io.archive import key_of
-from weightrelay.io.bucket import Bucket, BucketArchive, Marks
+from weightrelay.io.pieces.archive import key_of
+from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
 

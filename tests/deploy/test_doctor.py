@@ -18,9 +18,9 @@ from tests.deploy.programs import program
 from weightrelay.config import Cluster, StoreNode
 from weightrelay.doctor.network import is_sound_etcd
 from weightrelay.errors import Declined
-from weightrelay.io.filler import measure_bits_per_s
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.tasks import together
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.filler import measure_bits_per_s
+from weightrelay.io.process.tasks import together
 from weightrelay.local.network import ShapedProxy
 
 JOINER = ("worker", "--region=eu")

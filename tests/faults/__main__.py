@@ -21,7 +21,7 @@ from tests.faults.history import now
 from tests.faults.kinds import KINDS
 from tests.faults.machines import BUCKET_VARIABLE, GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
 from tests.faults.rig import CROWD_VARIABLE
-from weightrelay.io.logs import LEVEL_VARIABLE
+from weightrelay.io.process.logging import LEVEL_VARIABLE
 from weightrelay.local import s3
 
 _CORES_PER_CLUSTER = 2

@@ -69,15 +69,15 @@ BROKEN = {
         promises.safe,
         "version 3 was not exported",
         [
-            Patch("io/stores.py", "COPIES = 2", "COPIES = 1"),
+            Patch("io/pieces/stores.py", "COPIES = 2", "COPIES = 1"),
             before(
-                "io/stores.py",
+                "io/pieces/stores.py",
                 "        async def write(address: str)",
                 "return await self._client.transfer([*self._machines][0], 'PUT', path_of(item),"
                 " data) and None",
             ),
             before(
-                "io/depot.py",
+                "io/pieces/upstream.py",
                 "        client = self._sources.client",
                 "from weightrelay.errors import Missing; raise Missing('no copy')",
             ),
@@ -87,7 +87,7 @@ BROKEN = {
         stage.store_lost,
         promises.publishable,
         "too few stores",
-        [Patch("io/stores.py", "COPIES = 2", "COPIES = 3")],
+        [Patch("io/pieces/stores.py", "COPIES = 2", "COPIES = 3")],
     ),
     "has no fence": Broken(
         stage.two_trainers,

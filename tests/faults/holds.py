@@ -9,7 +9,7 @@ import signal
 import threading
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.io.stores import Stores
+from weightrelay.io.pieces.stores import Stores
 from weightrelay.protocol.messages import Secure
 
 # Every second piece and the manifest are held back; or all is sent, and only the commit is.

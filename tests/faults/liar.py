@@ -14,8 +14,8 @@ from weightrelay.cli import worker
 from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, Missing
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import item_of
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.pieces.paths import item_of
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.worker.fanout.swarm import Swarm
 

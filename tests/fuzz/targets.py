@@ -27,11 +27,11 @@ from weightrelay.codec.chunk import decode_chunk, encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
-from weightrelay.io import deltafile
-from weightrelay.io.client import Client
-from weightrelay.io.etcd import Log
-from weightrelay.io.tensorfile import TensorFiles
-from weightrelay.io.witness import Witness
+from weightrelay.io.files import deltafile
+from weightrelay.io.files.tensorfile import TensorFiles
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.net.client import Client
 from weightrelay.protocol import catchup, freshness, heads, log, messages, retention
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.drafts import Arrivals, Draft, may_commit

@@ -27,8 +27,8 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
 from weightrelay.errors import PinRevoked, Stale, WeightRelayError
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.fanout import Address

@@ -9,8 +9,8 @@ from aiohttp.test_utils import RawTestServer
 
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
 
 
 def plain_client() -> Client:

@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.config import Cluster, Node, RegionNode, Settings, StoreNode, load_cluster
-from weightrelay.io.membership import follow
+from weightrelay.io.net.membership import follow
 
 STORES = [StoreNode(name=name, address=f"{name}:1") for name in "abc"]
 RELAYS = [RegionNode(name=f"r{n}", address=f"r{n}:1", region="eu") for n in (1, 2)]
@@ -22,8 +22,8 @@ def first_taken(folder: Path, node: Node | None, looks: Iterable[str]) -> Cluste
     (path := folder / "cluster.toml").write_text(OLD.to_toml())
     texts = iter(looks)
     with pytest.MonkeyPatch.context() as patch:
-        patch.setattr("weightrelay.io.membership._LOOK_EVERY_S", 0)
-        patch.setattr("weightrelay.io.membership.read_config", lambda _: next(texts))
+        patch.setattr("weightrelay.io.net.membership._LOOK_EVERY_S", 0)
+        patch.setattr("weightrelay.io.net.membership.read_config", lambda _: next(texts))
         return asyncio.run(_first(load_cluster(path), node))
 
 

@@ -17,14 +17,13 @@ import pytest
 from aiohttp import web
 
 from weightrelay.config import Cluster, Security, split_address
-from weightrelay.io import records
-from weightrelay.io.authority import Authority
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.pipeline import Pipeline
-from weightrelay.io.remote import send_bytes
-from weightrelay.io.server import read_body
-from weightrelay.io.stream import Stream
-from weightrelay.io.transport import listening
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net import openssl
+from weightrelay.io.net.bodies import read_body, send_bytes
+from weightrelay.io.net.pipeline import Pipeline
+from weightrelay.io.net.stream import Stream
+from weightrelay.io.net.transport import listening
 
 BODY = random.Random(1).randbytes(20_000_000)  # more than the kernel's buffers hold
 
@@ -32,7 +31,7 @@ BODY = random.Random(1).randbytes(20_000_000)  # more than the kernel's buffers 
 @pytest.fixture(autouse=True, params=["in bulk", "a record at a time"])
 def way(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
     if request.param != "in bulk":
-        monkeypatch.setattr(records, "_OPENSSL", None)
+        monkeypatch.setattr(openssl, "_OPENSSL", None)
 
 
 class Store:

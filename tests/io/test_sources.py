@@ -5,7 +5,8 @@ from typing import cast
 import pytest
 
 from weightrelay.errors import Unavailable
-from weightrelay.io.client import Client, Sources
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
 
 
 def sources(*addresses: str) -> Sources:

@@ -11,7 +11,7 @@ from dataclasses import dataclass
 
 import pytest
 
-from weightrelay.io.transport import make_control_socket, make_socket
+from weightrelay.io.net.transport import make_control_socket, make_socket
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces
 from weightrelay.local.network import Host, Placement
 

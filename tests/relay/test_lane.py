@@ -16,11 +16,12 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, PieceName
 from weightrelay.config import Cluster, Security, StoreNode
 from weightrelay.errors import Missing, Unavailable
-from weightrelay.io.authority import Authority
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import send_bytes
-from weightrelay.io.transport import listening
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.bodies import send_bytes
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.net.transport import listening
 from weightrelay.protocol.window import RateLimit
 from weightrelay.relay.lane import Lane
 

@@ -6,7 +6,9 @@ from typing import Any, cast
 import pytest
 
 from weightrelay.errors import Corrupt
-from weightrelay.io.tasks import Changes, first_of, now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.tasks import first_of
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Spread
 from weightrelay.relay.roll import Roll

@@ -13,9 +13,9 @@ from aiohttp import web
 
 from weightrelay.config import split_address
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.stores import ask_head
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.stores import ask_head
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import Batch, HeadQuery

@@ -15,9 +15,9 @@ from weightrelay import Publisher
 from weightrelay.codec.piece import Attempt, decode_piece, encode_piece
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, split_address
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.authority import Authority
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.protocol import messages

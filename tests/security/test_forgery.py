@@ -21,8 +21,9 @@ from weightrelay.codec.chunk import Coding, encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.remote import open_manifest, path_of
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.pieces.checks import open_manifest
+from weightrelay.io.pieces.paths import path_of
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head

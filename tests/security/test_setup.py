@@ -12,8 +12,8 @@ from msgspec.structs import replace
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, Security, Settings, StoreNode, load_cluster
-from weightrelay.io.authority import Authority
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.network import loopback_ip
 from weightrelay.local.probe import Probe
 

@@ -14,7 +14,7 @@ from tests.simulation.schedule import Schedule, Undo
 from tests.simulation.wire import Reply, Request, Server
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.io.remote import path_of
+from weightrelay.io.pieces.paths import path_of
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.fanout import STRIPES, Guide

@@ -36,10 +36,11 @@ from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
-from weightrelay.io.archive import DiskArchive, write_file
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring
-from weightrelay.io.witness import Witness
+from weightrelay.io.files.writing import write_file
+from weightrelay.io.keys.keyring import Keyring
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.archive import DiskArchive
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import DRIFT_MARGIN
@@ -109,25 +110,25 @@ class RealFleet(Fleet):
 
         clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: self.world.clock_s())
         return {
-            "weightrelay.io.tasks.time": clock,
+            "weightrelay.io.process.clock.time": clock,
             f"{secrets.__name__}.token_bytes": self.rng.randbytes,
             f"{secrets.__name__}.randbits": self.rng.getrandbits,
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
                 self._wire, self, connector
             ),
-            "weightrelay.io.client._Connector": lambda socket_factory, **_: socket_factory,
+            "weightrelay.io.net.client._Connector": lambda socket_factory, **_: socket_factory,
             f"{web.__name__}.StreamResponse": Reply,
-            "weightrelay.io.client.Pipeline": lambda *args: Pipeline(self._wire, *args),
+            "weightrelay.io.net.client.Pipeline": lambda *args: Pipeline(self._wire, *args),
             "os.fsync": self._disks.fsync,
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
-            "weightrelay.io.archive.DiskArchive.remove": watched_remove,
-            "weightrelay.io.archive.write_file": write_unless_full,
+            "weightrelay.io.pieces.archive.DiskArchive.remove": watched_remove,
+            "weightrelay.io.pieces.archive.write_file": write_unless_full,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
-            "weightrelay.io.depot.FOLD_THREADS": 2,
+            "weightrelay.io.pieces.depot.FOLD_THREADS": 2,
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.building.builder._THREADS": 1,
             "weightrelay.worker.building.builder._WIDTH": 8,

@@ -13,7 +13,7 @@ from tests.simulation.roles import RealFleet
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.world import Trouble, World
-from weightrelay.io.stores import Stores, ask_head
+from weightrelay.io.pieces.stores import Stores, ask_head
 from weightrelay.publisher.session import Session
 
 T = TypeVar("T")

@@ -14,8 +14,8 @@ from aiohttp import web
 
 from tests.simulation.fleet import MEMBERS, Fleet
 from tests.simulation.loop import Loop, settle
-from weightrelay.io.pipeline import Pace
-from weightrelay.io.server import Service, _errors_as_statuses
+from weightrelay.io.net.pipeline import Pace
+from weightrelay.io.net.server import Service, _errors_as_statuses
 
 _RESEND_S = 0.7
 

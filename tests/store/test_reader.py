@@ -6,7 +6,7 @@ from types import SimpleNamespace
 from typing import Any
 
 from weightrelay.config import Settings
-from weightrelay.io.witness import Witness
+from weightrelay.io.log.witness import Witness
 from weightrelay.protocol.log import LogState
 from weightrelay.store.reader import Reader
 

@@ -10,7 +10,8 @@ import pytest
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Declined, Missing
-from weightrelay.io.tasks import first_of, forever
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import first_of
 from weightrelay.worker.fanout.stripe import Stripe
 from weightrelay.worker.fanout.want import Want
 
@@ -27,7 +28,7 @@ def virtual_time(monkeypatch: pytest.MonkeyPatch) -> None:
 
     monkeypatch.setattr(asyncio, "sleep", tick)
     time = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: clock.now_s)
-    monkeypatch.setattr("weightrelay.io.tasks.time", time)
+    monkeypatch.setattr("weightrelay.io.process.clock.time", time)
 
 
 def test_it_insists_before_it_gives_up_and_does_not_wait_again_for_the_next_piece() -> None:

@@ -4,7 +4,7 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.bar import showing_progress
-from weightrelay.io import deltafile
+from weightrelay.io.files import deltafile
 
 
 def run(

@@ -8,7 +8,7 @@ import typer
 from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
 from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
-from weightrelay.io.keyring import Role
+from weightrelay.io.keys.keyring import Role
 from weightrelay.joining import default_name, find_worker
 from weightrelay.local.units import parse_size
 

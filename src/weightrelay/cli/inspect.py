@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from weightrelay.io.deltafile import DeltaFile
+from weightrelay.io.files.deltafile import DeltaFile
 
 
 def run(

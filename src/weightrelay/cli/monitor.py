@@ -6,7 +6,7 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.io.server import run_node
+from weightrelay.io.node.running import run_node
 from weightrelay.monitor.node import run_monitor
 from weightrelay.protocol.fanout import Address
 

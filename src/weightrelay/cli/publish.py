@@ -5,7 +5,7 @@ import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
 from weightrelay.publisher.files import read_files
 

@@ -7,8 +7,8 @@ import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.errors import BadConfig
-from weightrelay.io import progress
-from weightrelay.io.tensorfile import output_file, write_at
+from weightrelay.io.files.writing import output_file, write_at
+from weightrelay.io.process import progress
 from weightrelay.local.synth import Synth
 from weightrelay.local.units import parse_size
 from weightrelay.weights.header import encode_header

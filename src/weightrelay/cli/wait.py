@@ -7,8 +7,8 @@ from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
-from weightrelay.io import progress
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process import progress
+from weightrelay.io.process.clock import now_s
 from weightrelay.monitor.settling import unaware, unsettled
 from weightrelay.monitor.survey import surveying
 

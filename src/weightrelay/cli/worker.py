@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.io.server import run_node
+from weightrelay.io.node.running import run_node
 from weightrelay.joining import find_worker
 from weightrelay.worker.node import run_worker
 

@@ -12,15 +12,17 @@ from rich.filesize import decimal
 from weightrelay.config import Cluster, Node, RegionNode, split_address
 from weightrelay.doctor.findings import Finding
 from weightrelay.errors import BadConfig, Declined, WeightRelayError
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.filler import measure_bits_per_s
-from weightrelay.io.keyring import Role
-from weightrelay.io.rebuild import named_manifest
-from weightrelay.io.remote import Remote
-from weightrelay.io.server import check_may_listen
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import in_thread, now_s
-from weightrelay.io.transport import bind
+from weightrelay.io.keys.keyring import Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.filler import measure_bits_per_s
+from weightrelay.io.net.server import check_may_listen
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.net.transport import bind
+from weightrelay.io.pieces.chain import named_manifest
+from weightrelay.io.pieces.remote import Remote
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState, check_follows
@@ -92,7 +94,7 @@ def is_sound_etcd(version: str) -> bool:
 
 
 async def check_bucket(cluster: Cluster) -> Finding:
-    from weightrelay.io.bucket import try_bucket  # Only with a bucket is its library loaded.
+    from weightrelay.io.pieces.bucket import try_bucket
 
     try:
         await in_thread(None, try_bucket, cluster)

@@ -11,7 +11,7 @@ import torch
 from transformers import PreTrainedModel, TrainerCallback
 
 from weightrelay.errors import BadConfig, Unavailable, Uncertain
-from weightrelay.io.tasks import logger
+from weightrelay.io.process.logging import logger
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.group import ALONE

@@ -25,8 +25,9 @@ from weightrelay.integrations.streams import (
     read_chunks,
     streamed,
 )
-from weightrelay.io.tasks import cancel, in_thread
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.threads import in_thread
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 

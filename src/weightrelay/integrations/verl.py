@@ -16,7 +16,7 @@ import torch
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
 
 from weightrelay.errors import PinRevoked, Stale, Unavailable
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
 from weightrelay.publisher import Publisher, Ranks, Rows
 from weightrelay.worker.attachment import Attachment, Weights, attach
 

@@ -25,8 +25,8 @@ from weightrelay.config import (
     parse_cluster,
 )
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.io.authority import Authority
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local import etcd, s3
 from weightrelay.local.network import Loopback, Network
 from weightrelay.local.probe import Probe

@@ -25,7 +25,7 @@ from itertools import cycle
 from typing import IO
 
 from weightrelay.errors import BadConfig
-from weightrelay.io.transport import CONTROL_TOS
+from weightrelay.io.net.transport import CONTROL_TOS
 from weightrelay.local import delay_line
 from weightrelay.local.netns import Namespace
 from weightrelay.local.network import ROUND_TRIPS_S, Host, LinkBytes, Placement, Role

@@ -21,7 +21,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from weightrelay.errors import BadConfig
-from weightrelay.io import progress
+from weightrelay.io.process import progress
 from weightrelay.local.synth_model import Floats, Profile, Scale, draw_profile, model_layout
 
 T = TypeVar("T")

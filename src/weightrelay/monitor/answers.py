@@ -5,8 +5,9 @@ from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, NamedTuple, TypeVar
 
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.recent import Recent
-from weightrelay.io.tasks import SingleFlight, now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
+from weightrelay.io.process.tasks import SingleFlight
 from weightrelay.protocol.fanout import MAX_SEATS
 
 T = TypeVar("T")

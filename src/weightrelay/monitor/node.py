@@ -13,11 +13,15 @@ from prometheus_client import Metric
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Unavailable
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.metrics import REGISTRIES
-from weightrelay.io.server import WATCHERS, Routes, serving
-from weightrelay.io.tasks import Changes, forever, now_s, together
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.access import WATCHERS, Routes
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.server import serving
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.metrics import REGISTRIES
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import together
+from weightrelay.io.process.waiting import Changes
 from weightrelay.monitor import metrics, page
 from weightrelay.monitor.fleet import Survey
 from weightrelay.monitor.history import Story

@@ -17,11 +17,11 @@ from msgspec.structs import asdict, replace
 from weightrelay.codec import packing
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
-from weightrelay.io.chronicle import SURVEYORS
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import each, together
+from weightrelay.io.keys.keyring import Keyring
+from weightrelay.io.net.client import Client
+from weightrelay.io.node.chronicle import SURVEYORS
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process.tasks import each, together
 from weightrelay.monitor import fleet
 from weightrelay.monitor.answers import Answers
 from weightrelay.monitor.fleet import HeadReport, NodeReport, RegionReport, Survey, WorkerReport

@@ -13,7 +13,7 @@ import numpy.typing as npt
 
 from weightrelay.codec.chunk import Capture, capture_chunks, checksum
 from weightrelay.errors import Unavailable
-from weightrelay.io.rebuild import Slot
+from weightrelay.io.pieces.rebuild import Slot
 from weightrelay.publisher.tensors import Readable
 from weightrelay.weights.layout import Chunk, ChunkKey
 

@@ -14,10 +14,12 @@ from typing import Any, NoReturn, Protocol, Self, TypeVar
 
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.tasks import cancel, core_count, logger
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.threads import core_count
 from weightrelay.publisher.files import SmallFiles, WithFiles
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.group import ALONE, LEADER, Group, Ranks

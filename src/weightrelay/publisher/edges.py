@@ -9,7 +9,8 @@ from collections import defaultdict
 from collections.abc import Awaitable, Sequence
 from dataclasses import dataclass, field, replace
 
-from weightrelay.io.tasks import each, in_thread
+from weightrelay.io.process.tasks import each
+from weightrelay.io.process.threads import in_thread
 from weightrelay.publisher.group import Group
 from weightrelay.publisher.ownership import Edge
 from weightrelay.publisher.tensors import Readable

@@ -4,9 +4,9 @@ from typing import NoReturn
 
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, Uncertain
-from weightrelay.io.client import Client
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import first_of
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process.tasks import first_of
 from weightrelay.protocol import messages
 from weightrelay.publisher.group import LEADER, Group
 from weightrelay.publisher.letters import Offer, Order, Ready, Recall, Report, Version

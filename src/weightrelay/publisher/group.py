@@ -24,10 +24,14 @@ from aiohttp import web
 from weightrelay import errors
 from weightrelay.config import Cluster, Node, join_address, split_address
 from weightrelay.errors import BadConfig, Corrupt, Unavailable, Uncertain, WeightRelayError
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Role
-from weightrelay.io.server import Routes, read_body, serving
-from weightrelay.io.tasks import Changes, cancel, retry
+from weightrelay.io.keys.keyring import Role
+from weightrelay.io.net.access import Routes
+from weightrelay.io.net.bodies import read_body
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.server import serving
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
 from weightrelay.protocol.fanout import Address
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES

@@ -8,8 +8,8 @@ from collections.abc import Awaitable, Callable
 
 from prometheus_client import Counter, Gauge, Histogram
 
-from weightrelay.io.metrics import SECONDS
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.metrics import SECONDS
 from weightrelay.publisher.letters import Version
 
 FAILURES = Counter("weightrelay_publish_failures", "Calls that raised.")

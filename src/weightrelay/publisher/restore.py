@@ -8,13 +8,13 @@ from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster
 from weightrelay.errors import Missing, Unavailable, WeightRelayError
-from weightrelay.io import progress
-from weightrelay.io.client import Client
-from weightrelay.io.etcd import Log
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.rebuild import Supply, named_manifest
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import retry
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.chain import Supply, named_manifest
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process import progress
+from weightrelay.io.process.retries import retry
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import Keyframe, begin_restore, best_to_restore, finish_restore

@@ -8,12 +8,15 @@ from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_delta_pieces
 from weightrelay.config import Cluster
-from weightrelay.io import progress
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.rebuild import Rebuilder, Slot, find_kept, find_route
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import each, in_thread, retry
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.chain import find_kept, find_route
+from weightrelay.io.pieces.rebuild import Rebuilder, Slot
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process import progress
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.tasks import each
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.manifest import Manifest, PieceInfo

@@ -15,11 +15,13 @@ from collections.abc import AsyncIterator
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced, Missing, Unavailable, Uncertain, WeightRelayError
-from weightrelay.io import progress
-from weightrelay.io.client import Client
-from weightrelay.io.etcd import Log
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import logger, now_s, retry
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process import progress
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.retries import retry
 from weightrelay.protocol import log as changes
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.freshness import earliest_commit_s

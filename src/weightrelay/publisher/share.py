@@ -7,10 +7,14 @@ from concurrent.futures import ThreadPoolExecutor
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
-from weightrelay.io import progress
-from weightrelay.io.rebuild import Rebuilder, find_route, named_manifest
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import each, in_thread, logger, retry, together
+from weightrelay.io.pieces.chain import find_route, named_manifest
+from weightrelay.io.pieces.rebuild import Rebuilder
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process import progress
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.tasks import each, together
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo

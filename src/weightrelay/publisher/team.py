@@ -5,7 +5,7 @@ from typing import NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain
-from weightrelay.io.tasks import first_of, together
+from weightrelay.io.process.tasks import first_of, together
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Entry, PieceInfo
 from weightrelay.publisher.group import Group

@@ -18,7 +18,7 @@ from itertools import islice
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.errors import Missing
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import FLOWING_S, Arrivals, Draft, may_commit
 from weightrelay.relay.heads import Heads

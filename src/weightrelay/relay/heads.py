@@ -10,10 +10,13 @@ from collections import deque
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.recent import Recent
-from weightrelay.io.stores import ask_head
-from weightrelay.io.tasks import Changes, first_of, now_s
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.pieces.stores import ask_head
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
+from weightrelay.io.process.tasks import first_of
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.heads import (

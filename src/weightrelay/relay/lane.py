@@ -11,10 +11,12 @@ from itertools import cycle, islice
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item
 from weightrelay.errors import Corrupt, Missing, WeightRelayError
-from weightrelay.io.client import Sources, summarize
-from weightrelay.io.pipeline import Pipeline
-from weightrelay.io.remote import limit_of, path_of
-from weightrelay.io.tasks import Changes, in_thread, now_s
+from weightrelay.io.net.pipeline import Pipeline
+from weightrelay.io.net.sources import Sources, summarize
+from weightrelay.io.pieces.paths import limit_of, path_of
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.threads import in_thread
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.window import Meter, RateLimit, Window
 
 # Each holds one piece in memory while it arrives.

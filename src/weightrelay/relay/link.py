@@ -19,9 +19,10 @@ from collections.abc import Awaitable, Callable, Iterator
 
 from weightrelay.codec.piece import Item, is_folded
 from weightrelay.config import Cluster, RegionNode, addresses_of
-from weightrelay.io import metrics
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.tasks import now_s
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
 from weightrelay.protocol.patience import LinkRate, RightOfWay
 from weightrelay.protocol.window import RateLimit
 from weightrelay.relay.lane import Lane, Reservation

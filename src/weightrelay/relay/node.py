@@ -8,16 +8,18 @@ from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, find_node
 from weightrelay.errors import Declined, Missing
-from weightrelay.io import metrics
-from weightrelay.io.archive import DiskArchive
-from weightrelay.io.chronicle import HISTORY_PATH, SURVEYORS
-from weightrelay.io.client import Client
-from weightrelay.io.depot import Depot
-from weightrelay.io.keyring import Role
-from weightrelay.io.remote import OFFER_PATHS, item_of
-from weightrelay.io.server import Routes, run_service
-from weightrelay.io.stopping import Errands
-from weightrelay.io.tasks import forever, together
+from weightrelay.io.keys.keyring import Role
+from weightrelay.io.net.access import Routes
+from weightrelay.io.net.client import Client
+from weightrelay.io.node.chronicle import HISTORY_PATH, SURVEYORS
+from weightrelay.io.node.running import run_service
+from weightrelay.io.node.stopping import Errands
+from weightrelay.io.pieces.archive import DiskArchive
+from weightrelay.io.pieces.depot import Depot
+from weightrelay.io.pieces.paths import OFFER_PATHS, item_of
+from weightrelay.io.process import metrics
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import together
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition

@@ -12,11 +12,15 @@ from collections.abc import Awaitable, Callable
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Missing, Unavailable
-from weightrelay.io import metrics
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.depot import Depot, Peers
-from weightrelay.io.rebuild import manifests_after, named_manifest
-from weightrelay.io.tasks import each, forever, in_thread, together
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.pieces.chain import manifests_after, named_manifest
+from weightrelay.io.pieces.depot import Depot
+from weightrelay.io.pieces.upstream import Peers
+from weightrelay.io.process import metrics
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import each, together
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.retention import is_sent

@@ -10,9 +10,9 @@ from pathlib import Path
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.io.chronicle import Chronicle, packed
-from weightrelay.io.recent import Recent
-from weightrelay.io.tasks import now_s
+from weightrelay.io.node.chronicle import Chronicle, packed
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
 from weightrelay.protocol.fanout import MAX_SEATS
 from weightrelay.protocol.reports import (
     MAX_TEXT,

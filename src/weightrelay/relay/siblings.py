@@ -9,9 +9,12 @@ from collections.abc import Awaitable, Callable
 from weightrelay.codec.piece import Attempt, Item, is_folded
 from weightrelay.config import RegionNode, addresses_of
 from weightrelay.errors import Missing, Unavailable, WeightRelayError
-from weightrelay.io.client import Client, rotated
-from weightrelay.io.remote import get_item
-from weightrelay.io.tasks import Budget, cancel, logger
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import rotated
+from weightrelay.io.pieces.remote import get_item
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.waiting import Budget
 from weightrelay.protocol.patience import Debt, LinkRate
 
 # Time is counted in ticks and not by the clock, so that a pause of this relay is nobody's debt.

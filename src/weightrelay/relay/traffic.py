@@ -3,8 +3,8 @@
 import math
 
 from weightrelay.codec.piece import Item, attempt_of, is_folded
-from weightrelay.io.recent import Recent
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
 
 _WINDOW_S = 180  # two steps
 _VERSIONS = 32

@@ -5,7 +5,7 @@ from collections import Counter
 
 from weightrelay.codec.piece import Item, attempt_of
 from weightrelay.config import Settings
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
 from weightrelay.protocol.fanout import (
     RELAY_COPIES,
     STRIPES,

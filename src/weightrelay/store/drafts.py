@@ -5,9 +5,10 @@ import math
 from aiohttp import web
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
-from weightrelay.io.recent import Recent
-from weightrelay.io.tasks import Changes, now_s
-from weightrelay.io.witness import Witness
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import FLOWING_S, Arrivals, Draft, may_commit
 

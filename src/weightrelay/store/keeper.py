@@ -7,14 +7,16 @@ from collections.abc import Awaitable, Callable
 from weightrelay.codec.piece import Attempt, attempt_of
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing
-from weightrelay.io.archive import Archive
-from weightrelay.io.client import Client
-from weightrelay.io.depot import FOLD_THREADS, Depot
-from weightrelay.io.etcd import Log
-from weightrelay.io.rebuild import find_route, named_manifest
-from weightrelay.io.remote import open_manifest
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import SingleFlight, each, in_thread, logger
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.archive import Archive
+from weightrelay.io.pieces.chain import find_route, named_manifest
+from weightrelay.io.pieces.checks import open_manifest
+from weightrelay.io.pieces.depot import FOLD_THREADS, Depot
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import SingleFlight, each
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import Keyframe, LogState, begin_fold, record_keyframe
 from weightrelay.protocol.messages import Inventory, Progress, Secure

@@ -13,20 +13,28 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import Corrupt, NoSpace
-from weightrelay.io import metrics
-from weightrelay.io.archive import DiskArchive
-from weightrelay.io.chronicle import HISTORY_PATH, SURVEYORS, Chronicle, packed
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.depot import Depot, Peers
-from weightrelay.io.etcd import Log
-from weightrelay.io.keyring import Role
-from weightrelay.io.remote import item_of, open_manifest, open_signed_piece
-from weightrelay.io.server import Routes, read_body, run_service
-from weightrelay.io.stopping import Errands
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import Budget, forever, in_thread, together
-from weightrelay.io.tethers import Tethers
-from weightrelay.io.witness import Witness
+from weightrelay.io.keys.keyring import Role
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.log.tethers import Tethers
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.net.access import Routes
+from weightrelay.io.net.bodies import read_body
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.node.chronicle import HISTORY_PATH, SURVEYORS, Chronicle, packed
+from weightrelay.io.node.running import run_service
+from weightrelay.io.node.stopping import Errands
+from weightrelay.io.pieces.archive import DiskArchive
+from weightrelay.io.pieces.checks import open_manifest, open_signed_piece
+from weightrelay.io.pieces.depot import Depot
+from weightrelay.io.pieces.paths import item_of
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.pieces.upstream import Peers
+from weightrelay.io.process import metrics
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import together
+from weightrelay.io.process.threads import in_thread
+from weightrelay.io.process.waiting import Budget
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.heads import (

@@ -3,7 +3,7 @@
 A store that reads without a break sees every fence and all but one commit, so it would notice a log
 that went back. After a break it might not. It then catches up before it answers alone: a second
 store must accept the same state, and one of any two has seen every published version. Failing that,
-etcd's members must show that they have run throughout (`io/tethers.py`).
+etcd's members must show that they have run throughout (`io/log/tethers.py`).
 """
 
 import asyncio
@@ -11,12 +11,13 @@ import math
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.etcd import Log
-from weightrelay.io.recent import Recent
-from weightrelay.io.stores import Stores
-from weightrelay.io.tasks import SingleFlight, first_of, now_s
-from weightrelay.io.tethers import Tethers
-from weightrelay.io.witness import Witness
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.log.tethers import Tethers
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
+from weightrelay.io.process.tasks import SingleFlight, first_of
 from weightrelay.protocol.freshness import Vigil, read_period_s
 from weightrelay.protocol.log import LogState
 

@@ -16,13 +16,18 @@ from aiohttp import web
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Attempt, Item, attempt_of
 from weightrelay.config import Cluster, addresses_of
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable, WeightRelayError
-from weightrelay.io.archive import Archive
-from weightrelay.io.bucket import Bucket, BucketArchive, Marks
-from weightrelay.io.client import Client, rotated
-from weightrelay.io.depot import Depot, Upstream, scrub
-from weightrelay.io.remote import ITEM_PATHS, item_of, path_of
-from weightrelay.io.tasks import Changes, SingleFlight, each, in_thread, now_s
-from weightrelay.io.witness import Witness
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import rotated
+from weightrelay.io.pieces.archive import Archive
+from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks
+from weightrelay.io.pieces.depot import Depot, scrub
+from weightrelay.io.pieces.paths import ITEM_PATHS, item_of, path_of
+from weightrelay.io.pieces.upstream import Upstream
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.tasks import SingleFlight, each
+from weightrelay.io.process.threads import in_thread
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.retention import is_garbage

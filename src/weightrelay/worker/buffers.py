@@ -16,8 +16,10 @@ from pathlib import Path
 
 from weightrelay.config import Settings
 from weightrelay.errors import NoSpace
-from weightrelay.io import metrics
-from weightrelay.io.tasks import Changes, in_thread, now_s
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.threads import in_thread
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout

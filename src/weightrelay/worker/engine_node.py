@@ -3,10 +3,11 @@
 from typing import Any
 
 from weightrelay.config import Cluster, RegionNode
-from weightrelay.io import metrics
-from weightrelay.io.client import Client
-from weightrelay.io.server import API_KEY, Routes
-from weightrelay.io.tasks import now_s, together
+from weightrelay.io.net.access import API_KEY, Routes
+from weightrelay.io.net.client import Client
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.tasks import together
 from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.gateway import Gateway

@@ -8,9 +8,11 @@ from typing import NamedTuple
 
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.client import Sources
-from weightrelay.io.tasks import Changes, first_of, now_s, together
-from weightrelay.io.witness import Witness
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.tasks import first_of, together
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft, may_commit
 from weightrelay.protocol.fanout import Guide, is_current

@@ -17,13 +17,18 @@ from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import BadConfig, Stale
-from weightrelay.io import metrics
-from weightrelay.io.client import Client, Sources
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.server import API_KEY, Routes, own_folder, serving
-from weightrelay.io.stopping import Errands, run_and_drain
-from weightrelay.io.tasks import first_of, forever, now_s, together
-from weightrelay.io.witness import Witness
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.net.access import API_KEY, Routes
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.server import serving
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.node.running import own_folder
+from weightrelay.io.node.stopping import Errands, run_and_drain
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import first_of, together
 from weightrelay.protocol.reports import Condition
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder

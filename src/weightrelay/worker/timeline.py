@@ -4,8 +4,8 @@ import contextlib
 from collections.abc import Iterator
 
 from weightrelay.errors import Declined, Unavailable
-from weightrelay.io.recent import Recent
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
 from weightrelay.protocol.reports import Condition, Report
 
 _VERSIONS = 8

@@ -16,10 +16,14 @@ from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, Item, Piece, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, Corrupt, NoSpace, WeightRelayError, WrongBase
-from weightrelay.io import metrics
-from weightrelay.io.rebuild import Rebuilder, Slot, find_route, make_chunks, named_manifest
-from weightrelay.io.tasks import core_count, each, first_of, in_thread, logger, now_s, together
-from weightrelay.io.witness import Witness
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.pieces.chain import find_route, named_manifest
+from weightrelay.io.pieces.rebuild import Rebuilder, Slot, make_chunks
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import each, first_of, together
+from weightrelay.io.process.threads import core_count, in_thread
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.log import LogState

@@ -11,8 +11,10 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.rebuild import Supply, find_route, named_manifest
-from weightrelay.io.tasks import each, first_of, logger, now_s, together
+from weightrelay.io.pieces.chain import Supply, find_route, named_manifest
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import each, first_of, together
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffer, Buffers

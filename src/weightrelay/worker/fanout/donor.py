@@ -5,7 +5,8 @@ from collections.abc import Callable
 
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import PieceName, encode_piece
-from weightrelay.io.tasks import background_pool, core_count, in_thread, now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.threads import background_pool, core_count, in_thread
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffers
 

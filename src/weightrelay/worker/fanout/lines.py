@@ -12,10 +12,10 @@ from dataclasses import dataclass
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.client import Client
-from weightrelay.io.pipeline import Pipeline
-from weightrelay.io.remote import limit_of, offer_path, path_of
-from weightrelay.io.tasks import now_s
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.pipeline import Pipeline
+from weightrelay.io.pieces.paths import limit_of, offer_path, path_of
+from weightrelay.io.process.clock import now_s
 from weightrelay.protocol.fanout import OFFER_TIMEOUT_S, Guide
 
 _TIMEOUT_S, _GREETING_TIMEOUT_S = 300.0, 5.0

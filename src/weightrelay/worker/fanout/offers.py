@@ -5,9 +5,9 @@ from typing import NamedTuple
 
 from weightrelay.codec.piece import Item
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.client import Client
-from weightrelay.io.remote import offer_path
-from weightrelay.io.tasks import cancel
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.paths import offer_path
+from weightrelay.io.process.tasks import cancel
 from weightrelay.protocol.fanout import OFFER_TIMEOUT_S
 
 

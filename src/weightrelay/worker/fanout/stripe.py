@@ -17,8 +17,10 @@ from typing import Generic, NamedTuple, TypeVar
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.errors import Declined, Missing, WeightRelayError
-from weightrelay.io.client import Sources, summarize
-from weightrelay.io.tasks import Changes, cancel, mark_seen, now_s
+from weightrelay.io.net.sources import Sources, summarize
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.tasks import cancel, mark_seen
+from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import fanout
 from weightrelay.worker.fanout.offers import poll
 from weightrelay.worker.fanout.want import Want

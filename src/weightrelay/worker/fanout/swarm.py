@@ -13,19 +13,15 @@ from aiohttp import web
 
 from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of, decode_piece
 from weightrelay.errors import Corrupt, Missing, Unavailable
-from weightrelay.io.client import Sources
-from weightrelay.io.remote import (
-    ITEM_PATHS,
-    OFFER_PATHS,
-    Remote,
-    check_piece,
-    item_of,
-    open_manifest,
-    open_signed_piece,
-    prove_piece,
-    send_bytes,
-)
-from weightrelay.io.tasks import SingleFlight, forever, in_thread, now_s, together
+from weightrelay.io.net.bodies import send_bytes
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.pieces.checks import check_piece, open_manifest, open_signed_piece, prove_piece
+from weightrelay.io.pieces.paths import ITEM_PATHS, OFFER_PATHS, item_of
+from weightrelay.io.pieces.remote import Remote
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import SingleFlight, together
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.fanout import RESTED_S, STRIPES, is_of_keyframe, stripe_of
 from weightrelay.protocol.manifest import Manifest

@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 
 from weightrelay.codec.piece import Item
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process.clock import now_s
 
 T = TypeVar("T")
 

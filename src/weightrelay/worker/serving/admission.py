@@ -4,8 +4,8 @@ import contextlib
 from collections.abc import Iterator
 
 from weightrelay.errors import Stale
-from weightrelay.io import metrics
-from weightrelay.io.tasks import now_s
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
 from weightrelay.protocol.freshness import Verdict, judge
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.building.builder import Builder

@@ -13,8 +13,10 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
-from weightrelay.io import metrics
-from weightrelay.io.tasks import first_of, logger, now_s
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import first_of
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.heads import Heads

@@ -1,0 +1,1 @@
+"""Safetensors and delta files, and writing that survives a crash."""

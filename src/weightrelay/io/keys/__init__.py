@@ -1,0 +1,1 @@
+"""A cluster's certificates and signing keys. See docs/security.md."""

@@ -1,0 +1,102 @@
+"""Remembers how far the log has been seen to go, across restarts, to refuse one that goes back."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+from weightrelay.codec import envelope
+from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.io.files.writing import sync_folder, write_file
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.retries import Trouble
+from weightrelay.io.process.threads import in_thread
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol import messages
+from weightrelay.protocol.log import LogState, check_follows
+
+_MARK_WAIT_S = 2.0
+
+
+class Witness:
+    def __init__(self, cluster_name: str, folder: Path, *, has_bucket: bool = False) -> None:
+        self._path = folder / "seen"
+        self._trouble = Trouble("save the log's state")
+        self._saving = asyncio.Lock()
+        self.changes = Changes()
+        self.seen = self._load() or LogState(cluster_name)
+        self._saved: LogState | None = self.seen
+        # How far the bucket says that the log went. Without a past of its own, a store must know.
+        self.mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
+        if self.seen.cluster != cluster_name:
+            raise BadConfig(
+                f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
+            )
+
+    def heed(self, mark: LogState) -> None:
+        self.mark = mark
+        self.changes.announce()
+
+    async def until_informed(self) -> None:
+        if self.mark is None and not await self.changes.until(lambda: self.mark, _MARK_WAIT_S):
+            raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
+
+    def expect(self) -> Callable[[LogState], LogState]:
+        """Call it as a read of the log is issued, and pass the answer through what it returns.
+
+        Reads overtake each other, so each must follow only from what had been seen by its start.
+        """
+        before, mark = self.seen, self.mark
+
+        def accept(state: LogState) -> LogState:
+            check_follows(state, before)
+            check_follows(state, mark or before)
+            if state.is_after(self.seen):
+                self.seen = state
+                self.changes.announce()
+            return state
+
+        return accept
+
+    async def save(self) -> None:
+        """A disk that can't be written costs this safeguard, but doesn't stop the node."""
+        async with self._saving:
+            if (state := self.seen) is self._saved:
+                return
+            try:
+                await in_thread(None, self._write, state)
+            except OSError as error:
+                self._trouble.note(error)
+            else:
+                self._trouble.end()
+            self._saved = state
+
+    async def scrub(self) -> None:
+        """While the log stands still, nothing else would replace a file that has rotted."""
+        async with self._saving:
+            if await in_thread(None, self._is_rotten):
+                logger.warning("replacing %s, which is damaged on disk", self._path)
+                self._saved = None
+        await self.save()
+
+    def _is_rotten(self) -> bool:
+        try:
+            envelope.unseal(self._path.read_bytes(), str(self._path))
+        except (Corrupt, OSError) as error:
+            return not isinstance(error, FileNotFoundError)
+        return False
+
+    def _write(self, state: LogState) -> None:
+        partial = self._path.with_suffix(".partial")
+        write_file(partial, envelope.seal([messages.encode(state)]), durable=True)
+        partial.replace(self._path)
+        sync_folder(self._path.parent)
+
+    def _load(self) -> LogState | None:
+        try:
+            body = envelope.unseal(self._path.read_bytes(), str(self._path)).body
+            return messages.decode(bytes(body), LogState)
+        except FileNotFoundError:
+            return None
+        except Corrupt as error:
+            logger.warning("starting as if with an empty disk: %s", error)
+            return None

@@ -1,0 +1,377 @@
+"""Requests to other nodes, any of which may be dead, frozen, slow or wrong."""
+
+import asyncio
+import contextlib
+import math
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from typing import Any, Self, TypeVar
+
+import aiohttp
+from aiohttp.http import HttpProcessingError
+
+from weightrelay.config import Cluster, Node
+from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.membership import follow
+from weightrelay.io.net.pipeline import Pace, Pipeline
+from weightrelay.io.net.refusals import error_in
+from weightrelay.io.net.transport import make_control_socket, make_socket, take_over_connections
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.tasks import SingleFlight, cancel, mark_seen
+
+T = TypeVar("T")
+Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
+
+
+_SMALL_REPLY_BYTES = 4 << 20
+_LINGER_S, _MOST_LINGERING = 5.0, 16
+_LARGE_BODY_BYTES = 1 << 20
+_LEAST_WINDOW_BYTES = 1 << 20
+_QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
+_PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
+_PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.
+_TRANSFER_TIMEOUT_S = 300.0
+
+
+class Client:
+    """One pool of connections, and what it has shown about who is alive."""
+
+    def __init__(self, cluster: Cluster, keys: Keyring, node: Node | None = None) -> None:
+        """`node` is the one that this process runs, if any."""
+        self.keys = keys
+        self.cluster = cluster  # with the members of the moment
+        self._node = node
+        self._roles = _roles_in(cluster)
+        self._session = _new_session(make_socket)
+        self._control_session = _new_session(make_control_socket)
+        self._sessions = [self._session, self._control_session]
+        self._heard_at_s: dict[str, float] = {}
+        self._suspects: set[str] = set()
+        self._probes = SingleFlight[str, bool]()
+        self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}  # in the order they began
+        self._watches: dict[str, asyncio.Task[None]] = {}
+        self._pipelines: list[Pipeline] = []
+        self._idle_uploaders: dict[str, list[Pipeline]] = {}
+        self._lingering: list[asyncio.Future[bytearray]] = []
+
+    async def __aenter__(self) -> Self:
+        take_over_connections(self.keys.role)
+        self._following = asyncio.create_task(self._follow_members())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await cancel([self._following, *self._watches.values(), *self._lingering])
+        for pipeline in self._pipelines:
+            pipeline.close()
+        for session in self._sessions:
+            await session.close()
+
+    async def _follow_members(self) -> None:
+        async for cluster in follow(self.cluster, self._node):
+            self.cluster = cluster
+            # Those that left keep their roles, or a worker could answer a retry in their place.
+            self._roles |= _roles_in(cluster)
+
+    def introduce(self, address: str, role: Role) -> None:
+        """For a peer that the configuration doesn't list."""
+        self._roles[address] = role
+
+    def url(self, address: str) -> str:
+        return f"{'https' if self.keys.is_secure else 'http'}://{address}"
+
+    async def request(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        timeout_s: float | None,
+        limit_bytes: int = _SMALL_REPLY_BYTES,
+    ) -> bytearray:
+        if body and len(body) > _LARGE_BODY_BYTES:
+            return await self._upload(address, method, path, body, timeout_s, limit_bytes)
+        return await self._send(self._session, address, method, path, body, timeout_s, limit_bytes)
+
+    async def ask(
+        self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float
+    ) -> bytearray:
+        """A small question that controls the rest, on a marked connection of its own.
+
+        If the asker gives up, the answer is still read, since that keeps the connection. A node
+        that is late for want of CPU would otherwise be given a handshake to do for each question.
+        """
+        sent = self._send(
+            self._control_session,
+            address,
+            method,
+            path,
+            body,
+            timeout_s + _LINGER_S,
+            _SMALL_REPLY_BYTES,
+        )
+        reply = asyncio.ensure_future(sent)
+        reply.add_done_callback(mark_seen)
+        try:
+            await asyncio.wait([reply], timeout=timeout_s)
+        finally:
+            if not reply.done():
+                self._let_linger(reply)
+        if not reply.done():
+            raise Unavailable(f"{address}: no answer in time")
+        return reply.result()
+
+    def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> Post:
+        """For requests that share no connection with any others, and have no timeout."""
+        self._sessions.append(session := _new_session(sockets))
+        return lambda path, body: self._send(
+            session, address, "POST", path, body, None, _SMALL_REPLY_BYTES
+        )
+
+    def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
+        self._lingering = [*(each for each in self._lingering if not each.done()), reply]
+        if len(self._lingering) > _MOST_LINGERING:
+            self._lingering.pop(0).cancel()
+
+    async def _send(
+        self,
+        session: aiohttp.ClientSession,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float | None,
+        limit_bytes: int,
+    ) -> bytearray:
+        peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
+        tls = self.keys.client_context(peer)
+        with self._blaming(address):
+            async with (
+                asyncio.timeout(timeout_s),
+                session.request(
+                    method,
+                    self.url(address) + path,
+                    data=body,
+                    allow_redirects=False,
+                    ssl=tls or True,
+                    server_hostname=peer.host_name if tls else None,
+                ) as response,
+            ):
+                if response.status != 200:
+                    raise error_in(address, response.status, await response.content.read(2048))
+                return await self._read(address, response, limit_bytes)
+
+    async def _upload(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes,
+        timeout_s: float | None,
+        limit_bytes: int,
+    ) -> bytearray:
+        idle = self._idle_uploaders.setdefault(address, [])
+        pipeline = self.pipeline(address, idle.pop() if idle else None)
+        with self._blaming(address):
+            async with asyncio.timeout(timeout_s):
+                status, reply = await pipeline.upload(method, path, body, limit_bytes)
+        idle.append(pipeline)
+        if status != 200:
+            raise error_in(address, status, bytes(reply[:2048]))
+        self._hear(address)
+        return reply
+
+    async def transfer(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        limit_bytes: int = _SMALL_REPLY_BYTES,
+    ) -> bytearray:
+        """A request that may take long. It is given up within seconds if the node falls silent.
+
+        No one timeout can tell a slow link from a frozen node, so the node is asked.
+        """
+        async with self._watched(address):
+            return await self.request(
+                address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
+            )
+
+    def pipeline(self, address: str, last: Pipeline | None) -> Pipeline:
+        """`last`, unless it is closed or the keys have changed since it was made."""
+        peer = self._roles.get(address, Role.WORKER)
+        tls = self.keys.client_context(peer)
+        if last and not last.is_closed and last.tls is tls:
+            return last
+        if last:
+            last.retire()
+        made = Pipeline(address, tls, peer.host_name)
+        self._pipelines = [*(each for each in self._pipelines if not each.is_closed), made]
+        return made
+
+    async def get_through(
+        self, pipeline: Pipeline, path: str, limit_bytes: int, pace: Pace
+    ) -> bytearray:
+        """A `transfer` that shares its connection with those before and after it."""
+        async with self._watched(pipeline.address):
+            return await self._get_piped(pipeline, path, limit_bytes, None, pace)
+
+    async def get_in_line(
+        self, pipeline: Pipeline, path: str, limit_bytes: int, timeout_s: float
+    ) -> bytearray:
+        """Likewise a `request`, read as fast as it comes."""
+        if not pipeline.opened_at_s:
+            pipeline.set_window(_LEAST_WINDOW_BYTES, binding=False)
+        body = await self._get_piped(pipeline, path, limit_bytes, timeout_s, None)
+        # The next is read in about four steps, each of which shows that the node isn't quiet.
+        pipeline.set_window(max(_LEAST_WINDOW_BYTES, 4 * len(body)), binding=False)
+        return body
+
+    async def _get_piped(
+        self,
+        pipeline: Pipeline,
+        path: str,
+        limit_bytes: int,
+        timeout_s: float | None,
+        pace: Pace | None,
+    ) -> bytearray:
+        address = pipeline.address
+
+        async def hear_and_pace(size_bytes: int) -> None:
+            self._hear(address)
+            if pace:
+                await pace(size_bytes)
+
+        with self._blaming(address):
+            async with asyncio.timeout(timeout_s):
+                status, body = await pipeline.get(path, limit_bytes, hear_and_pace)
+        if status != 200:
+            raise error_in(address, status, bytes(body[:2048]))
+        return body
+
+    def is_suspect(self, address: str) -> bool:
+        """Whether its last request failed. If so it is probed, so that it can clear its name."""
+        if address in self._suspects:
+            self._probes.start(address, lambda: self._probe(address))
+        return address in self._suspects
+
+    async def _read(self, address: str, response: aiohttp.ClientResponse, limit: int) -> bytearray:
+        body = bytearray()
+        self._hear(address)
+        async for block in response.content.iter_any():
+            self._hear(address)
+            body += block
+            if len(body) > limit:
+                raise Corrupt(f"{address}: its reply is longer than {limit} bytes")
+        return body
+
+    def _hear(self, address: str) -> None:
+        if address not in self._heard_at_s:
+            for worker in filter(self.is_quiet, self._heard_at_s.keys() - self._roles.keys()):
+                del self._heard_at_s[worker]
+        self._heard_at_s[address] = now_s()
+        self._suspects.discard(address)
+
+    def is_quiet(self, address: str) -> bool:
+        return now_s() - self._heard_at_s.get(address, -math.inf) > _QUIET_S
+
+    @contextlib.contextmanager
+    def _blaming(self, address: str) -> Iterator[None]:
+        try:
+            yield
+        except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
+            if address in self._roles:  # A relay can name workers without end.
+                self._suspects.add(address)
+            reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
+            raise Unavailable(f"{address}: {reason}") from None
+
+    @contextlib.asynccontextmanager
+    async def _watched(self, address: str) -> AsyncIterator[None]:
+        """All transfers from one node share a watch, and end together if it falls silent."""
+        transfers = self._transfers.setdefault(address, {})
+        if address not in self._watches or self._watches[address].done():
+            self._watches[address] = asyncio.create_task(self._watch(address))
+        deadline = asyncio.timeout(_TRANSFER_TIMEOUT_S)
+        try:
+            async with deadline:
+                transfers[deadline] = None
+                yield
+        except TimeoutError:
+            self._suspects.add(address)
+            raise Unavailable(f"{address}: not ready, or not answering") from None
+        finally:
+            transfers.pop(deadline, None)
+
+    async def _watch(self, address: str) -> None:
+        transfers = self._transfers[address]
+        await asyncio.sleep(_QUIET_S)
+        while transfers:
+            if self.is_quiet(address):
+                ready = await self._probes.join(address, lambda: self._probe(address))
+                if not ready and self.is_quiet(address):
+                    break
+            await asyncio.sleep(max(_TICK_S, self._heard_at_s[address] + _QUIET_S - now_s()))
+        for deadline in transfers:
+            if not deadline.expired():
+                deadline.reschedule(asyncio.get_running_loop().time())
+
+    async def _probe(self, address: str) -> bool:
+        """Counts ticks and not the clock: a node that is short of CPU mustn't blame the other."""
+        reply = asyncio.create_task(
+            self.request(address, "GET", "/readyz", timeout_s=_PROBE_TIMEOUT_S)
+        )
+        try:
+            for _ in range(_PROBE_TICKS):
+                await asyncio.wait([reply], timeout=_TICK_S)
+                if reply.done():
+                    # A RuntimeError means that the client was closed meanwhile.
+                    with contextlib.suppress(WeightRelayError, RuntimeError):
+                        reply.result()
+                        return True
+                    break
+        finally:
+            await cancel([reply])
+        self._suspects.add(address)
+        return False
+
+
+class _Connector(aiohttp.TCPConnector):
+    """Reuses the connection that was last in use, so that those which a burst opened can expire.
+
+    aiohttp takes them in turn, and so would keep as many as were ever needed at once.
+    """
+
+    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
+        super()._release(key, protocol, should_close=should_close)
+        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
+            idle.rotate()
+
+
+def _roles_in(cluster: Cluster) -> dict[str, Role]:
+    return {
+        **{node.address: Role.RELAY for node in cluster.relays},
+        **{node.address: Role.STORE for node in cluster.stores},
+        **dict.fromkeys(cluster.etcd, Role.ETCD),
+    }
+
+
+def _new_session(sockets: aiohttp.SocketFactoryType) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        connector=_Connector(limit=0, keepalive_timeout=300, socket_factory=sockets),
+        timeout=aiohttp.ClientTimeout(),
+        skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
+        auto_decompress=False,
+        cookie_jar=aiohttp.DummyCookieJar(),  # or a hostile node could fill a real one
+        read_bufsize=1 << 20,
+    )
+
+
+def _brief(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientSSLError | ssl.SSLCertVerificationError):
+        return "its certificate is not one that this node trusts for that role"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        return f"can't connect ({type(error.os_error).__name__})"
+    return " ".join(str(error).split())[:120] or type(error).__name__

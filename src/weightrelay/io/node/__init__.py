@@ -1,0 +1,1 @@
+"""A node's life: starting, stopping, and the history that it keeps."""

@@ -1,0 +1,79 @@
+"""A planned stop. The first cancellation of a node drains it, and a second ends it at once."""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable
+from typing import Protocol, TypeVar
+
+from aiohttp import web
+
+from weightrelay.errors import Unavailable
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import cancel, first_of
+from weightrelay.io.process.waiting import Changes
+
+R = TypeVar("R")
+
+# The requests of one publish, or of one version's way through a relay, come closer than this.
+_LULL_S = 0.3
+
+
+class Drains(Protocol):
+    async def run(self) -> None: ...
+
+    async def drain(self) -> None:
+        """Finishes or hands over what it is doing, in bounded time. `run` goes on meanwhile."""
+
+
+async def run_and_drain(node: Drains) -> None:
+    running, this = asyncio.ensure_future(node.run()), asyncio.current_task()
+    try:
+        await asyncio.shield(running)
+    except asyncio.CancelledError:
+        if this and this.cancelling() == 1:  # Two that come together are raised as one.
+            logger.info("draining: signal again to stop at once")
+            await first_of(running, node.drain())
+        raise
+    finally:
+        await cancel([running])
+
+
+class Errands:
+    """The requests that a node sees through before it stops."""
+
+    def __init__(self) -> None:
+        self._open = 0
+        self._done_at_s = -math.inf
+        self._is_draining = False
+        self._changes = Changes()
+
+    def counted(
+        self, handler: Callable[[web.Request], Awaitable[R]]
+    ) -> Callable[[web.Request], Awaitable[R]]:
+        async def count(request: web.Request) -> R:
+            self._open += 1
+            try:
+                response = await handler(request)
+                self._done_at_s = now_s()  # Not for a refusal, of which there may be no end.
+                return response
+            finally:
+                self._open -= 1
+                if self._is_draining:
+                    self._changes.announce()
+
+        return count
+
+    def check_staying(self) -> None:
+        if self._is_draining:
+            raise Unavailable("draining: it has been told to stop")
+
+    async def drain(self, timeout_s: float) -> None:
+        """Until none has been under way for a moment."""
+        self._is_draining = True
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while self._open or now_s() < self._done_at_s + _LULL_S:
+                    await self._changes.until(lambda: not self._open)
+                    await asyncio.sleep(self._done_at_s + _LULL_S - now_s())

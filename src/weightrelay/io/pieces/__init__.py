@@ -1,0 +1,1 @@
+"""Pieces and manifests: keeping, fetching and checking them, and making bits of them."""

@@ -1,0 +1,193 @@
+"""Pieces, manifests and word of the log in an S3 bucket, which all of a cluster's stores share.
+
+    PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
+    PREFIX/CLUSTER/seen/EPOCH-REVISION
+
+An object appears whole, by one PUT, and no answer is remembered. Every method blocks, and may be
+called from any thread.
+"""
+
+import contextlib
+import re
+import secrets
+from collections.abc import Iterator
+from datetime import timedelta
+from typing import Any
+
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.config import Cluster
+from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailable
+from weightrelay.io.pieces.archive import MANIFEST, Archive, key_of
+from weightrelay.io.process import metrics
+from weightrelay.io.process.logging import logger
+from weightrelay.protocol import messages
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.log import LogState
+
+# A request that hangs must leave `publish` the time to try it again.
+_TIMEOUT_SHARE = 1 / 3
+_MARKS_KEPT = 8
+
+
+class Bucket:
+    """The objects under a cluster's own prefix. Credentials come from the environment."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        from obstore.store import S3Store  # Most nodes never need it.
+
+        assert cluster.bucket is not None
+        self.url = f"{cluster.bucket.url.rstrip('/')}/{cluster.cluster}"
+        given = {"endpoint": cluster.bucket.endpoint, "region": cluster.bucket.region}
+        config: Any = {key: value for key, value in given.items() if value}
+        name, _, prefix = self.url.removeprefix("s3://").partition("/")
+        self.timeout_s = cluster.settings.publish_timeout_s * _TIMEOUT_SHARE
+        timeout = timedelta(seconds=self.timeout_s)
+        with self._asking(BadConfig):
+            self._store = S3Store(
+                name,
+                prefix=prefix,
+                config=config,
+                client_options={"timeout": timeout, "allow_http": cluster.bucket.is_plaintext},
+                retry_config={"max_retries": 2, "retry_timeout": timeout / 2},
+            )
+
+    def get(self, key: str) -> bytes:
+        with self._asking(Missing):
+            return bytes(self._store.get(key).bytes())
+
+    def size_bytes(self, key: str) -> int:
+        with self._asking(Missing):
+            return self._store.head(key)["size"]
+
+    def put(self, key: str, data: bytes) -> None:
+        """In one part, since the parts of an upload that is cut short stay, unseen."""
+        with self._asking():
+            self._store.put(key, data, use_multipart=False)
+
+    def delete(self, keys: list[str]) -> None:
+        with self._asking():
+            self._store.delete(keys)
+
+    def sizes_in(self, folder: str) -> dict[str, int]:
+        with self._asking():
+            objects = self._store.list_with_delimiter(folder)["objects"]
+        return {each["path"].rpartition("/")[2]: each["size"] for each in objects}
+
+    def folders_in(self, folder: str) -> list[str]:
+        with self._asking():
+            paths = self._store.list_with_delimiter(folder)["common_prefixes"]
+        return [path.rpartition("/")[2] for path in paths]
+
+    @contextlib.contextmanager
+    def _asking(self, if_not_found: type[Exception] = Unavailable) -> Iterator[None]:
+        from obstore.exceptions import BaseError
+
+        try:
+            yield
+        except (BaseError, OSError, ValueError) as error:
+            text = str(error).partition("Debug source")[0]
+            said = re.search(r"<Code>(\w{1,60})<|HTTP error: (.+)|status code: ([^:]+)$", text)
+            reason = said[said.lastindex or 0] if said else " ".join(text.split())[:200]
+            if re.search(r"status code: 40[13]", text):
+                advice = "check the stores' AWS credentials and clocks"
+                raise Forbidden(f"the bucket {self.url} refuses ({reason}): {advice}") from None
+            kind = if_not_found if isinstance(error, FileNotFoundError) else Unavailable
+            raise kind(f"the bucket {self.url} fails: {reason}") from None
+
+
+class BucketArchive(Archive):
+    """A damaged object is never deleted, as it may be the read that was bad, and this the last
+    copy. It counts as not held, for this store, until it has been read intact or put again.
+    """
+
+    def __init__(self, bucket: Bucket) -> None:
+        self._bucket = bucket
+        self.damaged: set[Item] = set()
+
+    def holds(self, item: Item) -> bool:
+        with contextlib.suppress(Missing):
+            return self.length(item) > 0 and item not in self.damaged
+        return False
+
+    def length(self, item: Item) -> int:
+        return self._bucket.size_bytes(f"attempts/{key_of(item)}")
+
+    def size_bytes(self, step: Step) -> int:
+        sizes = self._bucket.sizes_in(f"attempts/{step.manifest.attempt}")
+        return sum(sizes.get(name.leaf, 0) for name in step.pieces())
+
+    def put(self, item: Item, data: bytes | bytearray) -> None:
+        self._bucket.put(f"attempts/{key_of(item)}", bytes(data))
+        metrics.UPLOADED_BYTES.inc(len(data))
+        self.damaged.discard(item)
+
+    def read(self, item: Item) -> bytes:
+        data = self._bucket.get(f"attempts/{key_of(item)}")
+        try:
+            envelope.unseal(data, str(item))
+        except Corrupt:
+            self.discard(item)
+            raise Missing(f"{item} is damaged in the bucket") from None
+        self.damaged.discard(item)
+        return data
+
+    def discard(self, item: Item) -> None:
+        if item not in self.damaged:
+            metrics.DAMAGED_FILES.inc()
+            logger.warning("%s is damaged in the bucket", item)
+        self.damaged.add(item)
+
+    def remove(self, attempt: Attempt) -> None:
+        """The manifest goes first, so that `restore` can't take what is left for a version."""
+        folder = f"attempts/{attempt}"
+        self._bucket.delete([f"{folder}/{MANIFEST}"])
+        self._bucket.delete([f"{folder}/{leaf}" for leaf in self._bucket.sizes_in(folder)])
+        self._bucket.delete([folder])  # Some servers have real folders, and list empty ones.
+
+    def _folders(self) -> list[str]:
+        return self._bucket.folders_in("attempts")
+
+    def _leaves(self, attempt: Attempt) -> list[str]:
+        damaged = set(map(key_of, self.damaged.copy()))
+        leaves = self._bucket.sizes_in(f"attempts/{attempt}")
+        return [leaf for leaf in leaves if f"{attempt}/{leaf}" not in damaged]
+
+
+class Marks:
+    """How far the log has been seen to go. Each state has its own object, so none undoes another.
+
+    Marks can only make a store refuse a log, so they need no signature.
+    """
+
+    def __init__(self, bucket: Bucket) -> None:
+        self._bucket = bucket
+
+    def newest(self) -> LogState | None:
+        for key in self._keys():
+            with contextlib.suppress(Missing, Corrupt):
+                body = envelope.unseal(self._bucket.get(key), key).body
+                return messages.decode(bytes(body), LogState)
+        return None
+
+    def add(self, state: LogState) -> None:
+        sealed = envelope.seal([messages.encode(state)])
+        self._bucket.put(f"seen/{state.epoch:019}-{state.revision:019}", sealed)
+
+    def prune(self) -> None:
+        self._bucket.delete(self._keys()[_MARKS_KEPT:])
+
+    def _keys(self) -> list[str]:
+        return sorted((f"seen/{name}" for name in self._bucket.sizes_in("seen")), reverse=True)
+
+
+def try_bucket(cluster: Cluster) -> None:
+    """Does all that a store needs to, and raises unless the bucket shows each change at once."""
+    bucket, name, data = Bucket(cluster), secrets.token_hex(8), secrets.token_bytes(1024)
+    bucket.put(f"trials/{name}", data)
+    try:
+        shown = name in bucket.sizes_in("trials") and bucket.get(f"trials/{name}") == data
+    finally:
+        bucket.delete([f"trials/{name}"])
+    if not shown or name in bucket.sizes_in("trials"):
+        raise BadConfig(f"{bucket.url} doesn't show a change at once: use another kind of bucket")

@@ -1,0 +1,58 @@
+"""Follows manifests back from the one that the log names, to find the route to a version."""
+
+from typing import Protocol
+
+from weightrelay.codec.piece import Attempt, Piece
+from weightrelay.errors import Corrupt, Missing, WrongBase
+from weightrelay.protocol.catchup import Route, Step, newest_keyframe
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Entry, Manifest
+
+
+class Supply(Protocol):
+    async def manifest(self, attempt: Attempt) -> Manifest: ...
+
+    async def piece(self, step: Step, index: int) -> Piece: ...
+
+    async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        """Fills `out` with one chunk, checked, when the route didn't give the right bits."""
+
+
+async def named_manifest(supply: Supply, entry: Entry) -> Manifest:
+    manifest = await supply.manifest(entry.attempt)
+    if manifest.entry != entry:
+        raise Corrupt(f"the manifest of {entry.attempt} is not the one that the log names")
+    return manifest
+
+
+async def manifests_after(supply: Supply, version: int, target: Manifest) -> list[Manifest]:
+    """The chain that ends in `target`, oldest first, less `version` and all before it."""
+    chain = [target] if target.version > version else []
+    while chain and (base := chain[-1].base) and base.version > version:
+        chain.append(await named_manifest(supply, base))
+    return chain[::-1]
+
+
+async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifest) -> Route:
+    """From a keyframe, or from a version that is held."""
+    chain = await manifests_after(supply, start.version, target)
+    steps = tuple(map(Step, chain))
+    if chain and chain[0].base is None:
+        return Route(None, steps)
+    if (chain[0].base if chain else target.entry) != start.entry:
+        raise WrongBase(f"version {target.version} does not descend from {start.entry.attempt}")
+    if isinstance(start, Manifest):
+        return Route(start, steps)
+    return Route(None, (Step(await named_manifest(supply, start.entry), start.folded), *steps))
+
+
+async def find_kept(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:
+    """A version, and the way to it from a keyframe. Raises Missing if it is not kept."""
+    keyframe = newest_keyframe(state, version)
+    assert state.head is not None
+    target = await named_manifest(supply, state.head)
+    while target.base and target.version > version:
+        target = await named_manifest(supply, target.base)
+    if target.version != version:
+        raise Missing(f"a restore skipped version {version}: choose another")
+    return target, await find_route(supply, keyframe, target)

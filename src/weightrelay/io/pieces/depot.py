@@ -1,0 +1,312 @@
+"""What stores and relays have in common: they hold pieces, serve them, fold them and expire them.
+
+The two differ in where a missing piece comes from, which is the `Upstream`, and in whether a piece
+must reach the disk.
+"""
+
+import asyncio
+import contextlib
+import math
+import threading
+from collections import deque
+from collections.abc import Awaitable, Callable
+from concurrent.futures import Executor, ThreadPoolExecutor
+from functools import partial
+from typing import TypeVar
+
+from aiohttp import web
+
+from weightrelay.codec.chunk import encode_chunk
+from weightrelay.codec.piece import Attempt, Item, Piece, encode_piece
+from weightrelay.errors import Corrupt, Missing, NoSpace
+from weightrelay.io.keys.keyring import Keyring
+from weightrelay.io.net.access import Handler
+from weightrelay.io.net.bodies import send_bytes
+from weightrelay.io.net.filler import Filler
+from weightrelay.io.pieces.archive import Archive, DiskArchive
+from weightrelay.io.pieces.chain import find_route, manifests_after, named_manifest
+from weightrelay.io.pieces.checks import open_manifest, open_piece, open_signed_piece, prove_piece
+from weightrelay.io.pieces.paths import ITEM_PATHS, item_of
+from weightrelay.io.pieces.rebuild import Rebuilder, Slot, fresh_slots
+from weightrelay.io.pieces.upstream import Upstream
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.recent import Recent
+from weightrelay.io.process.tasks import SingleFlight
+from weightrelay.io.process.threads import background_pool, core_count, in_thread
+from weightrelay.protocol.catchup import Route, Step, newest_keyframe
+from weightrelay.protocol.fanout import RESTED_S
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.retention import is_garbage
+
+T = TypeVar("T")
+
+FOLD_THREADS = min(4, core_count())
+_SPILL_BYTES = 64 << 20
+_SCRUB_DUTY = 0.05
+_RECENT_ITEMS = 512
+
+
+async def scrub(
+    archive: Archive, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
+) -> None:
+    """Reads everything once, slowly."""
+    for attempt in await in_thread(pool, archive.attempts):
+        for item in await in_thread(pool, archive.items, attempt):
+            began_s = now_s()
+            with contextlib.suppress(Missing):
+                await read(item)
+            await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
+
+
+class _Spill:
+    """The last few items that found the disk full. A relay can still pass them on."""
+
+    def __init__(self) -> None:
+        self._items: dict[Item, bytes] = {}
+        self._lock = threading.Lock()
+
+    def get(self, item: Item) -> bytes | None:
+        return self._items.get(item)
+
+    def put(self, item: Item, data: bytes | bytearray) -> None:
+        with self._lock:
+            while self._items and sum(map(len, self._items.values())) + len(data) > _SPILL_BYTES:
+                del self._items[next(iter(self._items))]
+            self._items[item] = bytes(data)
+
+
+class Depot:
+    def __init__(
+        self,
+        archive: DiskArchive,
+        keys: Keyring,
+        upstream: Upstream,
+        state: Callable[[], LogState],
+        *,
+        may_fold: Callable[[LogState, int], bool],
+        draft_piece_bytes: Callable[[], int],
+    ) -> None:
+        """`may_fold` says whether a version's keyframe may be made here rather than fetched.
+
+        `draft_piece_bytes` guesses the size of a piece that no manifest names yet.
+        """
+        self.archive = archive
+        self._open_manifest = partial(open_manifest, keys)
+        self._open_signed_piece = partial(open_signed_piece, keys)
+        self._draft_piece_bytes = draft_piece_bytes
+        self._upstream = upstream
+        self._state = state
+        self._may_fold = may_fold
+        self._spill = None if archive.durable else _Spill()
+        self._manifests: dict[Attempt, Manifest] = {}
+        self._kept_at_s = Recent[Item, float](_RECENT_ITEMS)
+        self._removing = asyncio.Lock()
+        self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
+        self._flights = SingleFlight[Item, None]()
+        self._fold_pool = background_pool(FOLD_THREADS)
+        self._folder = Rebuilder(self, self._fold_pool)
+        self._folding = asyncio.Semaphore(FOLD_THREADS)
+        self._mender = Rebuilder(self, ThreadPoolExecutor(FOLD_THREADS))
+        self._mending = asyncio.Semaphore(FOLD_THREADS)
+
+    def routes(self, get_item: Handler | None = None) -> list[web.RouteDef]:
+        return [
+            *(web.get(path, get_item or self.get_item) for path in ITEM_PATHS),
+            web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
+            web.get("/filler", Filler().get),
+        ]
+
+    # What it supplies, to other nodes and to its own folds.
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        if attempt not in self._manifests:
+            if attempt.version < self._state().floor:
+                raise Missing(f"version {attempt.version} is no longer kept")
+            load = partial(self._load, attempt, partial(self._open_manifest, attempt))
+            self._manifests[attempt] = await self._openings.join(attempt, load)
+        return self._manifests[attempt]
+
+    async def piece(self, step: Step, index: int) -> Piece:
+        return await self._load(step.piece(index), partial(open_piece, step, index))
+
+    async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        raise Corrupt(
+            f"the chain does not give chunk {index} of version {manifest.version}:"
+            " publish with keyframe=True"
+        )
+
+    async def obtain(self, item: Item, upstream: Upstream | None = None) -> None:
+        """Sees that it is held. However many ask at once, it is fetched or folded once."""
+        if not self._holds(item):
+            await self._flights.join(item, lambda: self._acquire(item, upstream or self._upstream))
+
+    def has_rested(self, item: Item) -> bool:
+        """Whether it has been here for a while. If it isn't here, it is sent for."""
+        if not (held := self._holds(item)):
+            self._flights.start(item, lambda: self._acquire(item, self._upstream))
+        return held and now_s() - self._kept_at_s.get(item, -math.inf) >= RESTED_S
+
+    # Upkeep.
+
+    async def collect(self, state: LogState) -> None:
+        """Deletes what `state` shows to be garbage. Making space needs no other node."""
+        await self._remove(lambda attempt: is_garbage(attempt, state, None))
+        if chain := await self.chain(state):
+            await self._remove(lambda attempt: is_garbage(attempt, state, chain))
+
+    async def chain(self, state: LogState) -> set[Attempt] | None:
+        """The attempts from the floor to the head, if there is one."""
+        if state.head is None:
+            return None
+        head = await named_manifest(self, state.head)
+        return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
+
+    async def scrub(self, pause_s: float) -> None:
+        """Reading a file drops it, if it has rotted."""
+        await scrub(
+            self.archive, None, lambda item: in_thread(None, deque, self.archive.blocks(item), 0)
+        )
+        await asyncio.sleep(pause_s)
+
+    async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
+        async with self._removing:
+            for attempt in filter(is_doomed, await in_thread(None, self.archive.attempts)):
+                await in_thread(None, self.archive.remove, attempt)
+        for attempt in list(filter(is_doomed, self._manifests)):
+            del self._manifests[attempt]
+
+    # Getting what is missing.
+
+    def _holds(self, item: Item) -> bool:
+        return self._spilled(item) is not None or self.archive.holds(item)
+
+    def _keep(self, item: Item, data: bytes | bytearray) -> None:
+        try:
+            self.archive.put(item, data)
+        except (NoSpace, OSError):
+            if self._spill is None:
+                raise
+            self._spill.put(item, data)
+
+    def _spilled(self, item: Item) -> bytes | None:
+        return self._spill.get(item) if self._spill else None
+
+    async def _load(self, item: Item, opened: Callable[[bytes], T]) -> T:
+        async def read() -> T:
+            await self.obtain(item)
+            spilled = self._spilled(item)
+            return await in_thread(None, lambda: opened(spilled or self.archive.read(item)))
+
+        was_held = self._holds(item)
+        try:
+            return await read()
+        except Corrupt:  # Intact in itself, but not the file that belongs under this name.
+            if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
+                raise
+            await in_thread(None, self.archive.discard, item)
+        except Missing:
+            if not was_held:
+                raise
+        return await read()
+
+    async def _acquire(self, item: Item, upstream: Upstream) -> None:
+        check: Callable[[bytearray], object]
+        if isinstance(item, Attempt):
+            size_bytes, check = 0, partial(self._open_manifest, item)
+        elif item.attempt.version > self._state().version and not item.folded:
+            size_bytes, check = self._draft_piece_bytes(), partial(self._open_signed_piece, item)
+        else:
+            step = Step(await self.manifest(item.attempt), item.folded)
+            if item.index >= len(step.piece_chunks):
+                raise Missing(f"there is no piece {item}")
+            if item.folded and (route := await self._fold_route(step, item.index)):
+                await self._fold(route, step, item.index)
+                return
+            size_bytes, check = step.size_bytes(item.index), partial(prove_piece, step, item.index)
+        failures: list[Exception] = []
+
+        def take(data: bytearray) -> None:
+            check(data)
+            try:
+                self._keep(item, data)
+            except (NoSpace, OSError) as error:  # Ours, and no reason to ask the next node.
+                failures.append(error)
+
+        await upstream.fetch(item, size_bytes, take)
+        if failures:
+            raise failures[0]
+        self._kept_at_s[item] = now_s()
+
+    async def _fold_route(self, step: Step, index: int) -> Route | None:
+        """The way to fold this piece from an older keyframe, if that keyframe is held here."""
+        state, target = self._state(), step.manifest
+        entries = [keyframe.entry for keyframe in state.keyframes] + [state.folding]
+        if target.entry not in entries[1:] or not self._may_fold(state, target.version):
+            return None
+        route = await find_route(self, state.keyframes[entries.index(target.entry) - 1], target)
+        older = route.steps[0]
+        chunks = target.layout.chunks[target.spans[index].start : target.spans[index].stop]
+        found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
+        needed = {older.piece(older.piece_of(chunk.index)) for chunk in found}
+        return route if all(map(self._holds, needed)) else None
+
+    async def _fold(self, route: Route, step: Step, index: int) -> None:
+        def recode(slots: list[Slot]) -> None:
+            coded = [encode_chunk(slot.out, None, slot.chunk.tensor.dtype) for slot in slots]
+            first_chunk = slots[0].chunk.index
+            slots.clear()
+            data = encode_piece(step.piece(index), first_chunk, coded)
+            prove_piece(step, index, data)  # An older chain will be deleted on its word.
+            self._keep(step.piece(index), data)
+
+        async with self._folding:
+            slots = fresh_slots(step.manifest, step.manifest.spans[index])
+            await self._folder.fill(route, step.manifest, slots)
+            await in_thread(self._fold_pool, recode, slots)
+
+    # Routes.
+
+    async def get_item(self, request: web.Request) -> web.StreamResponse:
+        item, only_if_held = item_of(request), "held" in request.query
+        if isinstance(item, Attempt):
+            if not only_if_held:
+                return await send_bytes(request, (await self.manifest(item)).encoded)
+        elif not only_if_held or self._upstream.fetches_alone(item):
+            await self.obtain(item)
+        return await self._send(request, item)
+
+    async def _get_chunk(self, request: web.Request) -> web.Response:
+        manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
+        index = int(request.match_info["index"])
+        if index >= manifest.layout.chunk_count:
+            raise Missing(f"version {manifest.version} has no chunk {index}")
+        route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
+        async with self._mending:
+            [slot] = fresh_slots(manifest, range(index, index + 1))
+            await self._mender.fill(route, manifest, [slot])
+            coded = await in_thread(None, encode_chunk, slot.out, None, slot.chunk.tensor.dtype)
+        return web.Response(body=coded)
+
+    async def _send(self, request: web.Request, item: Item) -> web.StreamResponse:
+        """A block at a time, so that a slow reader holds little memory and delays nobody."""
+        if spilled := self._spilled(item):
+            return await send_bytes(request, spilled)
+        left_bytes = self.archive.length(item)
+        with contextlib.closing(self.archive.blocks(item)) as blocks:
+            block = await in_thread(None, next, blocks)
+            if len(block) == left_bytes:
+                metrics.SENT_BYTES.inc(len(block))
+                return web.Response(body=block)
+            response = web.StreamResponse(headers={"Content-Length": str(left_bytes)})
+            await response.prepare(request)
+            with contextlib.suppress(Missing, OSError):
+                while block:
+                    await response.write(block)
+                    metrics.SENT_BYTES.inc(len(block))
+                    left_bytes -= len(block)
+                    block = await in_thread(None, next, blocks, b"")
+        if left_bytes:  # Once begun, a reply can only be cut short.
+            response.force_close()
+        return response

@@ -1,0 +1,27 @@
+"""The paths at which stores, relays and workers all serve pieces and manifests."""
+
+from aiohttp import web
+
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
+from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
+
+ITEM_PATHS = ("/manifests/{attempt}", "/pieces/{attempt}/{leaf}")
+# Would the node send this at once, if it were asked?
+OFFER_PATHS = tuple(f"/offers{path}" for path in ITEM_PATHS)
+
+
+def path_of(item: Item) -> str:
+    return f"/manifests/{item}" if isinstance(item, Attempt) else f"/pieces/{item}"
+
+
+def offer_path(item: Item) -> str:
+    return f"/offers{path_of(item)}"
+
+
+def item_of(request: web.Request) -> Item:
+    attempt, leaf = request.match_info["attempt"], request.match_info.get("leaf")
+    return Attempt.parse(attempt) if leaf is None else PieceName.parse(attempt, leaf)
+
+
+def limit_of(item: Item) -> int:
+    return MAX_MANIFEST_BYTES if isinstance(item, Attempt) else MAX_PIECE_BYTES

@@ -1,0 +1,201 @@
+"""The stores as one: ask them all, and go on when two different machines have agreed."""
+
+import asyncio
+import math
+import secrets
+from collections import deque
+from collections.abc import Awaitable, Callable
+from functools import reduce
+from typing import Any
+
+from msgspec.structs import replace
+
+from weightrelay.codec.piece import Item
+from weightrelay.config import Cluster, addresses_of
+from weightrelay.errors import (
+    BadLog,
+    Declined,
+    Forbidden,
+    Missing,
+    NoSpace,
+    Unavailable,
+    WeightRelayError,
+)
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.pieces.paths import path_of
+from weightrelay.io.pieces.remote import Remote
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.tasks import cancel, mark_seen
+from weightrelay.protocol import messages
+from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.protocol.reports import Publication
+
+COPIES = 2
+_READ_TIMEOUT_S = 4.0
+_LAST_WORD_S = 1.0
+# Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
+_STRAGGLING_BYTES = 32 << 20
+_STRAGGLER_MIN_BYTES = 1 << 20
+
+
+class Stores:
+    def __init__(self, cluster: Cluster, client: Client) -> None:
+        self._client = client
+        self._timeout_s = cluster.settings.publish_timeout_s
+        self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
+        self._sources = Sources(client, lambda now: addresses_of(now.stores))
+        self._recording: asyncio.Future[None] | None = None
+        self.supply = Remote(self._sources)
+
+    @property
+    def _machines(self) -> dict[str, str]:
+        return {store.address: store.failure_domain for store in self._client.cluster.stores}
+
+    def announce(self, draft: Draft) -> None:
+        """Only a hint, so nobody waits for it."""
+        for address in self._machines:
+            told = self._client.request(
+                address, "PUT", "/draft", messages.encode(draft), timeout_s=_READ_TIMEOUT_S
+            )
+            self._let_straggle(asyncio.ensure_future(told), 0)
+
+    def record(self, publication: Publication) -> None:
+        """For the history. Only `close` waits for it."""
+        body = messages.encode(replace(publication, members_tag=self._client.cluster.members_tag))
+
+        async def tell(address: str) -> None:
+            await self._client.request(address, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
+
+        self._recording = asyncio.ensure_future(self._on_two(tell))
+        self._let_straggle(self._recording, 0)
+
+    async def put(self, item: Item, data: bytes) -> None:
+        async def write(address: str) -> None:
+            await self._client.transfer(address, "PUT", path_of(item), data)
+
+        await self._on_two(lambda at: retry(lambda: write(at), self._timeout_s), len(data))
+
+    async def secure(self, wish: Secure) -> None:
+        """Returns once two machines hold the version and its whole chain, fsynced."""
+        await self._on_two(lambda address: self._secure_on(address, wish))
+
+    async def witness_log(self, timeout_s: float) -> LogState:
+        """Has two machines read the log. They remember it, and refuse one that has gone back."""
+        return reduce(LogState.or_later, await self._read_on_two(timeout_s))
+
+    async def agree_on_log(self, timeout_s: float) -> LogState:
+        """A state that two machines have each accepted."""
+
+        async def read() -> LogState:
+            first, *others = await self._read_on_two(timeout_s)
+            if any(other != first for other in others):
+                raise Unavailable("the log changed between two stores' reads")
+            return first
+
+        return await retry(read, timeout_s)
+
+    async def _read_on_two(self, timeout_s: float) -> list[LogState]:
+        states: list[LogState] = []
+
+        async def read(address: str) -> None:
+            nonce = secrets.token_bytes(NONCE_BYTES)
+            _, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
+            states.append(state)
+
+        await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
+        return list(states)
+
+    async def read_head(self, *, remember: bool = False) -> LogState:
+        """A read of the log for those who have no credentials for etcd."""
+        nonce = secrets.token_bytes(NONCE_BYTES)
+        _, state = await self._sources.race(
+            lambda at: ask_head(self._client, at, nonce, _READ_TIMEOUT_S, remember=remember),
+            hedge_s=0.5,
+        )
+        return state
+
+    async def close(self) -> None:
+        if self._recording:
+            await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
+        await cancel(task for task, _ in self._stragglers)
+
+    async def _secure_on(self, address: str, wish: Secure) -> None:
+        """Waits as long as the store is making progress, however much it has to fetch."""
+
+        async def ask() -> int:
+            reply = await self._client.transfer(address, "POST", "/secure", messages.encode(wish))
+            return messages.decode(reply, Progress).missing_pieces
+
+        fewest, deadline_s = math.inf, math.inf
+        while missing := await retry(ask, self._timeout_s):
+            if missing < fewest:
+                fewest, deadline_s = missing, now_s() + self._timeout_s
+            elif now_s() > deadline_s:
+                raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
+
+    async def _on_two(self, work: Callable[[str], Awaitable[None]], size_bytes: int = 0) -> None:
+        machines = self._machines  # The two are of one list, even if it changes meanwhile.
+        pending = {asyncio.ensure_future(work(address)): address for address in machines}
+        agreed: set[str] = set()
+        errors: list[WeightRelayError] = []
+        try:
+            while len(agreed) < COPIES:
+                if len(agreed | {machines[at] for at in pending.values()}) < COPIES:
+                    raise _too_few(errors)
+                done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    address = pending.pop(task)
+                    try:
+                        task.result()
+                        agreed.add(machines[address])
+                    except BadLog:
+                        raise
+                    except WeightRelayError as error:
+                        errors.append(error)
+        except BaseException:
+            await cancel(pending)
+            raise
+        for task in pending:
+            self._let_straggle(task, max(size_bytes, _STRAGGLER_MIN_BYTES))
+
+    def _let_straggle(self, task: asyncio.Future[Any], size_bytes: int) -> None:
+        task.add_done_callback(mark_seen)
+        self._stragglers = deque(pair for pair in self._stragglers if not pair[0].done())
+        self._stragglers.append((task, size_bytes))
+        while sum(size for _, size in self._stragglers) > _STRAGGLING_BYTES:
+            self._stragglers.popleft()[0].cancel()
+
+
+async def ask_head(
+    client: Client,
+    store: str,
+    root: bytes,
+    timeout_s: float,
+    *,
+    remember: bool = False,
+    known: bytes = b"",
+) -> tuple[SignedHead, LogState]:
+    """With `remember`, the store answers for itself alone, once what it read is on its disk.
+
+    If the state is still the `known` one, the store sends only its signature.
+    """
+    query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
+    reply = await client.request(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
+    head = messages.decode(reply, SignedHead)
+    head = replace(head, state=head.state or known)
+    return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
+
+
+def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
+    reasons = "; ".join(map(str, errors))
+    for kind in (Forbidden, NoSpace, Missing):
+        if any(isinstance(error, kind) for error in errors):
+            return kind(f"too few stores can hold this version: {reasons}")
+    if errors and all(isinstance(error, Declined) for error in errors):  # They are running.
+        return Unavailable(f"too few stores can do it just now: {reasons}")
+    return Unavailable(f"too few stores: start at least two, on different machines ({reasons})")

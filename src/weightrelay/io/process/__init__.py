@@ -1,0 +1,1 @@
+"""What every process has: a clock, threads, tasks, a logger and metrics."""

@@ -1,0 +1,72 @@
+"""Work that may fail: trying it again, and saying so without flooding the log."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import NoReturn, TypeVar
+
+from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
+from weightrelay.io.process import metrics
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
+
+T = TypeVar("T")
+
+
+_MOMENT_S = 5.0
+
+
+async def retry(work: Callable[[], Awaitable[T]], timeout_s: float) -> T:
+    """Tries again while the answer is Unavailable."""
+    deadline_s, pause_s = now_s() + timeout_s, 0.05
+    while True:
+        try:
+            return await work()
+        except Unavailable:
+            if now_s() + pause_s >= deadline_s:
+                raise
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, 0.5)
+
+
+class Trouble:
+    """Work that goes on failing is logged once for each kind of error, and then when it succeeds.
+
+    `what` is a few fixed words, since it is a metric's label too.
+    A node that is out of reach for a moment, as in any restart, is not worth a line.
+    """
+
+    def __init__(self, what: str) -> None:
+        self._what = what
+        self._began_s: float | None = None
+        self._said: set[type[Exception]] = set()
+
+    def note(self, error: Exception) -> None:
+        metrics.FAILURES.labels(self._what, type(error).__name__).inc()
+        self._began_s = self._began_s or now_s()
+        is_passing = isinstance(error, Unavailable) and now_s() - self._began_s < _MOMENT_S
+        if not (is_passing or type(error) in self._said):
+            self._said.add(type(error))
+            logger.warning(f"can't {self._what}: %s", error)
+
+    def end(self) -> None:
+        if self._said and self._began_s:
+            logger.info(f"can {self._what} again, after %.0f s", now_s() - self._began_s)
+        self._began_s = None
+        self._said.clear()
+
+
+async def forever(what: str, work: Callable[[], Awaitable[object]]) -> NoReturn:
+    """A node's loop. It outlives every failure that it expects."""
+    trouble, pause_s = Trouble(what), 0.05
+    while True:
+        try:
+            await work()
+        except BadConfig:
+            raise
+        except (WeightRelayError, OSError) as error:
+            trouble.note(error)
+            await asyncio.sleep(pause_s)
+            pause_s = min(2 * pause_s, 1.0)
+        else:
+            trouble.end()
+            pause_s = 0.05

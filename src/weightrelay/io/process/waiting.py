@@ -1,0 +1,48 @@
+"""Waiting for a condition, or for room."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+
+
+class Changes:
+    """Wakes whoever waits for a condition to become true."""
+
+    def __init__(self) -> None:
+        self._event = asyncio.Event()
+
+    def announce(self) -> None:
+        self._event.set()
+        self._event = asyncio.Event()
+
+    async def next(self) -> None:
+        await self._event.wait()
+
+    async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                while not condition():
+                    await self._event.wait()
+        return bool(condition())
+
+
+class Budget:
+    """Bounds the bytes in flight, first come first served. One oversized claim may go alone."""
+
+    def __init__(self, limit_bytes: int) -> None:
+        self._limit_bytes = limit_bytes
+        self._used_bytes = 0
+        self._line = asyncio.Lock()
+        self._changes = Changes()
+
+    @contextlib.asynccontextmanager
+    async def claim(self, size_bytes: int) -> AsyncIterator[None]:
+        size_bytes = min(size_bytes, self._limit_bytes)
+        async with self._line:
+            await self._changes.until(lambda: self._used_bytes + size_bytes <= self._limit_bytes)
+            self._used_bytes += size_bytes
+        try:
+            yield
+        finally:
+            self._used_bytes -= size_bytes
+            self._changes.announce()
