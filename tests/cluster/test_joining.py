@@ -18,11 +18,11 @@ from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
 from weightrelay.io.keys.keyring import Role
-from weightrelay.joining import default_name, find_worker
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.monitor.survey import survey
 from weightrelay.trust import WORKER_HOST_NAME
+from weightrelay.unlisted import default_name, find_worker
 
 LISTED = RegionNode(name="listed", region="eu", address="w.lab:1")
 CLUSTER = Cluster(

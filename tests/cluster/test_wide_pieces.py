@@ -29,7 +29,7 @@ def test_at_140_gb_a_delta_has_an_eighth_of_a_keyframes_pieces() -> None:
 def test_wide_pieces_are_streamed_chained_folded_and_exported(
     launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:
-    monkeypatch.setattr("weightrelay.publisher.ownership.plan_delta_pieces", in_halves)
+    monkeypatch.setattr("weightrelay.publisher.ranks.ownership.plan_delta_pieces", in_halves)
     local = launch(workers=2, settings=replace(QUICK, keyframe_every=4))
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish(2).number)

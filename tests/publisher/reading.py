@@ -2,15 +2,15 @@
 
 from typing import Any
 
-from weightrelay.publisher.blocking import take
-from weightrelay.publisher.ownership import make_plan
+from weightrelay.publisher.blocking import tensors_of
+from weightrelay.publisher.ranks.ownership import make_plan
 
 Bits = dict[str, tuple[str, tuple[int, ...], bytes]]
 
 
 def published(weights: Any, dtype: object = None) -> Bits:
     """Each tensor's dtype, shape and bytes."""
-    tensors = take(weights, dtype)
+    tensors = tensors_of(weights, dtype)
     layout = make_plan([tensors.holdings]).layout
     data = {tensor.name: bytearray(tensor.size_bytes) for tensor in layout.tensors}
     for chunk in layout.chunks:

@@ -5,7 +5,7 @@ import pytest
 
 from weightrelay.codec.chunk import UNCHANGED, checksum, decode_chunk
 from weightrelay.publisher.base import Base
-from weightrelay.publisher.ownership import make_plan
+from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.weights.hashing import hash_chunk
 

@@ -6,7 +6,7 @@ from hypothesis import strategies as st
 
 from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_delta_pieces, plan_spans
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.ownership import Holding, Plan, make_plan
+from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
 
 MIB = 1 << 20
 

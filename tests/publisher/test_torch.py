@@ -6,8 +6,8 @@ import pytest
 
 from tests.publisher.reading import bits_of, published
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.blocking import take
-from weightrelay.publisher.ownership import make_plan
+from weightrelay.publisher.blocking import tensors_of
+from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.weights.layout import CHUNK_BYTES
 
 pytest.importorskip("torch")
@@ -68,7 +68,7 @@ def test_a_cast_needs_no_copy_of_the_whole() -> None:
     out = memoryview(bytearray(CHUNK_BYTES))
     with torch.profiler.profile(profile_memory=True) as profile:
         tracemalloc.start()
-        tensors = take(state, torch.bfloat16)
+        tensors = tensors_of(state, torch.bfloat16)
         for chunk in make_plan([tensors.holdings]).layout.chunks:
             tensors.read(chunk, out[: chunk.size_bytes])
         _, peak_bytes = tracemalloc.get_traced_memory()

@@ -47,8 +47,9 @@ from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.heads import HeadAnswer, HeadQuery
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.restore import restore
-from weightrelay.publisher.session import Session
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.relay.node import Relay
 from weightrelay.store.node import Store
@@ -294,24 +295,24 @@ class RealFleet(Fleet):
         draws = default_rng(self.rng.getrandbits(32))
         bits = {name: draws.integers(0x3C00, 0x3E00, _ELEMENTS, np.uint16) for name in self.tensors}
         while self.publishing:
-            session = Session(cluster, client, threads=1)
+            leader = Leader(cluster, client, threads=1, group=Group(cluster, client))
             with contextlib.suppress(WeightRelayError):
-                await session.open()
+                await leader.open()
                 while self.publishing:
                     for name in self.rng.sample(self.tensors, self.rng.choice((0, 1, 2, 5))):
                         bits[name] ^= draws.random(_ELEMENTS) < self.rng.choice((0.03, 0.5))
                     usual = self.rng.random() < 0.85
                     names = self.tensors[:-1] if usual else self.tensors[1] + self.tensors[3:]
-                    await self._publish(session, {name: bits[name].copy() for name in names})
+                    await self._publish(leader, {name: bits[name].copy() for name in names})
                     await asyncio.sleep(self.shape.step_s * self.rng.random())
-            await session.close()
+            await leader.close()
             await asyncio.sleep(self.shape.cutoff_s * self.rng.random())
 
-    async def _publish(self, session: Session, bits: dict[str, Any]) -> None:
+    async def _publish(self, leader: Leader, bits: dict[str, Any]) -> None:
         draw = self.ledger.offered({name: array.tobytes() for name, array in bits.items()})
         weights = Arrays({name: array.view(ml_dtypes.bfloat16) for name, array in bits.items()})
         try:
-            version = await session.publish(weights, {"draw": draw}, self.rng.random() < 0.04)
+            version = await leader.publish(weights, {"draw": draw}, self.rng.random() < 0.04)
         except Uncertain:
             self.ledger.counts["uncertain publishes"] += 1
         except WeightRelayError as error:

@@ -14,7 +14,7 @@ from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.world import Trouble, World
 from weightrelay.io.pieces.stores import Stores, ask_head
-from weightrelay.publisher.session import Session
+from weightrelay.publisher.leader import Leader
 
 T = TypeVar("T")
 
@@ -83,7 +83,7 @@ def test_a_publisher_takes_no_fence_in_a_log_that_went_back_after_the_stores_rea
 
 
 def _lose_the_log_while_the_base_is_fetched(fleet: RealFleet) -> bool:
-    recall = Session._recall
+    recall = Leader._recall
 
     async def lose_it_first(*arguments: Any) -> object:
         fleet.lose_log(fleet.log_history[0])
@@ -91,7 +91,7 @@ def _lose_the_log_while_the_base_is_fetched(fleet: RealFleet) -> bool:
 
     fleet.kill(TRAINERS[0])
     fleet.start(TRAINERS[0])
-    with patch.object(Session, "_recall", lose_it_first):
+    with patch.object(Leader, "_recall", lose_it_first):
         fleet.world.run(30)
     return fleet.ledger.log_is_lost
 
@@ -190,16 +190,16 @@ def _restore_beside_a_rival_of_the_head(fleet: RealFleet) -> int:
         is_rival = world.current.name == TRAINERS[1]
         return stale if is_rival else await witness_log(stores, timeout_s)
 
-    async def upload_a_keyframe(session: Session, weights: Any, labels: Any, _: bool) -> object:
-        return await publish(session, weights, labels, True)
+    async def upload_a_keyframe(leader: Leader, weights: Any, labels: Any, _: bool) -> object:
+        return await publish(leader, weights, labels, True)
 
-    publish, fleet.publishing = Session.publish, False  # after the call that is under way
+    publish, fleet.publishing = Leader.publish, False  # after the call that is under way
     world.run_until(lambda: head + 1 in ledger.returned_s, 60)
     fleet.kill(TRAINERS[0])
     fleet.lose_log(backup)
     with (
         patch.object(Stores, "witness_log", slept_through_a_commit),
-        patch.object(Session, "publish", upload_a_keyframe),
+        patch.object(Leader, "publish", upload_a_keyframe),
     ):
         fleet.publishing = True
         fleet.start(TRAINERS[1])

@@ -5,7 +5,7 @@ from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Regio
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.io.node.running import run_node
-from weightrelay.joining import find_worker
+from weightrelay.unlisted import find_worker
 from weightrelay.worker.node import run_worker
 
 if TYPE_CHECKING:

@@ -14,7 +14,7 @@ from weightrelay.errors import BadConfig, Unavailable, Uncertain
 from weightrelay.io.process.logging import logger
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
-from weightrelay.publisher.group import ALONE
+from weightrelay.publisher.ranks.place import ALONE
 
 
 class PublishCallback(TrainerCallback):  # type: ignore[misc]

@@ -1,8 +1,20 @@
-"""The publisher: a library in the trainer that codes each version and makes it safe."""
+"""The publisher: a library in the trainer that codes each version and makes it safe.
+
+One publish goes through these, in order:
+
+blocking    `Publisher`, which hands each call to an event loop of its own
+tensors     reads the trainer's tensors a chunk at a time (with casting, files and torch/)
+leader      the steps of a publish, on rank 0; any other rank is a `follower`
+share       one rank's chunks: codes them against its `base`, and stores them from its `outbox`
+session     the fence and the commit
+
+ranks/ is how the processes of a sharded trainer work together. rollback and restore are an
+operator's ways to make a version.
+"""
 
 from weightrelay.publisher.blocking import Publisher
-from weightrelay.publisher.group import Ranks
-from weightrelay.publisher.letters import Version
+from weightrelay.publisher.ranks.place import Ranks
 from weightrelay.publisher.tensors import Rows
+from weightrelay.publisher.version import Version
 
 __all__ = ["Publisher", "Ranks", "Rows", "Version"]

@@ -22,11 +22,12 @@ from weightrelay.io.process.tasks import cancel
 from weightrelay.io.process.threads import core_count
 from weightrelay.publisher.files import SmallFiles, WithFiles
 from weightrelay.publisher.follower import Follower
-from weightrelay.publisher.group import ALONE, LEADER, Group, Ranks
-from weightrelay.publisher.letters import Version
+from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.metrics import measured
-from weightrelay.publisher.session import Session
-from weightrelay.publisher.tensors import Arrays, Files, Tensors
+from weightrelay.publisher.ranks.group import Group
+from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
+from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors
+from weightrelay.publisher.version import Version
 
 T = TypeVar("T")
 
@@ -131,12 +132,13 @@ class Publisher:
         if step is not None:
             recorded["step"] = str(step)
         try:
-            tensors = take(weights, dtype)
+            tensors = tensors_of(weights, dtype)
             if files is not None and self._group.rank == LEADER:
                 tensors = WithFiles(tensors, files)
         except BadWeights as error:  # The other ranks are to hear of it too.
             return start(partial(_fail, error))
         future = start(partial(self._role.publish, tensors, recorded, keyframe))
+        # A call that fails early never reads them.
         future.add_done_callback(lambda _: tensors.released.set())
         try:
             tensors.released.wait()
@@ -150,8 +152,8 @@ class Publisher:
         client = await enter(Client(cluster, Keyring(cluster, Role.TRAINER)))
         self._group = Group(cluster, client, ranks)
         await enter(self._group.joined())
-        role = Session if ranks.rank == LEADER else Follower
-        self._role: Session | Follower = role(cluster, client, threads, self._group)
+        role = Leader if ranks.rank == LEADER else Follower
+        self._role: Leader | Follower = role(cluster, client, threads, self._group)
         self._resources.push_async_callback(self._role.close)
         await self._role.open()
 
@@ -174,11 +176,11 @@ def _threads(ranks: Ranks) -> int:
     return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
-def take(weights: Any, dtype: object) -> Tensors:
+def tensors_of(weights: Any, dtype: object) -> Tensors:
     if isinstance(weights, TensorFiles):
         if dtype is not None:
             raise BadWeights("files are published as they are: leave out dtype")
-        return Files(weights)
+        return OnDisk(weights)
     if "torch" not in sys.modules:  # Then these are not its tensors.
         return Arrays(weights, dtype)
     from weightrelay.publisher.torch.state import state_of

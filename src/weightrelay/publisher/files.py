@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from pathlib import Path
 
 from weightrelay.errors import BadWeights, Corrupt
-from weightrelay.publisher.ownership import Holding
+from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import FILE_PREFIX, Chunk, Layout, Tensor

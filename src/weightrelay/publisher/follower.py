@@ -8,10 +8,12 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.stores import Stores
 from weightrelay.io.process.tasks import first_of
 from weightrelay.protocol import messages
-from weightrelay.publisher.group import LEADER, Group
-from weightrelay.publisher.letters import Offer, Order, Ready, Recall, Report, Version
+from weightrelay.publisher.ranks.group import Group
+from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.place import LEADER
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
+from weightrelay.publisher.version import Version
 
 
 class Follower:
@@ -20,7 +22,7 @@ class Follower:
         self._group = group
         self._stores = Stores(cluster, client)
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
-        self._has_reported = False  # Until then, rank 0 can't commit.
+        self._has_uploaded = False  # Until then, rank 0 can't commit.
 
     async def open(self) -> None:
         """The log is rank 0's business."""
@@ -30,23 +32,23 @@ class Follower:
         self._share.close()
 
     async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
-        self._has_reported = False
+        self._has_uploaded = False
         offer = Offer(labels.get("step"), tensors.holdings)
         try:
             return await first_of(self._group.ending(), self._obey(offer, tensors))
         except Uncertain as error:
-            if self._has_reported:
+            if self._has_uploaded:
                 raise Uncertain(f"the version may or may not be published: {error}") from None
             raise Unavailable(str(error)) from None
 
     async def _obey(self, offer: Offer, tensors: Tensors) -> NoReturn:
-        reply: Offer | Ready | Report = offer
+        reply: Offer | Ready | Uploaded = offer
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
-            self._has_reported = False
+            self._has_uploaded = False
             if isinstance(order, Recall):
                 reply = await self._share.recall(order)
             else:
                 reply = await self._share.upload(order.attempt, tensors)
-                self._has_reported = True
+                self._has_uploaded = True

@@ -10,7 +10,7 @@ from prometheus_client import Counter, Gauge, Histogram
 
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.metrics import SECONDS
-from weightrelay.publisher.letters import Version
+from weightrelay.publisher.version import Version
 
 FAILURES = Counter("weightrelay_publish_failures", "Calls that raised.")
 TIMES = Histogram("weightrelay_publish_seconds", "Calls that succeeded.", buckets=SECONDS)

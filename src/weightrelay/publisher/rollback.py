@@ -28,9 +28,9 @@ async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
     """Fences off the trainer, and returns the new version's manifest."""
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
-        stores, session = Stores(cluster, client), Session(cluster, client, threads=1)
-        stack.push_async_callback(stores.close)
+        session = Session(cluster, client)
         stack.push_async_callback(session.close)
+        stores = session.stores
         # Looked for first, so that a mistyped number fences nobody.
         await find_kept(stores.supply, await stores.witness_log(timeout_s), version)
         await session.open()
@@ -72,8 +72,8 @@ class _Undo:
             stage.done_bytes += good.layout.span_bytes(run)
 
         order = list(range(len(runs)))
-        alike = head.attempt if head.layout == good.layout else None
-        self.stores.announce(Draft(attempt, alike, order))
+        draft_base = head.attempt if head.layout == good.layout else None
+        self.stores.announce(Draft(attempt, draft_base, order))
         with ThreadPoolExecutor(self.threads) as pool:
             await each(order, put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}

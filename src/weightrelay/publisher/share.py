@@ -19,11 +19,11 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.publisher.base import Base
-from weightrelay.publisher.edges import Edges
-from weightrelay.publisher.group import Group
-from weightrelay.publisher.letters import Codings, Ready, Recall, Report
 from weightrelay.publisher.outbox import Outbox
-from weightrelay.publisher.ownership import Assignment, Task
+from weightrelay.publisher.ranks.edges import Edges
+from weightrelay.publisher.ranks.group import Group
+from weightrelay.publisher.ranks.letters import Codings, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.ownership import Assignment, Task
 from weightrelay.publisher.tensors import Readable, Tensors
 from weightrelay.weights.layout import Chunk, Layout
 
@@ -63,26 +63,27 @@ class Share:
                 return Ready(str(error))
         return Ready()
 
-    async def upload(self, attempt: Attempt, tensors: Tensors) -> Report:
+    async def upload(self, attempt: Attempt, tensors: Tensors) -> Uploaded:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
-        outbox, report = Outbox(self._layout, self._spans, delta=self._is_delta), Report({}, {}, 0)
+        outbox = Outbox(self._layout, self._spans, delta=self._is_delta)
+        uploaded = Uploaded({}, {}, 0)
 
         async def dispatch(task: Task) -> None:
             async with outbox.take(task.index) as codings:
                 if task.packer == self._group.rank:
-                    report.pieces[task.index] = await self._pack(attempt, task, codings)
+                    uploaded.pieces[task.index] = await self._pack(attempt, task, codings)
                 else:
                     letter = messages.encode(Codings(codings))
                     await self._group.send(task.packer, letter, f"piece-{task.index}")
 
         # Every rank works in the order of the chunks, so the lowest unfinished one is never stuck.
         await together(
-            self._code(tensors, outbox, report),
+            self._code(tensors, outbox, uploaded),
             each(self._assignment.tasks, dispatch, width=_PIECES_AT_ONCE),
         )
         self._holds = attempt
-        return report
+        return uploaded
 
     async def _pack(
         self, attempt: Attempt, task: Task, codings: dict[int, list[bytes]]
@@ -101,7 +102,7 @@ class Share:
             raise Unavailable(str(error)) from None
         return info
 
-    async def _code(self, tensors: Tensors, outbox: Outbox, report: Report) -> None:
+    async def _code(self, tensors: Tensors, outbox: Outbox, uploaded: Uploaded) -> None:
         """Threads share the spans of one piece, so that pieces are finished one after another."""
         is_second_try = tensors.released.is_set()  # The base is the only copy left.
         edges = Edges(self._group, self._layout, self._assignment.edges, tensors)
@@ -115,8 +116,8 @@ class Share:
                 source = self._base if is_second_try else await edges.borrow(chunks)
                 coded, made, changed = await in_thread(self._pool, self._advance, source, chunks)
                 outbox.put(index, span, coded)
-            report.hashes[span.start] = b"".join(made)
-            report.changed_bytes += round(changed * self._layout.span_bytes(span))
+            uploaded.hashes[span.start] = b"".join(made)
+            uploaded.changed_bytes += round(changed * self._layout.span_bytes(span))
             stage.done_bytes += self._layout.span_bytes(span)
 
         loans = [] if is_second_try else edges.loans()
@@ -127,10 +128,10 @@ class Share:
         self, source: Readable, chunks: Sequence[Chunk]
     ) -> tuple[list[bytes], list[bytes], float]:
         """Returns the codings, the hashes, and about what share of the elements changed."""
-        witness = max(chunks, key=lambda chunk: chunk.size_bytes)
-        before = self._base.sample(witness)
+        sampled = max(chunks, key=lambda chunk: chunk.size_bytes)
+        before = self._base.sample(sampled)
         coded, hashes = self._base.advance(source, chunks, delta=self._is_delta)
-        changed = 1.0 if before is None else (before != self._base.sample(witness)).mean()
+        changed = 1.0 if before is None else (before != self._base.sample(sampled)).mean()
         return coded, hashes, float(changed)
 
     def _take_on(self, assignment: Assignment) -> None:

@@ -15,7 +15,7 @@ import numpy.typing as npt
 from weightrelay.errors import BadWeights
 from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.publisher.casting import Cast, convert, dtype_of, numpy_dtype
-from weightrelay.publisher.ownership import Holding
+from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import Chunk
 
@@ -51,7 +51,9 @@ class Tensors(Readable):
         self.released.set()
 
 
-class Files(Tensors):
+class OnDisk(Tensors):
+    """The tensors of safetensors files."""
+
     def __init__(self, files: TensorFiles) -> None:
         super().__init__([Holding(t.name, t.dtype.name, t.shape) for t in files.layout.tensors])
         self._files = files
@@ -82,6 +84,8 @@ class _Array(NamedTuple):
 
 
 class Arrays(Tensors):
+    """Numpy arrays, Lazy tensors or Rows of either. Those named in `uncast` keep their dtype."""
+
     def __init__(
         self, tensors: Mapping[str, object], dtype: object = None, uncast: Container[str] = ()
     ) -> None:

@@ -17,7 +17,7 @@ import numpy.typing as npt
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
 from weightrelay.io.files.tensorfile import TensorFiles
-from weightrelay.joining import default_name
+from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path

@@ -11,8 +11,8 @@ from dataclasses import dataclass, field, replace
 
 from weightrelay.io.process.tasks import each
 from weightrelay.io.process.threads import in_thread
-from weightrelay.publisher.group import Group
-from weightrelay.publisher.ownership import Edge
+from weightrelay.publisher.ranks.group import Group
+from weightrelay.publisher.ranks.ownership import Edge
 from weightrelay.publisher.tensors import Readable
 from weightrelay.weights.layout import Chunk, Layout
 

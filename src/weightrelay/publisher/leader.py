@@ -1,0 +1,148 @@
+"""The steps of a publish, as rank 0 takes them. It gives each order to itself too.
+
+plan who codes what -> recall the base -> code and store the pieces -> the manifest -> commit
+"""
+
+from collections.abc import Awaitable, Callable, Sequence
+from typing import NoReturn, TypeVar
+
+from weightrelay.codec.piece import Attempt
+from weightrelay.config import Cluster
+from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain
+from weightrelay.io.net.client import Client
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.tasks import first_of, together
+from weightrelay.protocol import messages
+from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.retention import fold_has_stalled
+from weightrelay.publisher.ranks.group import Group
+from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Upload, Uploaded
+from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
+from weightrelay.publisher.session import Session
+from weightrelay.publisher.share import Share
+from weightrelay.publisher.surprises import surprise
+from weightrelay.publisher.tensors import Tensors
+from weightrelay.publisher.version import Version
+
+T = TypeVar("T")
+
+
+class Leader:
+    def __init__(self, cluster: Cluster, client: Client, threads: int, group: Group) -> None:
+        timeout_s = cluster.settings.publish_timeout_s
+        self._keyframe_every = cluster.settings.keyframe_every
+        self._group, self._sign = group, client.keys.sign
+        self._session = Session(cluster, client)
+        self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
+        self._holdings: list[list[Holding]] = []  # by rank
+        self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
+
+    async def open(self) -> None:
+        await self._session.open()
+
+    async def close(self) -> None:
+        await self._session.close()
+        self._share.close()
+
+    async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+        self._session.restart_clock()
+        await self._collect_offers(Offer(labels.get("step"), tensors.holdings))
+        if not keyframe:
+            try:
+                return await self._attempt(tensors, labels, keyframe=False)
+            except Missing as error:
+                logger.warning("sending a keyframe, as the chain can't be had: %s", error)
+        return await self._attempt(tensors, labels, keyframe=True)
+
+    async def _attempt(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+        state = await self._session.begin()
+        base = None if keyframe or fold_has_stalled(state, self._keyframe_every) else state.head
+        await self._recall(base)
+        self._session.mark("prepare")
+        async with self._session.attempting(state) as attempt:
+            manifest, changed = await self._upload(attempt, tensors, base, labels)
+        version = Version.of(manifest, changed)
+        await self._session.finish(state, manifest, version.changed)
+        if base and (advice := surprise(base, manifest, changed, self._share.has_head_layout)):
+            logger.warning(
+                "version %d %s", version.number, advice, extra={"version": version.number}
+            )
+        return version
+
+    async def _collect_offers(self, own: Offer) -> None:
+        """Raises BadWeights unless the ranks' tensors make one whole version."""
+        offers = [own, *await self._unless_one_fails(self._replies(Offer))]
+        for rank, offer in enumerate(offers):
+            if offer.step != own.step:
+                raise BadWeights(
+                    f"rank 0 is publishing step {own.step}, and rank {rank} step {offer.step}:"
+                    " have every rank call publish each time"
+                )
+        holdings = [offer.holdings for offer in offers]
+        if holdings != self._holdings:
+            self._plans = {True: make_plan(holdings, delta=True)}
+            self._holdings = holdings
+
+    def _plan(self, base: Entry | None) -> Plan:
+        delta = base is not None
+        if delta not in self._plans:
+            self._plans[delta] = make_plan(self._holdings, delta=delta)
+        return self._plans[delta]
+
+    async def _recall(self, base: Entry | None) -> None:
+        """Raises Missing unless each rank then holds the base's bits of its own chunks."""
+        own, *orders = (Recall(assignment, base) for assignment in self._plan(base).assignments)
+        for ready in await self._order(orders, lambda: self._share.recall(own), Ready):
+            if ready.missing is not None:
+                raise Missing(ready.missing)
+
+    async def _upload(
+        self, attempt: Attempt, tensors: Tensors, base: Entry | None, labels: dict[str, str]
+    ) -> tuple[Manifest, float]:
+        """Returns the manifest, and about what share of the weights changed."""
+        plan, stores = self._plan(base), self._session.stores
+        # Workers stage a draft only on a base that has the same layout.
+        draft_base = base.attempt if base and self._share.has_head_layout else None
+        stores.announce(Draft(attempt, draft_base, plan.order))
+        orders = [Upload(attempt) for _ in self._group.followers]
+        uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
+        pieces = _in_order([upload.pieces for upload in uploads])
+        hashes = b"".join(_in_order([upload.hashes for upload in uploads]))
+        manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
+        await stores.put(attempt, manifest.encoded)
+        changed_bytes = sum(upload.changed_bytes for upload in uploads)
+        return manifest, changed_bytes / max(plan.layout.size_bytes, 1)
+
+    # The followers.
+
+    async def _order(
+        self, orders: Sequence[Recall | Upload], obey: Callable[[], Awaitable[T]], kind: type[T]
+    ) -> list[T]:
+        """Sends each follower its order, and does its own part. Returns every rank's reply."""
+
+        async def everywhere() -> list[T]:
+            ranked = zip(self._group.followers, orders, strict=True)
+            await together(*(self._group.send(r, messages.encode(Order(it))) for r, it in ranked))
+            return [await obey(), *await self._replies(kind)]
+
+        return await self._unless_one_fails(everywhere())
+
+    async def _replies(self, kind: type[T]) -> list[T]:
+        group = self._group
+        return [messages.decode(await group.receive(rank), kind) for rank in group.followers]
+
+    async def _unless_one_fails(self, work: Awaitable[T]) -> T:
+        async def failure() -> NoReturn:
+            await self._group.ending()
+            raise AssertionError("only rank 0 can end a publish well")
+
+        try:
+            return await first_of(work, failure())
+        except Uncertain as error:  # This rank knows that it has not committed.
+            raise Unavailable(str(error)) from None
+
+
+def _in_order(parts: list[dict[int, T]]) -> list[T]:
+    merged = {index: item for part in parts for index, item in part.items()}
+    return [merged[index] for index in sorted(merged)]

@@ -1,0 +1,228 @@
+"""The ranks' calls of `publish`, and the letters between them.
+
+Every rank listens, and only for the trainer's own certificate. Calls of `publish` are matched by
+their count, so that a rank that fell behind can't add an older step's weights to a newer version.
+During a call rank 0 watches all the others, and they watch rank 0: that is how a failure, a
+silence and in the end the version reach everyone.
+"""
+
+import asyncio
+from collections import Counter, defaultdict
+from collections.abc import Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, nullcontext
+from dataclasses import dataclass, field
+from typing import TypeVar
+
+from aiohttp import web
+
+from weightrelay import errors
+from weightrelay.config import Cluster
+from weightrelay.errors import Corrupt, Unavailable, Uncertain, WeightRelayError
+from weightrelay.io.keys.keyring import Role
+from weightrelay.io.net.access import Routes
+from weightrelay.io.net.bodies import read_body
+from weightrelay.io.net.client import Client
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol import messages
+from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
+from weightrelay.publisher.ranks.letters import Ending
+from weightrelay.publisher.ranks.meeting import ANSWER_S, HOLD_S, Meeting
+from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
+from weightrelay.publisher.version import Version
+
+T = TypeVar("T")
+
+_LINGER_S = 2.0
+_UNREAD_LETTERS = 4  # from each rank, apart from those that are being waited for
+_ENDINGS_KEPT = 64
+
+
+@dataclass(slots=True)
+class _Call:
+    """One call of `publish`, as this rank sees it."""
+
+    number: int
+    # Letters that have come or are due, by sender and topic.
+    unread: dict[int, dict[str, bytes]] = field(default_factory=lambda: defaultdict(dict))
+    awaited: set[tuple[int, str]] = field(default_factory=set)
+    delivered: set[tuple[int, str]] = field(default_factory=set)
+    # A letter without a topic takes its number from these counts, by rank.
+    sent: Counter[int] = field(default_factory=Counter)
+    read: Counter[int] = field(default_factory=Counter)
+    endings: dict[int, Ending] = field(default_factory=dict)  # of the ranks that are watched
+    told: set[int] = field(default_factory=set)  # the ranks that have heard this one's ending
+
+
+class Group:
+    """Whatever goes wrong with another rank raises Uncertain here. The callers may know better."""
+
+    def __init__(self, cluster: Cluster, client: Client, ranks: Ranks = ALONE) -> None:
+        self.rank, self.followers = ranks.rank, range(1, ranks.count)
+        self._client = client
+        self._meeting = Meeting(cluster, client, ranks)
+        self._timeout_s = cluster.settings.publish_timeout_s
+        self._watched = self.followers if self.rank == LEADER else [LEADER]
+        self._call = _Call(0)
+        self._endings: dict[int, Ending] = {}  # of this rank's own calls
+        self._changes = Changes()
+
+    def joined(self) -> AbstractAsyncContextManager[None]:
+        """Enters once every rank has come."""
+        return self._meeting.joined(self) if self.followers else nullcontext()
+
+    async def call(self, number: int, work: Callable[[], Awaitable[Version]]) -> Version:
+        """Runs this rank's side of a publish, and lets those who watch it know how that ended."""
+        call = self._call = _Call(number)
+        self._changes.announce()
+        watches = [asyncio.create_task(self._watch(call, rank)) for rank in self._watched]
+        ending = Ending(None, Uncertain.__name__, "its publish was interrupted")
+        try:
+            ending = Ending(version := await work())
+            return version
+        except WeightRelayError as error:
+            ending = Ending(None, type(error).__name__, str(error))
+            raise
+        finally:
+            try:
+                await self._end(call, ending)
+            finally:
+                await cancel(watches)
+
+    async def ending(self) -> Version:
+        """Waits until the call has ended for a rank that this one watches, and ends the same."""
+        endings = self._call.endings
+        await self._changes.until(lambda: endings)
+        rank, ending = next(iter(endings.items()))
+        if ending.version:
+            return ending.version
+        blame = "" if ending.reason.startswith("rank ") else f"rank {rank}: "
+        raise getattr(errors, ending.error, Uncertain)(blame + ending.reason)
+
+    async def send(self, rank: int, letter: bytes, topic: str | None = None) -> None:
+        """Waits for as long as the rank is alive and has many of this one's letters unread."""
+        address, path = self._route(rank, "letters", self._call.number)
+        path += f"/{topic or _next_number(self._call.sent, rank)}"
+
+        def post() -> Awaitable[bytearray]:
+            return self._client.transfer(address, "PUT", path, letter)
+
+        while not await self._keep_asking(rank, post):
+            pass
+
+    async def receive(self, rank: int, topic: str | None = None) -> bytes:
+        """Letters without a topic come in order. Race it with `ending`: it has no timeout."""
+        unread, topic = self._call.unread[rank], topic or _next_number(self._call.read, rank)
+        self._call.awaited.add((rank, topic))
+        self._changes.announce()
+        await self._changes.until(lambda: topic in unread)
+        self._changes.announce()
+        return unread.pop(topic)
+
+    # Watching.
+
+    async def _watch(self, call: _Call, rank: int) -> None:
+        address, path = self._route(rank, "endings", call.number)
+
+        def ask() -> Awaitable[bytearray]:
+            return self._client.request(address, "GET", path, timeout_s=ANSWER_S)
+
+        try:
+            while not (reply := await self._keep_asking(rank, ask)):
+                pass
+            call.endings[rank] = messages.decode(reply, Ending)
+        except WeightRelayError as error:
+            call.endings[rank] = Ending(None, Uncertain.__name__, str(error))
+        self._changes.announce()
+
+    async def _keep_asking(self, rank: int, ask: Callable[[], Awaitable[T]]) -> T:
+        try:
+            return await retry(ask, self._timeout_s)
+        except WeightRelayError as error:
+            raise Uncertain(
+                f"rank {rank} is lost; if it has died, open the publisher again on every rank"
+                f" ({error})"
+            ) from None
+
+    async def _end(self, call: _Call, ending: Ending) -> None:
+        """Waits a little for the others to hear of it, since the process may exit next."""
+        self._endings[call.number] = ending
+        if len(self._endings) > _ENDINGS_KEPT:
+            del self._endings[min(self._endings)]
+        call.unread.clear()
+        self._changes.announce()
+        await self._changes.until(
+            lambda: all(rank in call.told or rank in call.endings for rank in self._watched),
+            _LINGER_S,
+        )
+
+    def _route(self, rank: int, noun: str, number: int) -> tuple[str, str]:
+        roster = self._meeting.roster
+        assert roster is not None
+        return roster.addresses[rank], f"/{noun}/{roster.name}/{number}/{self.rank}"
+
+    # Routes.
+
+    def routes(self) -> Routes:
+        call = r"{group}/{number:[0-9]{1,19}}/{sender:[0-9]{1,9}}"
+        return {
+            (Role.TRAINER,): [
+                web.post("/join", self._meeting.answer_hello),
+                web.get(f"/endings/{call}", self._get_ending),
+                web.put(f"/letters/{call}/{{topic}}", self._put_letter),
+            ]
+        }
+
+    def status(self, ready: bool) -> dict[str, object]:
+        return {"rank": self.rank, "calls": self._call.number}
+
+    async def check_ready(self) -> None:
+        pass
+
+    async def _get_ending(self, request: web.Request) -> web.Response:
+        """Empty while the call goes on."""
+        number, sender = await self._await_call(request)
+        if not await self._changes.until(lambda: self._has_ended(number), HOLD_S):
+            return web.Response()
+        if number == self._call.number:
+            self._call.told.add(sender)
+            self._changes.announce()
+        forgotten = Ending(None, Uncertain.__name__, "it has gone on to later calls")
+        return web.Response(body=messages.encode(self._endings.get(number, forgotten)))
+
+    async def _put_letter(self, request: web.Request) -> web.Response:
+        """Empty if there is no room yet. A letter that comes twice, or too late, is dropped."""
+        letter = await read_body(request, MAX_MANIFEST_BYTES)
+        number, sender = await self._await_call(request)
+        call, topic = self._call, request.match_info["topic"]
+
+        def is_wanted() -> bool:
+            return not self._has_ended(number) and (sender, topic) not in call.delivered
+
+        def has_room() -> bool:
+            return (sender, topic) in call.awaited or len(call.unread[sender]) < _UNREAD_LETTERS
+
+        if not await self._changes.until(lambda: has_room() or not is_wanted(), HOLD_S):
+            return web.Response()
+        if is_wanted():
+            call.delivered.add((sender, topic))
+            call.unread[sender][topic] = letter
+            self._changes.announce()
+        return web.Response(body=b"taken")
+
+    async def _await_call(self, request: web.Request) -> tuple[int, int]:
+        number, sender = int(request.match_info["number"]), int(request.match_info["sender"])
+        if (roster := self._meeting.roster) and roster.name != request.match_info["group"]:
+            raise Corrupt("it belongs to a publisher that was opened since")
+        if not await self._changes.until(lambda: self._call.number >= number, HOLD_S):
+            raise Unavailable("it has not called publish")
+        return number, sender
+
+    def _has_ended(self, number: int) -> bool:
+        return number < self._call.number or number in self._endings
+
+
+def _next_number(counts: Counter[int], rank: int) -> str:
+    counts[rank] += 1
+    return str(counts[rank])

@@ -1,0 +1,120 @@
+"""How the ranks find each other: each tells rank 0 where it listens, and hears where all do."""
+
+import contextlib
+import ipaddress
+import secrets
+import socket
+from collections.abc import AsyncIterator
+
+import msgspec
+from aiohttp import web
+
+from weightrelay.config import Cluster, Node, join_address, split_address
+from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.io.keys.keyring import Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.server import Service, serving
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol import messages
+from weightrelay.protocol.fanout import Address
+from weightrelay.publisher.ranks.place import LEADER, Ranks
+
+# A rank holds a request for no longer than this, so that silence can be told from waiting.
+HOLD_S = 1.0
+ANSWER_S = HOLD_S + 2.0
+
+
+class Hello(msgspec.Struct, frozen=True, array_like=True):
+    rank: int
+    count: int
+    address: Address
+    nonce: str  # tells a request made again from another process's
+
+
+class Roster(msgspec.Struct, frozen=True, array_like=True):
+    name: str  # tells this group from one that was opened before at the same addresses
+    addresses: list[Address]  # by rank
+
+
+class Meeting:
+    def __init__(self, cluster: Cluster, client: Client, ranks: Ranks) -> None:
+        self.roster: Roster | None = None
+        self._cluster, self._client, self._ranks = cluster, client, ranks
+        self._followers = range(1, ranks.count)
+        self._hellos: dict[int, Hello] = {}
+        self._changes = Changes()
+
+    @contextlib.asynccontextmanager
+    async def joined(self, service: Service) -> AsyncIterator[None]:
+        """Enters once every rank has come. Until it is left, this rank listens for the others."""
+        rank, (host, port) = self._ranks.rank, split_address(self._ranks.leader)
+        if rank != LEADER:
+            host, port = _own_host(host, port), 0
+        node = Node(name=f"rank-{rank}", address=join_address(_interface(host), port))
+        async with serving(self._cluster, node, self._client.keys, service) as port:
+            own = Hello(rank, self._ranks.count, join_address(host, port), secrets.token_hex(8))
+            roster = await (self._await_others(own) if rank == LEADER else self._say_hello(own))
+            for address in roster.addresses:
+                self._client.introduce(address, Role.TRAINER)
+            self.roster = roster
+            self._changes.announce()
+            yield
+
+    async def answer_hello(self, request: web.Request) -> web.Response:
+        hello = messages.decode(await request.read(), Hello)
+        if self.roster is None:
+            if hello.count != self._ranks.count or hello.rank not in self._followers:
+                raise Corrupt(f"rank 0 counts {self._ranks.count} ranks: give all the same count")
+            self._hellos[hello.rank] = hello
+            self._changes.announce()
+            if not await self._changes.until(lambda: self.roster, HOLD_S):
+                raise Unavailable("it is still waiting for other ranks")
+        # A newcomer can't know how many calls the others have made.
+        if self._hellos.get(hello.rank) != hello:
+            raise Unavailable(f"it has had a rank {hello.rank}: close all, and open them together")
+        return web.Response(body=messages.encode(self.roster))
+
+    async def _await_others(self, own: Hello) -> Roster:
+        def absent() -> list[int]:
+            return [rank for rank in self._followers if rank not in self._hellos]
+
+        if not await self._changes.until(lambda: not absent(), self._ranks.join_timeout_s):
+            raise Unavailable(
+                f"ranks {absent()} did not come to {own.address}: open a publisher on every rank"
+            )
+        return Roster(own.nonce, [own.address, *(self._hellos[r].address for r in self._followers)])
+
+    async def _say_hello(self, own: Hello) -> Roster:
+        leader, body = self._ranks.leader, messages.encode(own)
+        self._client.introduce(leader, Role.TRAINER)
+        try:
+            reply = await retry(
+                lambda: self._client.request(leader, "POST", "/join", body, timeout_s=ANSWER_S),
+                self._ranks.join_timeout_s,
+            )
+        except Unavailable as error:
+            raise Unavailable(f"can't join rank 0: open a publisher on each ({error})") from None
+        except Corrupt as error:
+            raise BadConfig(str(error)) from None
+        return messages.decode(reply, Roster)
+
+
+def _own_host(leader_host: str, port: int) -> str:
+    """As the leader's network knows this machine. A datagram socket connects without sending."""
+    try:
+        family = socket.AF_INET6 if ":" in leader_host else socket.AF_INET
+        with socket.socket(family, socket.SOCK_DGRAM) as probe:
+            probe.connect((leader_host, port))
+            host = str(probe.getsockname()[0])
+    except OSError as error:
+        raise BadConfig(f"no way to {leader_host}: {error.strerror}; check the leader") from None
+    return leader_host if ipaddress.ip_address(host).is_loopback else host
+
+
+def _interface(host: str) -> str:
+    """For a name, all of them: a machine often resolves its own name to loopback."""
+    try:
+        return str(ipaddress.ip_address(host))
+    except ValueError:
+        return "127.0.0.1" if host == "localhost" else "0.0.0.0"
