@@ -21,7 +21,7 @@ from tests.engines.contract import (
 from tests.engines.models import edited, greedy, save, tiny_model
 from tests.engines.sglang_server import API_KEY, Server
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.sglang import make_engine
+from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.worker.engine import Json, Setup
 
 HELLO = [{"role": "user", "content": "hello"}]
@@ -62,7 +62,7 @@ class TestSglang(Contract):
             server.wait()
 
         return Subject(
-            lambda: make_engine(Setup("worker", MODEL, options, root)),
+            lambda: SglangEngine(Setup("worker", MODEL, options, root)),
             (root / "1", root / "2"),
             greedy,
             incomplete=edited(root / "1", root / "less", lambda tensors: tensors.pop(name)),

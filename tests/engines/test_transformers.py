@@ -24,7 +24,7 @@ from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, id
 from tests.engines.models import EOS, MAX_LENGTH, VOCABULARY, edited, greedy, save, tiny_model
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.transformers import make_engine
+from weightrelay.integrations.transformers.engine import TransformersEngine
 from weightrelay.worker.engine import Json, Load, Setup
 
 PROMPT = [5 + 7 * at % 90 for at in range(40)]
@@ -37,7 +37,9 @@ def subject_of(
     first: Path, second: Path, incomplete: Path | None = None, **options: object
 ) -> Subject:
     setup = Setup("worker", MODEL, {"threads": 1} | options, first)
-    return Subject(lambda: make_engine(setup), (first, second), greedy, incomplete=incomplete)
+    return Subject(
+        lambda: TransformersEngine(setup), (first, second), greedy, incomplete=incomplete
+    )
 
 
 class TestTransformers(Contract):
@@ -72,7 +74,7 @@ def start(model: Path, tmp_path: Path) -> Iterator[Start]:
 
 
 def model_in(driver: Driver) -> Any:
-    assert isinstance(driver.engine, make_engine) and driver.engine.policy is not None
+    assert isinstance(driver.engine, TransformersEngine) and driver.engine.policy is not None
     return driver.engine.policy.model
 
 

@@ -12,9 +12,9 @@ if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
 
 _KINDS = {
-    "sglang": "weightrelay.integrations.sglang:make_engine",
+    "sglang": "weightrelay.integrations.sglang:SglangEngine",
     "standin": "weightrelay.worker.standin_engine:StandinEngine",
-    "transformers": "weightrelay.integrations.transformers:make_engine",
+    "transformers": "weightrelay.integrations.transformers.engine:TransformersEngine",
     "vllm": "weightrelay.integrations.vllm.engine:VllmEngine",
 }
 

@@ -18,17 +18,9 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.streams import (
-    blame,
-    broken_as_unavailable,
-    complaint,
-    read_chunks,
-    streamed,
-)
-from weightrelay.io.files.tensorfile import TensorFiles
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.threads import in_thread
-from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.integrations.streams import broken_as_unavailable, posting, read_chunks, streamed
+from weightrelay.io.tasks import cancel, in_thread
+from weightrelay.io.tensorfile import TensorFiles
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 
 _NAME = "SGLang"
@@ -70,8 +62,10 @@ class SglangEngine:
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         if self._update is not None:
             await asyncio.wait([self._update])
-        await in_thread(None, _check_fit, load, self._model_dir)
-        self._vocabulary_size = await in_thread(None, _vocabulary_size, self._model_dir)
+        await in_thread(None, _check_files, load, self._model_dir)
+        config = await in_thread(None, _read_config, self._model_dir)
+        await in_thread(None, _check_tensors, load, self._model_dir, config)
+        self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load))
         await asyncio.shield(self._update)
         self._token = load.token
@@ -123,19 +117,13 @@ class SglangEngine:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
 
     async def _post(self, route: str, body: Json) -> bytes:
-        with broken_as_unavailable(_NAME):
-            async with self._session.post(route, json=body) as reply:
-                if reply.status != 200:
-                    raise blame(_NAME, reply.status, await complaint(reply))
-                return await reply.read()
+        async with posting(_NAME, self._session, route, body) as reply:
+            return await reply.read()
 
     async def _stream(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
-        with broken_as_unavailable(_NAME):
-            async with self._session.post(f"/v1/{route}", json=streamed(body)) as reply:
-                if reply.status != 200:
-                    raise blame(_NAME, reply.status, await complaint(reply))
-                async for chunk in read_chunks(_NAME, reply):
-                    yield chunk
+        async with posting(_NAME, self._session, f"/v1/{route}", streamed(body)) as reply:
+            async for chunk in read_chunks(_NAME, reply):
+                yield chunk
 
     async def _chat_by_ids(self, chat: Json) -> AsyncGenerator[Json, None]:
         """SGLang streams token ids for completions alone, so the chat is run as one."""
@@ -150,9 +138,6 @@ class SglangEngine:
         async with contextlib.aclosing(self._stream("completions", body)) as chunks:
             async for chunk in chunks:
                 yield _as_chat(chunk)
-
-
-make_engine = SglangEngine
 
 
 def _as_chat(chunk: Json) -> Json:
@@ -176,20 +161,30 @@ def _chat_logprobs(found: Json) -> list[Json]:
     ]
 
 
-def _check_fit(load: Load, model_dir: Path) -> None:
-    """SGLang keeps the old bits of a tensor that it isn't given, and never reads a file again."""
-    for file in load.folder.iterdir():
-        own = model_dir / file.name
-        if file.name != WEIGHTS_FILE and not (
-            own.is_file() and own.read_bytes() == file.read_bytes()
-        ):
+def _read_config(model_dir: Path) -> Json:
+    try:
+        config: Json = json.loads((model_dir / "config.json").read_bytes())
+    except OSError as error:
+        raise BadConfig(f"can't read {error.filename}: {error.strerror}; check model_dir") from None
+    return config
+
+
+def _check_files(load: Load, model_dir: Path) -> None:
+    """SGLang reads them only as it starts."""
+    for name, content in load.read_files().items():
+        own = model_dir / name
+        if not (own.is_file() and own.read_bytes() == content):
             raise BadConfig(
-                f"version {load.version} has another {file.name} than {model_dir}: stop SGLang,"
+                f"version {load.version} has another {name} than {model_dir}: stop SGLang,"
                 " replace that folder by `weightrelay export --folder`, and start it again"
             )
+
+
+def _check_tensors(load: Load, model_dir: Path, config: Json) -> None:
+    """SGLang keeps the old bits of a tensor that it isn't given."""
     with TensorFiles(model_dir) as started_on:
         wanted = {(tensor.name, tensor.shape) for tensor in started_on.layout.tensors}
-    if json.loads((model_dir / "config.json").read_bytes()).get("tie_word_embeddings"):
+    if config.get("tie_word_embeddings"):
         wanted = {(name, shape) for name, shape in wanted if name != "lm_head.weight"}
     given = {(tensor.name, tensor.shape) for tensor in load.layout.tensors}
     for problem, odd in (("lacks", wanted - given), ("has a stray", given - wanted)):
@@ -199,11 +194,6 @@ def _check_fit(load: Load, model_dir: Path) -> None:
                 f"version {load.version} {problem} {name} of shape {shape}: publish the tensors"
                 f" that {model_dir} has"
             )
-
-
-def _vocabulary_size(model_dir: Path) -> float:
-    config = json.loads((model_dir / "config.json").read_bytes())
-    return (config.get("text_config") or config).get("vocab_size") or math.inf
 
 
 def _is_below(ids: object, limit: float) -> bool:

@@ -1,7 +1,7 @@
-"""Reading an OpenAI-compatible server's replies."""
+"""Asking an OpenAI-compatible server, and reading its replies. `server` is its name in errors."""
 
 import contextlib
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping
 
 import aiohttp
 import msgspec
@@ -16,6 +16,22 @@ def streamed(body: Json) -> Json:
     return body | {"stream": True, "stream_options": options | {"include_usage": True}}
 
 
+@contextlib.asynccontextmanager
+async def posting(
+    server: str,
+    session: aiohttp.ClientSession,
+    route: str,
+    body: Json,
+    headers: Mapping[str, str] | None = None,
+) -> AsyncIterator[aiohttp.ClientResponse]:
+    """Gives a successful reply. Any failure, also in reading that, is Rejected or Unavailable."""
+    with broken_as_unavailable(server):
+        async with session.post(route, json=body, headers=headers) as reply:
+            if reply.status != 200:
+                raise _blame(server, reply.status, await complaint(reply))
+            yield reply
+
+
 async def read_chunks(server: str, reply: aiohttp.ClientResponse) -> AsyncGenerator[Json, None]:
     rest = b""
     async for data in reply.content.iter_any():
@@ -27,7 +43,7 @@ async def read_chunks(server: str, reply: aiohttp.ClientResponse) -> AsyncGenera
             if event.startswith(b"data: "):
                 chunk = msgspec.json.decode(event.removeprefix(b"data: "))
                 if error := chunk.get("error"):
-                    raise blame(server, error.get("code"), error.get("message"))
+                    raise _blame(server, error.get("code"), error.get("message"))
                 yield chunk
     raise Unavailable(f"{server}'s reply broke off")
 
@@ -40,13 +56,13 @@ async def complaint(reply: aiohttp.ClientResponse) -> str:
     return " ".join(text.split())[:500]
 
 
-def blame(server: str, status: int, message: str) -> Rejected | Unavailable:
-    return Rejected(message) if status in (400, 404, 422) else Unavailable(f"{server}: {message}")
-
-
 @contextlib.contextmanager
 def broken_as_unavailable(server: str) -> Iterator[None]:
     try:
         yield
     except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
         raise Unavailable(f"{server} is not answering: {error!r}") from None
+
+
+def _blame(server: str, status: int, message: str) -> Rejected | Unavailable:
+    return Rejected(message) if status in (400, 404, 422) else Unavailable(f"{server}: {message}")

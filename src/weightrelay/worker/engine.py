@@ -16,7 +16,7 @@ from typing import Any, Literal, Protocol, TypeVar
 import msgspec
 
 from weightrelay.errors import BadConfig
-from weightrelay.weights.layout import Layout
+from weightrelay.weights.layout import WEIGHTS_FILE, Layout
 
 T = TypeVar("T")
 
@@ -35,6 +35,10 @@ class Load:
     layout: Layout  # of that file: the weights alone
     data: memoryview  # that file after its header. Never write to it.
     folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
+
+    def read_files(self) -> dict[str, bytes]:
+        """The version's small files, by name. It blocks, so call it on a thread."""
+        return {f.name: f.read_bytes() for f in self.folder.iterdir() if f.name != WEIGHTS_FILE}
 
 
 @dataclass(frozen=True, slots=True)

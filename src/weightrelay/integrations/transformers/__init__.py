@@ -7,7 +7,3 @@ batch      the rows that are generated together, and their cache
 sampling   from logits to a token
 choices    from tokens to OpenAI's chunks
 """
-
-from weightrelay.integrations.transformers.engine import TransformersEngine as make_engine
-
-__all__ = ["make_engine"]

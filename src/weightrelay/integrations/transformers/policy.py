@@ -17,9 +17,7 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected
 from weightrelay.integrations.transformers.batch import Batch
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.threads import core_count
-from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.io.tasks import core_count, logger
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048
@@ -31,7 +29,7 @@ class Policy:
             torch.set_num_threads(options.threads or core_count())
         transformers.logging.disable_progress_bar()
         folder, tensors = _find_folder(load, options), _view_tensors(load)
-        self._made_from = load.layout, _read_files(load.folder)
+        self._made_from = load.layout, load.read_files()
         self._tokenizer = transformers.AutoTokenizer.from_pretrained(
             folder, trust_remote_code=False
         )
@@ -49,7 +47,7 @@ class Policy:
 
     def move_to(self, load: Load) -> bool:
         """False unless that version differs from this one in its bits alone."""
-        if self._places is None or self._made_from != (load.layout, _read_files(load.folder)):
+        if self._places is None or self._made_from != (load.layout, load.read_files()):
             return False
         tensors = _view_tensors(load)
         for name, place in self._places:
@@ -99,10 +97,6 @@ def _find_folder(load: Load, options: EngineOptions) -> Path:
         f"version {load.version} carries no config.json: publish with files=, or set the engine's"
         " model_dir"
     )
-
-
-def _read_files(folder: Path) -> dict[str, bytes]:
-    return {path.name: path.read_bytes() for path in folder.iterdir() if path.name != WEIGHTS_FILE}
 
 
 def _view_tensors(load: Load) -> dict[str, torch.Tensor]:

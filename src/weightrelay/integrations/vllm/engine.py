@@ -4,22 +4,21 @@ A server is only trusted while its state is known. One whose load broke off, for
 is killed at once: so no load finishes late, or reads a buffer that the worker has moved on from.
 """
 
-import asyncio
 from collections.abc import AsyncGenerator
 
 import msgspec
 
 from weightrelay.errors import BadWeights, Rejected, Unavailable
 from weightrelay.integrations.streams import (
-    blame,
     broken_as_unavailable,
     complaint,
+    posting,
     read_chunks,
     streamed,
 )
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
-from weightrelay.weights.layout import WEIGHTS_FILE
+from weightrelay.io.tasks import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 _NAME = "vLLM"
@@ -35,7 +34,7 @@ class VllmEngine:
         self._server: Server | None = None
 
     async def load(self, load: Load) -> None:
-        server = await self._server_for(await asyncio.to_thread(_small_files, load))
+        server = await self._server_for(await in_thread(None, load.read_files))
         order = {"token": load.token, "path": str(load.path.absolute())}
         try:
             with broken_as_unavailable(_NAME):
@@ -58,16 +57,13 @@ class VllmEngine:
         if self._server is None or not self._server.running:
             raise Unavailable("vLLM is not running")
         body, headers = _streamed_if_possible(request.body), {TOKEN_HEADER: request.token}
-        asking = self._server.session.post(f"/v1/{request.route}", json=body, headers=headers)
-        with broken_as_unavailable(_NAME):
-            async with asking as reply:
-                if reply.status != 200:
-                    raise blame(_NAME, reply.status, await complaint(reply))
-                if not body["stream"]:
-                    yield msgspec.json.decode(await reply.read())
-                    return
-                async for chunk in read_chunks(_NAME, reply):
-                    yield chunk
+        route = f"/v1/{request.route}"
+        async with posting(_NAME, self._server.session, route, body, headers) as reply:
+            if not body["stream"]:
+                yield msgspec.json.decode(await reply.read())
+                return
+            async for chunk in read_chunks(_NAME, reply):
+                yield chunk
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
@@ -90,10 +86,6 @@ class VllmEngine:
             self._server = Server(self._setup, self._options, files)
         await self._server.started()
         return self._server
-
-
-def _small_files(load: Load) -> dict[str, bytes]:
-    return {f.name: f.read_bytes() for f in load.folder.iterdir() if f.name != WEIGHTS_FILE}
 
 
 def _streamed_if_possible(body: Json) -> Json:

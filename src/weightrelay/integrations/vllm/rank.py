@@ -18,7 +18,7 @@ from vllm.model_executor.model_loader.reload.meta import SKIP_LOAD_TENSORS, get_
 from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
 
-SHOWN = 3
+_SHOWN = 3  # faults, in one error
 
 # The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
 if torch.cpu._is_amx_tile_supported():
@@ -35,8 +35,8 @@ class Rank:
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
             faults = _reload(self.get_model(), self.model_config, tensors)
         self.synchronize_device()
-        more = f", and {len(faults) - SHOWN} more" if len(faults) > SHOWN else ""
-        return ", ".join(faults[:SHOWN]) + more
+        more = f", and {len(faults) - _SHOWN} more" if len(faults) > _SHOWN else ""
+        return ", ".join(faults[:_SHOWN]) + more
 
 
 def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]:

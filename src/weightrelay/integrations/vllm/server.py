@@ -24,8 +24,8 @@ from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
 from weightrelay.io.process.logging import logger
 from weightrelay.worker.engine import Setup
 
-POLL_S = 0.1
-ANSWER_TIMEOUT_S = 10.0
+_POLL_S = 0.1
+_ANSWER_S = 10.0
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
     "VLLM_API_KEY": "",  # The gateway checks the clients' keys.
@@ -92,7 +92,7 @@ class Server:
         if not self.running:
             return None
         try:
-            async with asyncio.timeout(ANSWER_TIMEOUT_S), self.session.get(HELD) as reply:
+            async with asyncio.timeout(_ANSWER_S), self.session.get(HELD) as reply:
                 return await reply.text() if reply.status == 200 else None
         except (aiohttp.ClientError, OSError):
             return None
@@ -109,6 +109,7 @@ class Server:
         self._starting.cancel()
         await asyncio.gather(self._starting, return_exceptions=True)
         if self._process is not None:
+            # Not `in_thread`: a process that hangs in a driver would hold up a cancellation.
             await asyncio.to_thread(self._process.communicate)
             self._process = None
         if not self.session.closed:
@@ -126,7 +127,7 @@ class Server:
                     if not self.running:
                         cause = _first_error(self._log_path, logged_bytes)
                         raise Unavailable(f"vLLM died at its start: {cause} (see {self._log_path})")
-                    await asyncio.sleep(POLL_S)
+                    await asyncio.sleep(_POLL_S)
         except TimeoutError:
             self.kill()
             raise Unavailable(
@@ -172,7 +173,7 @@ async def _lock(log: BinaryIO) -> None:
     while True:
         with contextlib.suppress(BlockingIOError):
             return fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        await asyncio.sleep(POLL_S)
+        await asyncio.sleep(_POLL_S)
 
 
 def _first_error(path: Path, offset: int) -> str:
