@@ -88,7 +88,7 @@ def is_folded(item: Item) -> bool:
 @dataclass(frozen=True, slots=True)
 class Piece:
     name: PieceName
-    span: range  # of chunk indexes
+    span: range  # of chunk indexes: in a delta, several spans' worth
     coded: Sequence[memoryview]
     sealed: envelope.Opened
 
@@ -128,9 +128,10 @@ def decode_piece(data: bytes | memoryview) -> Piece:
 
 
 def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
+    """Cuts the chunks `within` into spans, whose size follows the whole layout's."""
     limit_bytes = min(max(layout.size_bytes // _LEAST_SPANS, _LEAST_SPAN_BYTES), MAX_SPAN_BYTES)
     chunks = (range(index, index + 1) for index in range(layout.chunk_count)[within])
-    return _join(layout, chunks, limit_bytes, MAX_SPAN_CHUNKS)
+    return _join(layout, chunks, limit_bytes)
 
 
 @lru_cache(maxsize=4)
@@ -139,17 +140,18 @@ def all_spans(layout: Layout) -> list[range]:
 
 
 def plan_delta_pieces(layout: Layout) -> list[range]:
+    """Each piece's chunks, which are whole spans."""
     limit_bytes = max(layout.size_bytes // _LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES)
     limit_bytes = min(limit_bytes, MAX_PIECE_SPANS * MAX_SPAN_BYTES)
-    return _join(layout, all_spans(layout), limit_bytes, MAX_SPAN_CHUNKS)
+    return _join(layout, all_spans(layout), limit_bytes)
 
 
-def _join(layout: Layout, runs: Iterable[range], limit_bytes: int, most_chunks: int) -> list[range]:
+def _join(layout: Layout, runs: Iterable[range], limit_bytes: int) -> list[range]:
     """Joins each run to the one before it, as long as the two stay within the limits."""
     joined: list[range] = []
     for run in runs:
         both = range(joined[-1].start if joined else run.start, run.stop)
-        if joined and len(both) <= most_chunks and layout.span_bytes(both) <= limit_bytes:
+        if joined and len(both) <= MAX_SPAN_CHUNKS and layout.span_bytes(both) <= limit_bytes:
             joined[-1] = both
         else:
             joined.append(run)

@@ -1,15 +1,16 @@
-"""Words to entropy-coded sign, exponent and mantissa planes, and back. The loops are in kernel/.
+"""What every call of the kernel is given: a dtype's planes, and the thread's scratch memory.
 
 A *word* is an element's bits as an unsigned integer. A *plane* is the same few bits, 8 at most,
-of every word. With a base, the planes are those of each changed word's *step*: its difference from
-the base. Nothing does floating-point arithmetic, so every bit pattern survives.
+of every word: sign, exponent or mantissa.
+
+With a base, the planes are those of each changed word's *step*: its difference from the base.
+Nothing does floating-point arithmetic, so every bit pattern survives.
 """
 
 import mmap
 import threading
 
 from weightrelay.codec import _kernel
-from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DTYPES, DType
 
 
@@ -33,15 +34,3 @@ def _plane_widths(dtype: DType) -> bytes:
 
 
 WIDTHS = {name: _plane_widths(dtype) for name, dtype in DTYPES.items()}
-
-
-def encode_planes(new: memoryview, base: memoryview | None, dtype: DType) -> bytes:
-    """Empty if `new` equals `base`."""
-    return _kernel.encode_planes(WIDTHS[dtype.name], new, base, scratch.view)
-
-
-def decode_planes(
-    coded: memoryview, base: memoryview | None, out: memoryview, dtype: DType
-) -> None:
-    if not _kernel.decode_planes(WIDTHS[dtype.name], coded, base, out, scratch.view):
-        raise Corrupt("a coded chunk is malformed")

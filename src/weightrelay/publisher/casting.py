@@ -4,7 +4,6 @@ from collections.abc import Container, Mapping
 from fnmatch import fnmatchcase
 from typing import Any
 
-import ml_dtypes
 import numpy as np
 import numpy.typing as npt
 
@@ -43,11 +42,6 @@ def dtype_of(name: str, array_name: str) -> DType:
     if array_name not in _BY_ARRAY_NAME:
         raise BadWeights(f"safetensors has no dtype {array_name}: convert tensor {name!r}")
     return _BY_ARRAY_NAME[array_name]
-
-
-def numpy_dtype(dtype: DType) -> np.dtype[Any]:
-    assert dtype.array_name is not None
-    return np.dtype(getattr(ml_dtypes, dtype.array_name, dtype.array_name))
 
 
 def _target(dtype: object) -> DType | None:

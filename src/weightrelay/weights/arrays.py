@@ -7,9 +7,15 @@ import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
+from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import Tensor
 
 Buffer = bytes | bytearray | memoryview | mmap.mmap | NDArray[np.uint8]
+
+
+def numpy_dtype(dtype: DType) -> np.dtype[Any]:
+    assert dtype.array_name is not None
+    return np.dtype(getattr(ml_dtypes, dtype.array_name, dtype.array_name))
 
 
 def as_array(tensor: Tensor, data: Buffer) -> NDArray[Any]:
@@ -18,7 +24,6 @@ def as_array(tensor: Tensor, data: Buffer) -> NDArray[Any]:
     Elements that are packed across bytes have no numpy dtype, and come as flat uint8.
     """
     flat = np.frombuffer(data, np.uint8)
-    name = tensor.dtype.array_name
-    if name is None:
+    if tensor.dtype.array_name is None:
         return flat.reshape(tensor.size_bytes)
-    return flat.view(getattr(ml_dtypes, name, name)).reshape(tensor.shape)
+    return flat.view(numpy_dtype(tensor.dtype)).reshape(tensor.shape)

@@ -7,8 +7,9 @@ import numpy.typing as npt
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.casting import dtype_of, numpy_dtype
+from weightrelay.publisher.casting import dtype_of
 from weightrelay.publisher.tensors import Box, Lazy
+from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
 
 
