@@ -8,6 +8,8 @@ WORKER_HOST_NAME = "worker.weightrelay"
 
 
 class _WorkerContext(ssl.SSLContext):
+    """Overrides the caller's host name, also one given by position: hence the slices."""
+
     def wrap_socket(self, *args: Any, **options: Any) -> ssl.SSLSocket:
         options["server_hostname"] = WORKER_HOST_NAME
         return super().wrap_socket(*args[:4], **options)

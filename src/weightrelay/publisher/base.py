@@ -72,29 +72,36 @@ class Base:
     def advance(
         self, weights: Readable, chunks: Sequence[Chunk], *, delta: bool
     ) -> tuple[list[bytes], list[bytes]]:
-        """Codes chunks, and keeps them in place of their bases. Returns the codings and hashes."""
+        """Codes chunks, and keeps them in place of their bases. Returns the codings and hashes.
+
+        Each is hashed and coded from one private copy, so the two agree even if the trainer writes
+        on. The kernel takes them in order, so it may copy one into an earlier one's old base.
+        """
         keys = [chunk.key for chunk in chunks]
         jobs: list[Capture] = []
-        # The jobs run in order, so each may copy into a base that an earlier one is done with.
-        spent = defaultdict[int, list[memoryview]](list)
+        spent = defaultdict[int, list[memoryview]](list)  # old bases, by size
         for chunk, key in zip(chunks, keys, strict=True):
-            source, fitting = weights.view(chunk), spent[chunk.size_bytes]
-            # Hashing and coding one private copy keeps them in step even if the trainer writes on.
-            copy = fitting.pop() if source and fitting else self._blank(chunk)
-            if source is None:
-                weights.read(chunk, source := copy)
+            reusable = spent[chunk.size_bytes]
+            if (source := weights.view(chunk)) is not None:
+                copy = reusable.pop() if reusable else self._blank(chunk)
+            else:  # It is copied now, while the kernel still needs every old base.
+                source = copy = self._blank(chunk)
+                weights.read(chunk, copy)
             old = self._chunks.pop(key, None)
             base, base_checksum = (old.bits, old.checksum) if old and delta else (None, 0)
             jobs.append(Capture(source, copy, base, base_checksum, chunk.tensor.dtype))
             if old:
-                fitting.append(old.bits)
+                reusable.append(old.bits)
         made = capture_chunks(jobs)
         for key, job, (_, chunk_hash, summed) in zip(keys, jobs, made, strict=True):
             self._chunks[key] = _Held(job.copy, chunk_hash, summed)
-        for size_bytes, buffers in spent.items():
+        self._keep_spares(spent)
+        return [coded for coded, _, _ in made], [chunk_hash for _, chunk_hash, _ in made]
+
+    def _keep_spares(self, by_size: Mapping[int, list[memoryview]]) -> None:
+        for size_bytes, buffers in by_size.items():
             if size_bytes in self._spares or len(self._spares) < _SPARE_SIZES:
                 self._spares.setdefault(size_bytes, []).extend(buffers)
-        return [coded for coded, _, _ in made], [chunk_hash for _, chunk_hash, _ in made]
 
     def _blank(self, chunk: Chunk) -> memoryview:
         try:

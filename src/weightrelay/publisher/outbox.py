@@ -26,18 +26,19 @@ class Outbox:
         self._layout, self._spans = layout, pieces
         sizes_bytes = [sum(map(layout.span_bytes, spans)) for spans in pieces.values()]
         # With less than the largest piece, one that is half coded might never be finished.
-        self._room_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
+        self._free_bytes = _ROOM_BYTES + max([int(_ROOM_SHARE * sum(sizes_bytes)), *sizes_bytes])
         self._cost = _DELTA_COST if delta else _KEYFRAME_COST
-        self._coded = defaultdict[int, dict[int, list[bytes]]](dict)
-        self._line = asyncio.Lock()
+        self._coded = defaultdict[int, dict[int, list[bytes]]](dict)  # by piece and first chunk
+        self._line = asyncio.Lock()  # Room is given in the order that it was asked for.
         self._changes = Changes()
 
     @contextlib.asynccontextmanager
     async def room_to_code(self, span: range) -> AsyncIterator[None]:
+        """Waits for as much as coding the span should take. `put` counts what it did take."""
         size_bytes = int(self._cost * self._layout.span_bytes(span))
         async with self._line:
-            await self._changes.until(lambda: size_bytes <= self._room_bytes)
-            self._room_bytes -= size_bytes
+            await self._changes.until(lambda: size_bytes <= self._free_bytes)
+            self._free_bytes -= size_bytes
         yield
         self._free(size_bytes)
 
@@ -45,7 +46,7 @@ class Outbox:
         size_bytes = sum(map(len, coded))
         cost = _COPIES * size_bytes / max(1, self._layout.span_bytes(span))
         self._cost = min(max(cost, _COST_FADE * self._cost), _KEYFRAME_COST)
-        self._room_bytes -= size_bytes
+        self._free_bytes -= size_bytes
         self._coded[index][span.start] = coded
         self._changes.announce()
 
@@ -58,5 +59,5 @@ class Outbox:
         self._free(size_bytes)
 
     def _free(self, size_bytes: int) -> None:
-        self._room_bytes += size_bytes
+        self._free_bytes += size_bytes
         self._changes.announce()

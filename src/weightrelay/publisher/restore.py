@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from contextlib import AsyncExitStack
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
@@ -25,8 +26,9 @@ from weightrelay.protocol.messages import Inventory, Secure
 async def restore(cluster: Cluster) -> Manifest:
     """Commits the newest whole version again, and returns its new manifest."""
     timeout_s, token = cluster.settings.publish_timeout_s, secrets.randbits(63)
-    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
         log, stores = Log(cluster, client), Stores(cluster, client)
+        stack.push_async_callback(stores.close)
         inventories = await _inventories(cluster, client)
         await _newest_whole(stores.supply, inventories)  # If there is none, change nothing.
         epoch = max(inventory.seen.epoch for inventory in inventories)
@@ -55,7 +57,6 @@ async def restore(cluster: Cluster) -> Manifest:
             timeout_s,
         )
         await stores.witness_log(timeout_s)
-        await stores.close()
         return manifest
 
 
@@ -74,6 +75,7 @@ async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
 
 
 def _highest(inventory: Inventory) -> Attempt:
+    """The highest version and the highest fence that a store knows of."""
     seen, attempts = inventory.seen, inventory.attempts
     version = max([seen.version, *(attempt.version for attempt in attempts)])
     return Attempt(version, max([seen.fence, *(attempt.fence for attempt in attempts)]), 0)
@@ -98,6 +100,7 @@ async def _newest_whole(supply: Supply, inventories: list[Inventory]) -> tuple[M
 async def _upload_again(
     stores: Stores, old: Manifest, attempt: Attempt, sign: envelope.Sign
 ) -> Manifest:
+    """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
     for index, span in enumerate(old.piece_chunks):
         name = PieceName(attempt, index)

@@ -43,7 +43,7 @@ class Share:
         self._spans: dict[int, list[range]] = {}  # that it codes, by piece
         # The attempt whose bits the base is, in every chunk. None unless that is known.
         self._holds: Attempt | None = None
-        self._is_delta = False
+        self._is_delta = False  # as of the last `recall`
         self.has_head_layout = False  # as of the last `recall` of a head
 
     def close(self) -> None:
@@ -88,6 +88,7 @@ class Share:
     async def _pack(
         self, attempt: Attempt, task: Task, codings: dict[int, list[bytes]]
     ) -> PieceInfo:
+        """Joins this rank's codings and its helpers' into a piece, and stores that."""
         for helper in task.helpers:
             letter = await self._group.receive(helper, f"piece-{task.index}")
             codings |= messages.decode(letter, Codings).by_first_chunk
@@ -95,7 +96,7 @@ class Share:
         coded = [one for start in sorted(codings) for one in codings.pop(start)]
         data = await in_thread(None, encode_piece, name, first, coded, self._sign)
         info = PieceInfo(len(coded), len(data), envelope.checksum_of(data))
-        del coded
+        del coded  # The stores may take long, and `data` has it all.
         try:
             await self._stores.put(name, data)
         except Missing as error:  # It would be taken to mean that the head is lost.
@@ -104,7 +105,9 @@ class Share:
 
     async def _code(self, tensors: Tensors, outbox: Outbox, uploaded: Uploaded) -> None:
         """Threads share the spans of one piece, so that pieces are finished one after another."""
-        is_second_try = tensors.released.is_set()  # The base is the only copy left.
+        # A delta that is coded, and then finds its chain lost, is followed by a keyframe. By then
+        # the trainer has its tensors back, and the base is the only copy.
+        is_second_try = tensors.released.is_set()
         edges = Edges(self._group, self._layout, self._assignment.edges, tensors)
         jobs = [(index, span) for index, spans in self._spans.items() for span in spans]
         stage = progress.begin("publishing", sum(self._layout.span_bytes(s) for _, s in jobs))

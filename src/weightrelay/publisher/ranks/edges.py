@@ -37,9 +37,11 @@ class Edges:
         for edge in edges:
             self._by_chunk[edge.chunk].append(edge)
             if edge.lender != edge.owner:
-                self._enclose(edge)
+                self._add_to_a_letter(edge)
 
     def loans(self) -> list[Awaitable[None]]:
+        """The sending of this rank's edges, to be run beside its coding."""
+
         async def lend(letter: _Letter) -> None:
             edges = list(letter.starts_bytes)
             data = b"".join([await self._read(edge) for edge in edges])
@@ -57,7 +59,7 @@ class Edges:
                 joined[chunk.index] = memoryview(b"".join(parts))
         return _Joined(self._own, joined) if joined else self._own
 
-    def _enclose(self, edge: Edge) -> None:
+    def _add_to_a_letter(self, edge: Edge) -> None:
         letters = self._letters[edge.lender, edge.owner]
         limit_bytes = _LETTERS_BYTES // len(self._group.followers)
         if not letters or letters[-1].size_bytes + edge.size_bytes > limit_bytes:
@@ -89,6 +91,8 @@ class Edges:
 
 
 class _Joined:
+    """A rank's own tensors, and the chunks that it has put together from edges."""
+
     def __init__(self, own: Readable, joined: dict[int, memoryview]) -> None:
         self._own, self._joined = own, joined
         self.read = own.read

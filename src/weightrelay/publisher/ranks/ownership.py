@@ -22,6 +22,8 @@ from weightrelay.weights.layout import Chunk, Layout, Tensor
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
+    """A tensor, or some of its rows, that one rank was given."""
+
     name: str
     dtype: str
     shape: tuple[int, ...]  # of the whole tensor
@@ -83,8 +85,8 @@ def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> 
         for holding in held:
             by_name[holding.name][rank] = holding
     layout = _agree_on_layout(by_name)
-    shards = {t.name: _tile(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
-    parts = [_parts(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
+    shards = {t.name: _shards_of(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
+    parts = [_parts_of(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
     pieces = _choose_owners(layout, parts, len(holdings))
     if not delta:
         pieces = [
@@ -124,7 +126,8 @@ def _agree_on_layout(by_name: dict[str, dict[int, Holding]]) -> Layout:
         raise BadWeights(str(error)) from None
 
 
-def _tile(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
+def _shards_of(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
+    """In order. Raises BadWeights if they overlap or leave a gap."""
     total = tensor.shape[0] if tensor.shape else 1
     replicas = defaultdict[tuple[int, int], list[int]](list)
     for rank, holding in by_rank.items():
@@ -156,7 +159,7 @@ def _gap(tensor: Tensor, start: int, stop: int) -> BadWeights:
     )
 
 
-def _parts(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
+def _parts_of(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
     """The shards that the chunk lies in, cut down to it and counted from its start."""
     parts, offset = [], chunk.offset_bytes
     for start, stop, ranks in shards[bisect_right(shards, offset, key=lambda it: it.stop_bytes) :]:
@@ -167,7 +170,7 @@ def _parts(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
 
 
 def _choose_owners(layout: Layout, parts: list[list[_Shard]], rank_count: int) -> list[list[_Run]]:
-    """For each piece of a delta."""
+    """For each piece of a delta, its runs of chunks and the rank that codes each."""
 
     def holders(index: int) -> tuple[int, ...]:
         turn = index % len(parts[index])  # or the first rank would win every tie
