@@ -24,9 +24,8 @@ class Learner:
                 (self._loss(group) / len(groups)).backward()
         torch.nn.utils.clip_grad_norm_(self.model.parameters(), 1.0)
         self._optimizer.step()
-        self._optimizer.zero_grad(
-            set_to_none=False
-        )  # Momentum moves on, even with no new gradient.
+        # Zeros, so that momentum moves the weights on even if the next step has no gradient.
+        self._optimizer.zero_grad(set_to_none=False)
 
     def _loss(self, group: Group) -> torch.Tensor:
         rewards = torch.tensor(group.rewards)[:, None]

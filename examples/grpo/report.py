@@ -48,7 +48,8 @@ class Report:
                 "size_bytes": version.size_bytes,
             }
         )
-        size = f"{version.changed:7.1%}  {version.size_bytes / MB:5.1f}"
+        changed = "whole" if version.keyframe else f"{version.changed:.1%}"
+        size = f"{changed:>7}  {version.size_bytes / MB:5.1f}"
         print(f"{step:4}  {reward:6.2f}  {size}  {lags:15} {fresh[0].example}", flush=True)
 
     def save(self, out: Path, link_bytes: dict[str, int]) -> None:
@@ -56,8 +57,9 @@ class Report:
         (out / "run.json").write_text(json.dumps(run, indent=1))
         self._figure().savefig(out / "run.png", dpi=90)
         size_bytes = mean(self._column("size_bytes"))
+        changed = mean(share for share in self._column("changed") if share is not None)
         print(
-            f"\nA step changed {mean(self._column('changed')):.1%} of the weights on average, and"
+            f"\nA step changed {changed:.1%} of the weights on average, and"
             f" its delta took {size_bytes / MB:.1f} MB:"
             f" 1/{self._model_bytes / size_bytes:.0f} of the model.\n"
             f"Dropped as too old: {sum(not group['kept'] for group in self._groups)}"
