@@ -302,3 +302,9 @@ error from that one function is now left out of the log (`tests/cluster/test_ser
 - **A worker waited 300 s for a request that both relays had swallowed** (`crowd` seed 71123), though both were honest
   again. Whoever was being asked was never asked anew. When a race has had no winner and no newcomer for 20 s, its
   oldest request is now dropped, and that feeder is a spare again.
+
+## A rollout that could not go on
+
+`segments.complete`, given a prompt of token ids and a reply without any, added text to the list once a
+swap had cut it. The `TypeError` lost the tokens so far. It was found by reading. The rollout is now
+returned as it is, unfinished (`tests/test_segments.py`).

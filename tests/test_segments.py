@@ -59,3 +59,9 @@ def test_without_ids_it_goes_on_by_text_for_a_bounded_time() -> None:
 def test_a_rollout_cut_at_its_last_token_is_finished() -> None:
     client = Scripted({"message": {"content": "a"}, "token_ids": [2] * 9})
     assert client.chat().finish_reason == "length"
+
+
+def test_a_prompt_of_ids_that_is_answered_in_text_alone_is_left_unfinished() -> None:
+    client: Any = Scripted({"text": "a"})
+    rollout = asyncio.run(segments.complete(client, prompt=[1, 2], max_tokens=9))
+    assert (rollout.text, rollout.finish_reason) == ("a", "abort")

@@ -38,7 +38,7 @@ class Segment:
 class Rollout:
     segments: list[Segment]
     prompt_token_ids: list[int]
-    finish_reason: str  # still "abort" if `max_segments` were not enough
+    finish_reason: str  # still "abort" if `max_segments` were not enough, or it could not go on
 
     @property
     def text(self) -> str:
@@ -87,7 +87,7 @@ async def _roll_out(
             rollout.prompt_token_ids or prompt_ids,
             "length" if is_spent else choice["finish_reason"],
         )
-        if rollout.finish_reason != _UNFINISHED:
+        if rollout.finish_reason != _UNFINISHED or not _can_continue(first, rollout):
             break
         body = _continuation(first, rollout) | {"min_weights_version": segment.version}
     return rollout
@@ -106,6 +106,12 @@ def _token_count(reply: _Json, segment: Segment) -> int:
     """If nothing says, words are a fair lower bound."""
     said = (reply.get("usage") or {}).get("completion_tokens")
     return len(segment.token_ids) or said or len(segment.logprobs) or len(segment.text.split())
+
+
+def _can_continue(first: _Json, rollout: Rollout) -> bool:
+    """Text can't be added to a prompt of token ids."""
+    has_ids = bool(rollout.prompt_token_ids and rollout.token_ids)
+    return has_ids or not rollout.segments or not isinstance(first.get("prompt"), list)
 
 
 def _continuation(first: _Json, rollout: Rollout) -> _Json:
