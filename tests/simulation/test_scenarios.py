@@ -85,9 +85,9 @@ def test_a_publisher_takes_no_fence_in_a_log_that_went_back_after_the_stores_rea
 def _lose_the_log_while_the_base_is_fetched(fleet: RealFleet) -> bool:
     recall = Leader._recall
 
-    async def lose_it_first(*arguments: Any) -> object:
+    async def lose_it_first(*arguments: Any) -> None:
         fleet.lose_log(fleet.log_history[0])
-        return await recall(*arguments)
+        await recall(*arguments)
 
     fleet.kill(TRAINERS[0])
     fleet.start(TRAINERS[0])

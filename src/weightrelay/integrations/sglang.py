@@ -19,8 +19,9 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.streams import broken_as_unavailable, posting, read_chunks, streamed
-from weightrelay.io.tasks import cancel, in_thread
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 
 _NAME = "SGLang"

@@ -16,7 +16,8 @@ import torch
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
 
 from weightrelay.errors import PinRevoked, Stale, Unavailable
-from weightrelay.io.tasks import in_thread, now_s
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.threads import in_thread
 from weightrelay.publisher import Publisher, Ranks, Rows
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
@@ -95,7 +96,7 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         deadline_s = now_s() + self._timeout_s
         while True:
             try:
-                weights = await in_thread(None, pin.enter_context, self._attachment.pin())
+                weights: Weights = await in_thread(None, pin.enter_context, self._attachment.pin())
                 if weights.labels.get(_LABEL) == update:
                     return weights
                 reason = f"{self._worker} is still at version {weights.version}"

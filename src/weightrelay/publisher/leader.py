@@ -108,7 +108,8 @@ class Leader:
         orders = [Upload(attempt) for _ in self._group.followers]
         uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
         pieces = _in_order([upload.pieces for upload in uploads])
-        hashes = b"".join(_in_order([upload.hashes for upload in uploads]))
+        runs = _in_order([upload.hashes for upload in uploads])
+        hashes = b"".join(runs)
         manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
         await stores.put(attempt, manifest.encoded)
         changed_bytes = sum(upload.changed_bytes for upload in uploads)

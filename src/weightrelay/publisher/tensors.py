@@ -13,7 +13,7 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
-from weightrelay.io.tensorfile import TensorFiles
+from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.publisher.casting import Cast, convert, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.weights.arrays import numpy_dtype

@@ -18,7 +18,7 @@ from weightrelay.integrations.streams import (
 )
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
-from weightrelay.io.tasks import in_thread
+from weightrelay.io.process.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 _NAME = "vLLM"
