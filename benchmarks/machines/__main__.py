@@ -1,4 +1,5 @@
 import json
+import re
 import secrets
 from pathlib import Path
 from typing import Annotated
@@ -9,16 +10,18 @@ from typer import Argument, Option
 from benchmarks import machines
 from benchmarks.machines import trainer
 from benchmarks.machines.clock import tell_time
+from benchmarks.machines.gauges import count_forever
 from benchmarks.machines.ranks import Job, Machine, widened
 from benchmarks.machines.records import read_all
-from benchmarks.machines.report import Run
-from benchmarks.machines.watcher import Watcher, count_forever
+from benchmarks.machines.report import Figures, Run
+from benchmarks.machines.watcher import Watcher
 from weightrelay.config import load_cluster
 from weightrelay.local.synth import Synth
 from weightrelay.local.units import parse_size
 
 Config = Annotated[Path, Option(help="cluster.toml")]
 Name = Annotated[str, Option(help="The node on this machine.")]
+Pid = Annotated[int, Option(help="Its process.")]
 Clock = Annotated[str, Option(help="HOST:PORT of the `clock`.")]
 RecordPath = Annotated[Path, Option(help="A file to append to, whose name ends in .jsonl.")]
 
@@ -32,15 +35,22 @@ def clock(listen: Annotated[str, Option(help="HOST:PORT, for UDP.")]) -> None:
 
 
 @app.command()
-def count(config: Config, name: Name, record: RecordPath) -> None:
-    """Reads a store's or a relay's counters every second."""
-    count_forever(load_cluster(config), name, record)
+def count(config: Config, name: Name, pid: Pid, record: RecordPath) -> None:
+    """Reads the counters of a store, a relay or `etcd-N` every second."""
+    count_forever(load_cluster(config), name, pid, record)
 
 
 @app.command()
-def watch(config: Config, name: Name, clock: Clock, record: RecordPath) -> None:
+def watch(
+    config: Config,
+    name: Name,
+    address: Annotated[str, Option(help="Its HOST:PORT.")],
+    pid: Pid,
+    clock: Clock,
+    record: RecordPath,
+) -> None:
     """Sends a worker rollouts, and hashes each version that it serves."""
-    Watcher(load_cluster(config), name, clock, record).run()
+    Watcher(load_cluster(config), name, address, pid, clock, record).run()
 
 
 @app.command()
@@ -51,11 +61,11 @@ def train(
     seed: Annotated[int, Option(min=0, default_factory=lambda: secrets.randbits(32))],
     size: str = "700MB",
     changed: float = 0.03,
-    rest_s: Annotated[float, Option(help="From a publish to the making of the next.")] = 7.0,
+    every_s: float = 10.0,
 ) -> None:
-    """Publishes synthetic weights until it is stopped."""
+    """Publishes a first version, waits for SIGUSR1, and then publishes until it is stopped."""
     print(f"seed {seed}", flush=True)
-    trainer.train(config, Synth(parse_size(size), changed, seed), rest_s, clock, record)
+    trainer.train(config, Synth(parse_size(size), changed, seed), every_s, clock, record)
 
 
 @app.command()
@@ -83,31 +93,46 @@ def shard(
 def report(
     config: Config,
     folder: Annotated[Path, Option(help="Holds every record, at any depth.")],
+    workers: Annotated[int, Option(help="How many were started. Each must have left a record.")],
     phases: Annotated[
         list[str] | None,
         Argument(
-            help="As 300:4-12, for the first 300 workers and those versions. One must follow."
+            help="As 4-12, for those versions, or as 4-12:REGEX to leave out the workers that were"
+            " made to fail. A version must follow the last."
         ),
     ] = None,
+    back: Annotated[
+        list[str] | None, Option(help="REGEX@TIME: workers that were resumed or reconnected then.")
+    ] = None,
     round_trip_s: Annotated[float, Option(help="The link's, for the simulator's check.")] = 0.09,
-    without: Annotated[list[str] | None, Option(help="A worker that was made to fail.")] = None,
-    joiners: Annotated[int, Option(help="How many of the last workers joined late.")] = 0,
 ) -> None:
-    """Prints each phase's figures as JSON, and fails if any hash, answer or buffer was wrong."""
-    cluster = load_cluster(config)
-    run, figures = Run(cluster, read_all(folder)), []
-    for phase in phases or []:
-        size, first, last = map(int, phase.replace(":", "-").split("-"))
-        workers = [w.name for w in cluster.workers[:size] if w.name not in (without or [])]
-        figures.append(run.phase(workers, range(first, last + 1)))
+    """Prints the figures as JSON, and fails if any hash, answer or buffer was wrong or too old."""
+    run = Run(load_cluster(config), read_all(folder))
+
+    def matching(pattern: str) -> list[str]:
+        return [name for name in run.workers if pattern and re.search(pattern, name)]
+
+    def phase(text: str) -> Figures:
+        versions, _, pattern = text.partition(":")
+        first, last = map(int, versions.split("-"))
+        connected = sorted(set(run.workers) - set(matching(pattern)))
+        return {"phase": text, **run.phase(connected, range(first, last + 1))}
+
+    def comeback(text: str) -> Figures:
+        pattern, _, at = text.rpartition("@")
+        return {"workers": pattern, **run.comeback(matching(pattern), float(at))}
+
     audit = run.audit()
-    whole = {"round_trip_s": round_trip_s, "audit": audit, "phases": figures}
-    if joiners:
-        whole["join_s"] = run.joins([worker.name for worker in cluster.workers[-joiners:]])
-    if steps := run.sharded_steps():
-        whole["sharded_steps"] = steps
-    print(json.dumps(whole, indent=2))
-    if audit["wrong_answers"] or audit["wrong_buffers"] or audit["wrong_calls"]:
+    figures = {
+        "round_trip_s": round_trip_s,
+        "audit": audit,
+        "join_s": run.joins(run.workers),
+        "phases": list(map(phase, phases or [])),
+        "comebacks": list(map(comeback, back or [])),
+        "sharded_steps": run.sharded_steps(),
+    }
+    print(json.dumps(figures, indent=2))
+    if any(audit["wrongs"].values()) or audit["workers"] != workers:
         raise typer.Exit(1)
 
 

@@ -8,6 +8,7 @@ import time
 from benchmarks.machines.records import Offset
 from weightrelay.config import split_address
 
+UNREAD_S = 1000.0  # the error, if the clock is out of reach
 _READINGS = 5
 _TIME = struct.Struct("!d")
 
@@ -22,7 +23,7 @@ def tell_time(address: str) -> None:
 
 def read_offset(address: str) -> Offset:
     """From the quickest exchange. Its error assumes nothing about the two directions."""
-    offsets = [Offset(0.0, 1000.0)]
+    offsets = [Offset(0.0, UNREAD_S)]
     for _ in range(_READINGS):
         with socket.socket(type=socket.SOCK_DGRAM) as link, contextlib.suppress(OSError):
             link.settimeout(0.5)

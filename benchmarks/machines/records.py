@@ -13,6 +13,7 @@ from weightrelay.worker.standin import generate
 
 PROMPTS = [f"prompt {number}" for number in range(4)]
 TOKENS = 4
+LONG_PROMPT, LONG_TOKENS = "long", 32
 
 
 class Offset(msgspec.Struct, frozen=True):
@@ -54,6 +55,7 @@ class Started(msgspec.Struct, frozen=True, tag=True):
 
     node: str
     at: float
+    address: str = ""  # as its peers' kernels name it
 
 
 class Answered(msgspec.Struct, frozen=True, tag=True):
@@ -67,15 +69,37 @@ class Answered(msgspec.Struct, frozen=True, tag=True):
     tokens: list[int]
 
 
+class Spell(msgspec.Struct, tag=True):
+    """Short rollouts in a row that had the same outcome. The times are those of their sending."""
+
+    node: str
+    outcome: str  # answered, refused or failed
+    version: int | None
+    reason: str | None  # of the first
+    first_at: float
+    last_at: float
+    count: int
+
+
+class Long(msgspec.Struct, frozen=True, tag=True):
+    """The answer to a long rollout."""
+
+    node: str
+    at: float
+    version: int
+    hash: str
+    tokens: list[int]
+    finished: bool
+
+
 class Checked(msgspec.Struct, frozen=True, tag=True):
-    """A worker's whole buffer, and what has happened since the last check."""
+    """A worker's whole buffer."""
 
     node: str
     version: int
     digest: str
     offset: Offset
-    rollouts: dict[str, int]  # by outcome
-    received_bytes: dict[str, int]  # by feeder, on connections that are still open
+    received_bytes: dict[str, int]  # by feeder, since the last check
 
 
 class Counted(msgspec.Struct, frozen=True, tag=True):
@@ -84,7 +108,7 @@ class Counted(msgspec.Struct, frozen=True, tag=True):
     totals: dict[str, float]
 
 
-Record = Published | Called | Started | Answered | Checked | Counted
+Record = Published | Called | Started | Answered | Spell | Long | Checked | Counted
 
 
 def append(path: Path, record: Record) -> None:
@@ -100,7 +124,8 @@ def read_all(folder: Path) -> Iterator[Record]:
 
 
 def tokens_of(data: memoryview) -> dict[str, list[int]]:
-    return {prompt: list(islice(generate(data, prompt), TOKENS)) for prompt in PROMPTS}
+    counts = dict.fromkeys(PROMPTS, TOKENS) | {LONG_PROMPT: LONG_TOKENS}
+    return {prompt: list(islice(generate(data, prompt), n)) for prompt, n in counts.items()}
 
 
 def digest_of(tensors: Tensors) -> str:

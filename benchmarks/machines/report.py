@@ -1,96 +1,82 @@
-"""Judges the records of a run, and sums up each phase of it."""
+"""Sums up each phase of a run."""
 
 import math
 import statistics
-from collections import Counter, defaultdict
-from collections.abc import Iterable, Mapping
+from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import asdict
 from typing import Any
 
-from benchmarks.machines.records import (
-    Answered,
-    Called,
-    Checked,
-    Counted,
-    Published,
-    Record,
-    Started,
-)
+from benchmarks.machines import trainer
+from benchmarks.machines.audit import Records
+from benchmarks.machines.records import Record
 from weightrelay.config import Cluster
 
 Figures = dict[str, Any]
 
-_FEEDER_SHARE = 0.05  # of a delta. Less is only news of the head.
+_FEEDER_SHARE = 0.05  # of a delta
+_SLACK_S = 0.2  # Counters are by their own machines' clocks.
 
 
 class Run:
     def __init__(self, cluster: Cluster, records: Iterable[Record]) -> None:
         self._cluster = cluster
-        self._published: dict[int, Published] = {}
-        self._answers: dict[str, list[Answered]] = defaultdict(list)
-        self._checks: dict[str, dict[int, Checked]] = defaultdict(dict)
-        self._every_check: list[Checked] = []  # A version may be checked twice.
-        self._counts: dict[str, list[Counted]] = defaultdict(list)
-        self._calls: dict[int, list[Called]] = defaultdict(list)  # by step
-        self._started_at: dict[str, float] = {}
-        for record in records:
-            match record:
-                case Published():
-                    self._published[record.version] = record
-                case Called():
-                    self._calls[record.step].append(record)
-                case Started():
-                    self._started_at[record.node] = record.at
-                case Answered():
-                    self._answers[record.node].append(record)
-                case Checked():
-                    self._checks[record.node][record.version] = record
-                    self._every_check.append(record)
-                case Counted():
-                    self._counts[record.node].append(record)
+        self._records = Records(records)
+        self.workers = list(self._records.started)
+
+    def audit(self) -> Figures:
+        records = self._records
+        return {
+            "workers": len(self.workers),
+            "versions": len(records.published),
+            "rollouts": records.rollouts(self.workers, -math.inf, math.inf),
+            "buffers": sum(map(len, records.checks.values())),
+            "wrongs": records.wrongs(),
+        }
 
     def phase(self, workers: list[str], versions: range) -> Figures:
-        """A worker that never served a version took for ever."""
+        records = self._records
         times_s = {(w, v): self._time_s(w, v) for w in workers for v in versions}
-        checks = [self._checks[w][v] for w, v in times_s if v in self._checks[w]]
+        checks = [c for w in workers for c in records.checks[w] if c.version in versions]
         each = [self._version(workers, version) for version in versions]
         depths = {version: self._depths(workers, version) for version in versions}
         by_depth = defaultdict(list)
         for (worker, version), time_s in times_s.items():
             by_depth[depths[version].get(worker, 0)].append(time_s)
+        since, until = records.called_at(versions.start), records.called_at(versions.stop)
         return {
             "workers": len(workers),
-            "model_bytes": self._published[versions[0]].model_bytes,
+            "model_bytes": records.published[versions.start].model_bytes,
             "time_to_fleet_s": _spread(version["time_to_fleet_s"] for version in each),
             "worker_s": _spread(times_s.values()),
             "by_depth_s": {depth or "unknown": _spread(s) for depth, s in sorted(by_depth.items())},
-            "rollouts": sum((Counter(check.rollouts) for check in checks), Counter[str]()),
-            "wrong_answers": sum(map(self._wrong_answers, workers)),
-            "wrong_buffers": sum(c.digest != self._published[c.version].digest for c in checks),
-            "unchecked_buffers": len(times_s) - len(checks),
+            "rollouts": records.rollouts(workers, since, until),
+            "unchecked_buffers": len(times_s) - len({(c.node, c.version) for c in checks}),
             "clock_offset_s": _spread(abs(check.offset.seconds) for check in checks),
             "clock_error_s": _spread(check.offset.error_s for check in checks),
+            "roles": self._roles(workers, since, until, len(versions)),
             "versions": each,
-        }
-
-    def audit(self) -> Figures:
-        """Of everything that was recorded, in a phase or not."""
-        checks = self._every_check
-        digests = {version: published.digest for version, published in self._published.items()}
-        return {
-            "rollouts": sum((Counter(check.rollouts) for check in checks), Counter[str]()),
-            "buffers": len(checks),
-            "wrong_answers": sum(map(self._wrong_answers, list(self._answers))),
-            "wrong_buffers": sum(check.digest != digests.get(check.version) for check in checks),
-            "wrong_calls": sum(self._is_wrong(c) for calls in self._calls.values() for c in calls),
         }
 
     def joins(self, workers: list[str]) -> Figures:
         """From each worker's start to its first answer."""
+        answers, started = self._records.answers, self._records.started
         return _spread(
-            self._answers[w][0].at - self._started_at[w] if self._answers[w] else math.inf
-            for w in workers
+            answers[w][0].at - started[w].at if answers[w] else math.inf for w in workers
         )
+
+    def comeback(self, workers: list[str], let_back_at: float) -> Figures:
+        """From the end of a pause or a partition until each serves what was then the head."""
+        records = self._records
+        head = max(v for v, it in records.published.items() if it.returned_at < let_back_at)
+        had = [
+            max((a.version for a in records.answers[w] if a.at < let_back_at), default=0)
+            for w in workers
+        ]
+        return {
+            "behind": _spread(head - version for version in had),
+            "to_head_s": _spread(records.served_at(w, head) - let_back_at for w in workers),
+        }
 
     def sharded_steps(self) -> list[Figures]:
         """A publish lasts from the last rank's call to the last one's return."""
@@ -104,74 +90,87 @@ class Run:
                 "versions": [asdict(v) for v in {call.version for call in calls} if v],
                 "errors": {call.rank: call.error for call in calls if call.error},
             }
-            for step, calls in sorted(self._calls.items())
+            for step, calls in sorted(self._records.calls.items())
         ]
 
-    def _is_wrong(self, call: Called) -> bool:
-        if not call.version:
-            return False
-        truth = self._published.get(call.version.number)
-        return not truth or truth.hash != call.version.hash
-
     def _version(self, workers: list[str], version: int) -> Figures:
-        published = self._published[version]
+        published = self._records.published[version]
+        size_bytes = published.size_bytes
+        since, until = self._records.called_at(version), self._records.called_at(version + 1)
         slowest = max(workers, key=lambda worker: self._time_s(worker, version))
-        stores = [self._spent(node.name, version) for node in self._cluster.stores]
-        relays = [self._spent(node.name, version) for node in self._cluster.relays]
+        stores = [self._spent(node.name, since, until) for node in self._cluster.stores]
+        relays = {node: self._spent(node.name, since, until) for node in self._cluster.relays}
+
+        def by_region(key: str) -> dict[str, float]:
+            totals = defaultdict[str, float](float)
+            for relay, spent in relays.items():
+                totals[relay.region] += spent[key]
+            return totals
+
         return {
             "version": version,
-            "size_bytes": published.size_bytes,
+            "size_bytes": size_bytes,
             "changed": published.changed,
             "publish_s": published.returned_at - published.called_at,
             "time_to_fleet_s": self._time_s(slowest, version),
             "slowest": slowest,
-            "relay_copies": max(spent["sent_bytes"] for spent in relays) / published.size_bytes,
-            "relay_cpu_s": max(spent["cpu_s"] for spent in relays),
-            "link_copies": sum(spent["link_bytes"] for spent in relays) / published.size_bytes,
+            "relay_copies": max(spent["sent_bytes"] for spent in relays.values()) / size_bytes,
+            "link_wire_bytes": by_region("wire_bytes"),  # idle traffic and keyframes included
+            "link_keyframe_bytes": by_region("keyframe_bytes"),
+            "link_copies": max(by_region("link_bytes").values()) / size_bytes,
             "link_requests": sum(s["relay_requests"] + s["worker_requests"] for s in stores),
-            "step_s": self._published[version + 1].called_at - published.called_at,
+            "step_s": until - since,
         }
 
     def _time_s(self, worker: str, version: int) -> float:
-        published = self._published[version]
-        answer = next((a for a in self._answers[worker] if a.version >= version), None)
-        if answer is None or not self._checks[worker]:
-            return math.inf
-        near = sorted(self._checks[worker].values(), key=lambda c: abs(c.version - version))[:3]
-        offset = min((check.offset for check in near), key=lambda offset: offset.error_s)
-        return answer.at + offset.seconds - published.called_at - published.offset.seconds
+        return self._records.served_at(worker, version) - self._records.called_at(version)
 
-    def _wrong_answers(self, worker: str) -> int:
-        wrong = newest = 0
-        for answer in self._answers[worker]:
-            truth = self._published.get(answer.version)
-            right = truth and (truth.hash, truth.tokens[answer.prompt])
-            wrong += right != (answer.hash, answer.tokens) or answer.version < newest
-            newest = max(newest, answer.version)
-        return wrong
+    def _spent(self, node: str, since: float, until: float) -> defaultdict[str, float]:
+        counts, spent = self._records.counts[node], defaultdict[str, float](float)
+        if earlier := [count for count in counts if count.at < until - _SLACK_S]:
+            before = ([c for c in earlier if c.at < since - _SLACK_S] or earlier[:1])[-1].totals
+            spent |= {key: total - before[key] for key, total in earlier[-1].totals.items()}
+        return spent
 
-    def _spent(self, node: str, version: int) -> Mapping[str, float]:
-        """From just before this version was published until just before the next."""
-        before, after = (
-            [c for c in self._counts[node] if c.at < self._published[v].called_at - 0.2][-1].totals
-            for v in (version, version + 1)
-        )
-        return {key: after[key] - before[key] for key in after}
+    def _roles(self, workers: list[str], since: float, until: float, versions: int) -> Figures:
+        """The publisher's memory includes the model, and what its versions are made from."""
+        counts = self._records.counts
+        roles = {
+            "trainer": [trainer.NAME],
+            "etcd": [name for name in counts if name.startswith("etcd")],
+            "store": [node.name for node in self._cluster.stores],
+            "relay": [node.name for node in self._cluster.relays],
+            "worker": workers,
+        }
+        return {
+            role: {
+                "cpu_s_per_version": _spread(
+                    self._spent(name, since, until)["cpu_s"] / versions for name in names
+                ),
+                "peak_memory_bytes": _spread(
+                    max((c.totals["memory_bytes"] for c in counts[name] if c.at < until), default=0)
+                    for name in names
+                ),
+            }
+            for role, names in roles.items()
+        }
 
     def _depths(self, workers: list[str], version: int) -> dict[str, int]:
         """Rows from the relay, by who sent whom bytes. Only within a row do they go both ways."""
-        least_bytes = _FEEDER_SHARE * self._published[version].size_bytes
+        least_bytes = _FEEDER_SHARE * self._records.published[version].size_bytes
+        names = {started.address: name for name, started in self._records.started.items()}
         feeders = {
-            worker: {name for name, size in check.received_bytes.items() if size > least_bytes}
+            worker: {names.get(n, n) for n, size in c.received_bytes.items() if size > least_bytes}
             for worker in workers
-            if (check := self._checks[worker].get(version))
+            for c in self._records.checks[worker]
+            if c.version == version
         }
         depths = {relay.name: 0 for relay in self._cluster.relays}
         while below := {
             worker: 1 + min(depths[name] for name in above)
-            for worker, names in feeders.items()
+            for worker, its in feeders.items()
             if worker not in depths
-            if (above := [n for n in names if n in depths and worker not in feeders.get(n, ())])
+            if (above := [n for n in its if n in depths and worker not in feeders.get(n, ())])
         }:
             depths |= below
         return depths

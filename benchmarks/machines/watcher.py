@@ -1,142 +1,128 @@
-"""Runs beside one node, and looks at it from outside."""
+"""Runs beside one worker, as its clients would."""
 
 import contextlib
 import http.client
 import json
-import re
-import socket
-import ssl
-import subprocess
+import random
 import threading
 import time
-from collections import Counter
 from itertools import cycle
 from pathlib import Path
+from typing import Any
 
-from prometheus_client.parser import text_string_to_metric_families
-
+import weightrelay
 from benchmarks.machines.clock import read_offset
+from benchmarks.machines.gauges import Connections, process_totals, resolved
 from benchmarks.machines.records import (
+    LONG_PROMPT,
+    LONG_TOKENS,
     PROMPTS,
     TOKENS,
     Answered,
     Checked,
     Counted,
+    Long,
+    Spell,
     Started,
     append,
     digest_of,
 )
-from weightrelay.config import Cluster, Node, find_node, split_address
-from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.config import Cluster
+from weightrelay.errors import WeightRelayError
 from weightrelay.local.probe import Probe
 from weightrelay.worker.attachment import Attachment
 
 ROLLOUT_EVERY_S = 0.05  # and so the resolution of the times
+_LONG_TOKEN_S = 0.25
+_SPELL_S = 2.0  # at most, so that the record is never far behind
 _CHECK_AFTER_S = 4.0  # Hashing takes the core, so it waits until the others have the version too.
-_COUNTERS = {
-    "sent_bytes": ("weightrelay_sent_bytes_total", None),
-    "link_bytes": ("weightrelay_link_bytes_total", None),
-    "relay_requests": ("weightrelay_requests_total", "relay"),
-    "worker_requests": ("weightrelay_requests_total", "worker"),
-    "cpu_s": ("process_cpu_seconds_total", None),
-}
+_FEEDER_BYTES = 50_000  # Less is only questions, and news of the head.
+
+
+class _Client:
+    def __init__(self, cluster: Cluster, address: str) -> None:
+        keys = cluster.keys_dir
+        assert keys is not None
+        self._headers = {"Authorization": f"Bearer {(keys / 'client/api-key').read_text().strip()}"}
+        self._link = Probe(address, weightrelay.worker_tls(keys / "trust/ca.pem")).connect(60)
+
+    def roll_out(self, **rollout: object) -> tuple[str, dict[str, Any]]:
+        """Gives the outcome and the reply."""
+        try:
+            self._link.request("POST", "/rollout", json.dumps(rollout).encode(), self._headers)
+            reply = self._link.getresponse()
+            return "answered" if reply.status == 200 else "refused", json.loads(reply.read())
+        except (OSError, http.client.HTTPException) as error:
+            self._link.close()
+            return "failed", {"error": repr(error)}
 
 
 class Watcher:
-    def __init__(self, cluster: Cluster, name: str, clock: str, record: Path) -> None:
-        self._cluster, self._name, self._clock, self._record = cluster, name, clock, record
+    def __init__(
+        self, cluster: Cluster, name: str, address: str, pid: int, clock: str, record: Path
+    ) -> None:
+        self._cluster, self._name, self._address, self._pid = cluster, name, address, pid
+        self._clock, self._record = clock, record
         self._attachment = Attachment(cluster, name)
-        self._outcomes = Counter[str]()
-        self._received = Counter[tuple[str, str]]()  # by connection
-        self._names = _names_by_address(cluster)
+        self._relays = {resolved(relay.address): relay.name for relay in cluster.relays}
+        self._connections = Connections()
+        self._spell: Spell | None = None
 
     def run(self) -> None:
-        append(self._record, Started(self._name, time.time()))
-        keys = self._cluster.keys_dir
-        assert keys is not None
-        headers = {"Authorization": f"Bearer {(keys / 'client/api-key').read_text().strip()}"}
-        tls = ssl.create_default_context(cafile=keys / "trust/ca.pem")
-        link = Probe(find_node(self._cluster.workers, self._name).address, tls).connect(60)
-        last: dict[str, object] = {}
-        version = 0
+        append(self._record, Started(self._name, time.time(), resolved(self._address)))
+        threading.Thread(target=self._roll_out_long, daemon=True).start()
+        self._roll_out_short()
+
+    def _roll_out_short(self) -> None:
+        client, last, version = _Client(self._cluster, self._address), dict[str, object](), 0
         for prompt in cycle(PROMPTS):
             time.sleep(ROLLOUT_EVERY_S)
-            if not (answer := self._ask(link, headers, prompt)):
+            sent_at = time.time()
+            outcome, reply = client.roll_out(prompt=prompt, max_tokens=TOKENS)
+            self._tally(sent_at, outcome, reply)
+            if outcome != "answered":
                 continue
-            if last.get(prompt) != (said := (answer.version, answer.hash, answer.tokens)):
+            said = (reply["version"], reply["hash"], reply["tokens"])
+            if last.get(prompt) != said:
                 last[prompt] = said
-                append(self._record, answer)
-            if answer.version != version:
-                version = answer.version
+                append(self._record, Answered(self._name, time.time(), prompt, *said))
+            if reply["version"] != version:
+                version = reply["version"]
                 threading.Timer(_CHECK_AFTER_S, self._check).start()
 
-    def _ask(
-        self, link: http.client.HTTPConnection, headers: dict[str, str], prompt: str
-    ) -> Answered | None:
-        try:
-            body = json.dumps({"prompt": prompt, "max_tokens": TOKENS}).encode()
-            link.request("POST", "/rollout", body, headers)
-            reply = link.getresponse()
-            said = json.loads(reply.read())
-        except (OSError, http.client.HTTPException):
-            link.close()
-            self._outcomes["failed"] += 1
-            return None
-        self._outcomes["answered" if reply.status == 200 else "refused"] += 1
-        if reply.status != 200:
-            return None
-        what = (said["version"], said["hash"], said["tokens"])
-        return Answered(self._name, time.time(), prompt, *what)
+    def _roll_out_long(self) -> None:
+        client = _Client(self._cluster, self._address)
+        while True:
+            count = random.randint(TOKENS, LONG_TOKENS)
+            outcome, reply = client.roll_out(
+                prompt=LONG_PROMPT, max_tokens=count, token_interval_s=_LONG_TOKEN_S
+            )
+            if outcome == "answered":
+                said = (reply[key] for key in ("version", "hash", "tokens", "finished"))
+                append(self._record, Long(self._name, time.time(), *said))
+            else:
+                time.sleep(1)
+
+    def _tally(self, sent_at: float, outcome: str, reply: dict[str, Any]) -> None:
+        spell, version = self._spell, reply.get("version")
+        if spell and (spell.outcome, spell.version) == (outcome, version):
+            spell.last_at, spell.count = sent_at, spell.count + 1
+            if sent_at - spell.first_at < _SPELL_S:
+                return
+            self._spell = None
+        else:
+            self._spell = Spell(
+                self._name, outcome, version, reply.get("error"), sent_at, sent_at, 1
+            )
+        if spell:
+            append(self._record, spell)
 
     def _check(self) -> None:
-        with contextlib.suppress(
-            WeightRelayError
-        ):  # The report counts the checks that are missing.
-            offset = read_offset(self._clock)
+        name, offset = self._name, read_offset(self._clock)
+        append(self._record, Counted(name, time.time(), process_totals(self._pid)))
+        with contextlib.suppress(WeightRelayError):  # The report counts those that are missing.
             with self._attachment.pin() as weights:
                 digest = digest_of(weights.tensors)
-            outcomes, self._outcomes = self._outcomes, Counter()
-            fed = self._newly_received()
-            append(
-                self._record, Checked(self._name, weights.version, digest, offset, outcomes, fed)
-            )
-
-    def _newly_received(self) -> dict[str, int]:
-        listing = subprocess.check_output(["ss", "-tinHO4"], text=True)
-        found = re.findall(r"(\S+:\d+) +(\S+:\d+) .*bytes_received:(\d+)", listing)
-        before, self._received = self._received, Counter({(a, b): int(n) for a, b, n in found})
-        fed = Counter[str]()
-        for (_, peer), size_bytes in (self._received - before).items():
-            if self._names.get(peer, self._name) != self._name:
-                fed[self._names[peer]] += size_bytes
-        return fed
-
-
-def _names_by_address(cluster: Cluster) -> dict[str, str]:
-    names = {}
-    for node in [*cluster.relays, *cluster.workers]:
-        host, port = split_address(node.address)
-        with contextlib.suppress(OSError):  # The configuration may list machines yet to come.
-            names[f"{socket.gethostbyname(host)}:{port}"] = node.name
-    return names
-
-
-def count_forever(cluster: Cluster, name: str, record: Path) -> None:
-    nodes: list[Node] = [*cluster.stores, *cluster.relays]
-    node = find_node(nodes, name)
-    role = Role.STORE if node in cluster.stores else Role.RELAY
-    probe = Probe(node.address, Keyring(cluster, Role.OPERATOR).client_context(role))
-    while True:
-        with contextlib.suppress(Unavailable):
-            totals = _totals(probe.ask("/metrics").decode())
-            append(record, Counted(name, time.time(), totals))
-        time.sleep(1)
-
-
-def _totals(metrics: str) -> dict[str, float]:
-    samples = [s for family in text_string_to_metric_families(metrics) for s in family.samples]
-    return {
-        key: sum(s.value for s in samples if s.name == name and s.labels.get("caller") == caller)
-        for key, (name, caller) in _COUNTERS.items()
-    }
+            received = self._connections.since_last_look().received_bytes
+            fed = {self._relays.get(p, p): n for p, n in received.items() if n > _FEEDER_BYTES}
+            append(self._record, Checked(name, weights.version, digest, offset, fed))
