@@ -13,10 +13,10 @@ import pytest
 from tests.cluster.kit import Train, Trainer
 from tests.conftest import Launch
 from tests.waiting import wait_until
-from weightrelay.errors import Unavailable
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.stores import Stores
+from weightrelay.errors import BadLog, Unavailable
+from weightrelay.io.client import Client
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.stores import Stores
 from weightrelay.local.launcher import LocalCluster
 
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
@@ -36,7 +36,7 @@ def vouched_version(local: LocalCluster) -> int | None:
 
     try:
         return asyncio.run(read())
-    except Unavailable:
+    except (Unavailable, BadLog):
         return None
 
 
@@ -57,8 +57,13 @@ def assert_it_reads_and_will_not_vouch(local: LocalCluster) -> None:
             return bool(local.probe(MEMBERS[-1]).ask("/v3/kv/range", {"key": "AA=="}))
         return False
 
+    def has_read() -> bool:
+        """A thawed member may show it the lost commit first, and then it knows outright."""
+        status = local.status("store-1")
+        return status["state"] == "up" or "has gone backwards" in str(status["reason"])
+
     wait_until(etcd_has_a_majority)
-    wait_until(lambda: local.status("store-1")["state"] == "up")
+    wait_until(has_read)
     assert [vouched_version(local) for _ in range(2)] == [None, None]
 
 
