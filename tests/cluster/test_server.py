@@ -1,5 +1,7 @@
 import asyncio
 import socket
+import subprocess
+import sys
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -11,10 +13,9 @@ from aiohttp import web
 from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Cluster, Node, split_address
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.access import ANYONE
-from weightrelay.io.net.server import serving
-from weightrelay.io.net.transport import report_loop_error
+from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.server import ANYONE, serving
+from weightrelay.io.transport import bind, report_loop_error
 
 
 class _Resuming(asyncio.Protocol):
@@ -105,3 +106,19 @@ def test_a_request_that_ends_just_as_a_stop_gives_up_on_it_is_no_crash(
 
     asyncio.run(scenario())
     assert not [record for record in caplog.records if record.exc_info]
+
+
+def test_a_node_sends_with_bbr_whatever_its_hosts_default() -> None:
+    sysctl = Path("/proc/sys/net/ipv4")
+    private = ["unshare", "--map-root-user", "--net", "sh", "-c"]
+    with_reno = f"echo reno > {sysctl}/tcp_congestion_control"
+    is_allowed = "bbr" in (sysctl / "tcp_allowed_congestion_control").read_text()
+    if not is_allowed or subprocess.run([*private, with_reno], capture_output=True).returncode:
+        pytest.skip("this needs BBR, and a network namespace")
+    script = (
+        f"import contextlib, socket; from {bind.__module__} import bind;"
+        "[it] = bind('0.0.0.0:7400', contextlib.ExitStack());"
+        "print(it.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 3))"
+    )
+    command = [*private, f'{with_reno} && exec "$0" -c "$1"', sys.executable, script]
+    assert subprocess.check_output(command, text=True).strip() == "b'bbr'"

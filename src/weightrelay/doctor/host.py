@@ -80,13 +80,12 @@ def check_tcp() -> Finding:
         for name in ("tcp_wmem", "tcp_rmem")
         if int((values := setting(name))[2]) < _TCP_BUFFER_BYTES
     ]
-    is_bbr = setting("tcp_congestion_control") == ["bbr"]
-    if not is_bbr and setting("tcp_slow_start_after_idle") != ["0"]:
-        wanted.append("net.ipv4.tcp_slow_start_after_idle=0")
+    if "bbr" not in setting("tcp_allowed_congestion_control"):
+        wanted.append("net.ipv4.tcp_congestion_control=bbr")
     if not wanted:
         return Finding("TCP", "ok", "its settings suit a long, fast link")
     advice = f"run `sysctl {' '.join(wanted)}`, and keep that in /etc/sysctl.d"
-    return Finding("TCP", "warn", "its settings will hold back a long link above 1 Gbit/s", advice)
+    return Finding("TCP", "warn", "its settings will hold back a long link", advice)
 
 
 def bytes_under(folder: Path) -> int:

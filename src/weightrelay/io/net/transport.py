@@ -157,4 +157,7 @@ def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
     for listener in listeners:
         listener.setblocking(False)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        # CUBIC, the usual default, all but stops on a long link that loses one packet in 1,000.
+        with contextlib.suppress(OSError):  # `doctor` says how to allow it.
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     return listeners
