@@ -15,7 +15,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from benchmarks.machines.records import Counted, append
 from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import Unavailable
-from weightrelay.io.keyring import Keyring, Role
+from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.probe import Probe
 
 _HEADER_BYTES = 52  # IPv4, and TCP with timestamps

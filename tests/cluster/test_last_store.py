@@ -14,9 +14,9 @@ from tests.cluster.kit import Train, Trainer
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import BadLog, Unavailable
-from weightrelay.io.client import Client
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.stores import Stores
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.stores import Stores
 from weightrelay.local.launcher import LocalCluster
 
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")

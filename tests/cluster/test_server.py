@@ -13,9 +13,10 @@ from aiohttp import web
 from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Cluster, Node, split_address
-from weightrelay.io.keyring import Keyring, Role
-from weightrelay.io.server import ANYONE, serving
-from weightrelay.io.transport import bind, report_loop_error
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.access import ANYONE
+from weightrelay.io.net.server import serving
+from weightrelay.io.net.transport import bind, report_loop_error
 
 
 class _Resuming(asyncio.Protocol):
