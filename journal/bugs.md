@@ -308,3 +308,9 @@ error from that one function is now left out of the log (`tests/cluster/test_ser
 `segments.complete`, given a prompt of token ids and a reply without any, added text to the list once a
 swap had cut it. The `TypeError` lost the tokens so far. It was found by reading. The rollout is now
 returned as it is, unfinished (`tests/test_segments.py`).
+
+## A store's word on its bucket, unfiltered
+
+Found by reading. A survey bounds each node's text and removes control characters, but it missed a
+store's `bucket_trouble`, which so reached `status --json` and the page's JSON as it was sent. It is now
+treated like the rest (`tests/monitor/test_survey.py`).

@@ -1,4 +1,4 @@
-"""Questions that are asked again and again, of nodes that may be frozen."""
+"""Keeps one frozen node from slowing every survey to its timeout."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable
@@ -23,8 +23,12 @@ class _Outcome(NamedTuple):
     was_slow: bool
 
 
-class Answers:
-    """One that was slow to come is not waited for twice: it stands in until the next has come."""
+class AnswerCache:
+    """The last answer to each question, or its error.
+
+    A question that was slow last time is asked again in the background, and unless the node now
+    answers at once, the caller is given the last answer.
+    """
 
     def __init__(self) -> None:
         self._flights = SingleFlight[Hashable, None]()

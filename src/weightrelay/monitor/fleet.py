@@ -68,6 +68,7 @@ class WorkerReport(NodeReport, kw_only=True):
 
     @property
     def is_late(self) -> bool:
+        """One that was connected at the commit has LATE_S, and any other has JOINING_S."""
         if self.state == "serving" and self.connected_s + 1 >= self.lag_s:
             return self.lag_s > LATE_S
         has_had_long = min(self.lag_s, self.connected_s) > JOINING_S
@@ -122,11 +123,13 @@ def conclude(survey: Survey, ages_s: Mapping[int, float]) -> Survey:
             lacked_s = (age_s for version, age_s in ages_s.items() if version > worker.version)
             worker.lag_s = round(max(lacked_s, default=0.0), 1)
     for region in survey.regions:
-        _sum_up(region, [worker for worker in survey.workers if worker.region == region.name], head)
+        _sum_up_region(
+            region, [worker for worker in survey.workers if worker.region == region.name], head
+        )
     settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
     survey.copies = _copies(survey.stores, range(max(1, survey.floor), min(settled, head) + 1))
     if survey.bucket:
-        _look_into(survey.bucket, survey.stores, min(settled, head))
+        _sum_up_bucket(survey.bucket, survey.stores, min(settled, head))
     survey.risks = risks(survey)
     return survey
 
@@ -139,7 +142,7 @@ def risks(survey: Survey) -> list[Risk]:
     return [*_risks_to_versions(survey), *_risks_to_workers(survey)]
 
 
-def _sum_up(region: RegionReport, workers: list[WorkerReport], head: int) -> None:
+def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int) -> None:
     following = [worker for worker in workers if worker.is_following]
     region.workers = sum(worker.state != "stopped" for worker in workers)
     region.serving = sum(worker.state == "serving" for worker in workers)
@@ -149,6 +152,7 @@ def _sum_up(region: RegionReport, workers: list[WorkerReport], head: int) -> Non
 
 
 def _copies(stores: list[StoreReport], versions: range) -> int:
+    """The count can fall only just outside some store's range, so only those are looked at."""
     answering = [store for store in stores if store.state != "unreachable"]
     gaps = (v for store in answering for v in (store.oldest - 1, store.version + 1))
     edges = [v for v in (versions.start, *gaps) if v in versions]
@@ -158,7 +162,7 @@ def _copies(stores: list[StoreReport], versions: range) -> int:
     )
 
 
-def _look_into(bucket: BucketReport, stores: list[StoreReport], due: int) -> None:
+def _sum_up_bucket(bucket: BucketReport, stores: list[StoreReport], due: int) -> None:
     bucket.version = max((store.bucket_version for store in stores), default=0)
     bucket.is_behind = bucket.version < due
     if troubled := [store for store in stores if store.bucket_trouble]:

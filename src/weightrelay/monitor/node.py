@@ -53,7 +53,8 @@ class Monitor:
 
     async def run(self) -> None:
         await together(
-            forever("survey the fleet", self._survey), forever("read the history", self._recall)
+            forever("survey the fleet", self._survey),
+            forever("read the history", self._read_history),
         )
 
     def status(self, ready: bool) -> dict[str, object]:
@@ -76,7 +77,7 @@ class Monitor:
         self._changes.announce()
         await self._rest(_SURVEY_PAUSE_S)
 
-    async def _recall(self) -> None:
+    async def _read_history(self) -> None:
         self.history = await self._surveyor.history(_VERSIONS_SHOWN)
         await self._rest(_HISTORY_PAUSE_S)
 

@@ -6,15 +6,15 @@ from weightrelay.monitor.fleet import NodeReport, Survey
 from weightrelay.monitor.history import Story
 
 _TRAINER_GONE_S = 300.0
-_RECORDING_S = 3.0  # Its account of a version follows the commit.
+_RECORDING_S = 3.0  # The trainer's account of a version reaches the stores after the commit.
 
 
 def unsettled(survey: Survey, version: int) -> Iterator[str]:
-    """What stands in the way. Among hundreds of workers some are always down, and they don't."""
+    """The reasons to wait. A worker that is down is none: among hundreds, some always are."""
     if survey.log_error:
         yield f"the log can't be read: {survey.log_error}"
     for node in [*survey.etcd, *survey.stores, *survey.relays]:
-        if node.state not in ("up", "unknown"):  # A store of an earlier release is mute on etcd.
+        if node.state not in ("up", "unknown"):  # Older stores do not report on etcd.
             yield f"{node.name} is {node.state}"
     oldest = max(survey.floor, min(store.oldest for store in survey.stores))
     for store in survey.stores:
@@ -30,12 +30,12 @@ def unaware(survey: Survey, stories: list[Story], members_tag: int) -> Iterator[
     for node in [*survey.stores, *survey.relays, *following]:
         if node.members_tag not in (None, members_tag):
             yield f"{node.name} goes by a cluster.toml with other members"
-    if _trainer_s_tag(survey, stories) not in (None, members_tag):
+    if _tag_of_trainer(survey, stories) not in (None, members_tag):
         yield "the trainer's last version, under 5 minutes ago, went by other members"
 
 
-def _trainer_s_tag(survey: Survey, stories: list[Story]) -> int | None:
-    """Nobody can ask it. Its last word counts, until it has stopped or a restore has fenced it."""
+def _tag_of_trainer(survey: Survey, stories: list[Story]) -> int | None:
+    """A trainer has no address to ask, so its tag is the one recorded with a recent head."""
     age_s = survey.head_age_s
     if survey.head is None or age_s is None or age_s > _TRAINER_GONE_S:
         return None

@@ -20,9 +20,9 @@ SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is abo
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
-Span = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]  # in seconds
-Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Whatever is worked out from these is a Span.
-Stages = Annotated[dict[Word, Span], msgspec.Meta(max_length=8)]  # a time for each of some STAGES
+Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
+Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Sums of a few of these fit in Seconds.
+Stages = Annotated[dict[Word, Seconds], msgspec.Meta(max_length=8)]  # by the names in STAGES
 Ages = Annotated[dict[Natural, Age], msgspec.Meta(max_length=64)]  # since each version's commit
 
 STAGES = {
@@ -71,6 +71,8 @@ class Condition(_Record, frozen=True):
 
 
 class Report(_Record, frozen=True):
+    """What a worker adds to a question for the head."""
+
     condition: Condition
     # When each stage of its version ended.
     ago_s: Annotated[dict[Word, Age], msgspec.Meta(max_length=8)] = {}
@@ -79,10 +81,12 @@ class Report(_Record, frozen=True):
 
 
 class Row(_Record, frozen=True):
+    """A worker in a relay's roll."""
+
     condition: Condition
     address: Address
     silent_s: Natural
-    took_s: Span | None  # from its version's commit until it served it
+    took_s: Seconds | None  # from its version's commit until it served it
     slowest: Text | None  # the stage that most of that went on
 
 
@@ -103,7 +107,8 @@ class LogReport(_Record, frozen=True):
     floor: Natural
     ages_s: Ages
     first_version: Natural  # the head when the store started, which is older than its age says
-    members: Annotated[list[tuple[Address, Text | None]], msgspec.Meta(max_length=16)]  # troubles
+    # Each of etcd's, and what is wrong with it.
+    members: Annotated[list[tuple[Address, Text | None]], msgspec.Meta(max_length=16)]
 
 
 class Publication(_Record, frozen=True):
@@ -154,6 +159,8 @@ class Spread(msgspec.Struct, array_like=True):
 
 
 class Spreads(_Record, frozen=True):
+    """A relay's history."""
+
     spreads: Annotated[list[Spread], msgspec.Meta(max_length=HISTORY_VERSIONS)]
     # The connected workers that lack each of the last few versions,
     waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=64)]

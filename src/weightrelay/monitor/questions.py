@@ -1,0 +1,84 @@
+"""The requests of a survey. A node that fails to answer one is a finding, and not an error."""
+
+import asyncio
+from collections.abc import Sequence
+from functools import partial
+from typing import TypeVar
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from weightrelay.codec import packing
+from weightrelay.config import Node
+from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
+from weightrelay.io.net.client import Client
+from weightrelay.monitor.answers import AnswerCache
+from weightrelay.monitor.fleet import NodeReport
+from weightrelay.protocol import messages
+from weightrelay.protocol.manifest import Natural
+from weightrelay.protocol.reports import MAX_WORD, Condition
+
+T = TypeVar("T")
+R = TypeVar("R", bound=NodeReport)
+N = TypeVar("N", bound=Node)
+
+TIMEOUT_S = 2.0
+_REPORT_BYTES = 32 << 20
+
+
+class _WorkerStatus(msgspec.Struct):
+    name: str
+    version: Natural
+    hash: str | None
+    state: str
+    reason: str | None
+    delay: str | None = None
+    staging: bool = False
+    connected_s: Natural = 0
+    members_tag: Natural | None = None
+
+
+class Questions:
+    def __init__(self, client: Client) -> None:
+        self._client = client
+        self.cache = AnswerCache()
+
+    async def status(self, node: Node, kind: type[R]) -> R:
+        """Of a store or a relay."""
+        status = await self.cache.get(node.address, lambda: self._get_status(node.address, kind))
+        if isinstance(status, WeightRelayError):
+            status = kind(name=node.name, state="unreachable", reason=str(status))
+        return replace(status, name=node.name, url=self._client.url(node.address))
+
+    async def condition(
+        self, name: str, address: str, good_for_s: float
+    ) -> Condition | WeightRelayError:
+        """Of a worker, in its own words."""
+
+        async def ask() -> Condition:
+            status = await self._get_status(address, _WorkerStatus)
+            if status.name != name.partition("@")[0]:
+                raise Unavailable(f"its address is now that of {status.name[:MAX_WORD]}")
+            return Condition.of(name, asdict(status), status.reason)
+
+        return await self.cache.get((name, address), ask, good_for_s)
+
+    async def reports(self, nodes: Sequence[N], path: str, kind: type[T]) -> dict[N, T]:
+        """From those that give one. A node of an earlier release doesn't."""
+
+        async def get(address: str) -> T:
+            reply = await self._client.request(address, "GET", path, timeout_s=TIMEOUT_S)
+            return messages.decode(packing.unpack(memoryview(reply), _REPORT_BYTES, path), kind)
+
+        answers = await asyncio.gather(
+            *(self.cache.get((node.address, path), partial(get, node.address)) for node in nodes)
+        )
+        pairs = zip(nodes, answers, strict=True)
+        return {node: answer for node, answer in pairs if not isinstance(answer, WeightRelayError)}
+
+    async def _get_status(self, address: str, kind: type[T]) -> T:
+        reply = await self._client.request(address, "GET", "/status", timeout_s=TIMEOUT_S)
+        try:
+            return msgspec.json.decode(reply, type=kind)
+        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+            raise Corrupt(f"{address}: its status is malformed ({error})") from None

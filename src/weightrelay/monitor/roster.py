@@ -1,0 +1,78 @@
+"""What is known of one region's workers: their relays' word, or failing that their own."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+from msgspec.structs import asdict
+
+from weightrelay.config import Node
+from weightrelay.errors import WeightRelayError
+from weightrelay.monitor.fleet import JOINING_S, WORKER_STATES, WorkerReport
+from weightrelay.protocol.reports import SILENT_S, Condition, RollCall, Row
+
+_MOST_SILENT_ASKED = 64
+_ASKED_WITHOUT_RELAY = 4  # The region is probably cut off, so a sample will do.
+
+
+class Roster:
+    """The workers that are `listed` in the configuration, and those in the relays' rolls."""
+
+    def __init__(self, listed: Sequence[Node], calls: Sequence[RollCall]) -> None:
+        self.listed = {node.name: node.address for node in listed}
+        self.rows = _by_name([row for call in calls for row in call.rows])
+        self.addresses = self.listed | {name: row.address for name, row in self.rows.items()}
+        self._relays_are_new = bool(calls) and all(call.running_s < JOINING_S for call in calls)
+
+    def to_ask(self, has_relay: bool) -> list[str]:
+        """Those for whom no relay can speak."""
+        rows = self.rows
+        silent = [name for name, row in rows.items() if not is_heard(row) and not _has_left(row)]
+        unheard = [name for name in self.listed if name not in rows or _has_left(rows[name])]
+        sample = unheard if has_relay else unheard[:_ASKED_WITHOUT_RELAY]
+        return [*silent[-_MOST_SILENT_ASKED:], *sample]
+
+    def report(
+        self, name: str, said: Condition | WeightRelayError | None, cutoff_s: float
+    ) -> WorkerReport:
+        """`said` is the worker's own answer, or why it gave none, or None if it wasn't asked."""
+        row = self.rows.get(name)
+        condition = said if isinstance(said, Condition) else row.condition if row else None
+        if condition is None:
+            if said is None:
+                return WorkerReport(name=name, state="unknown", reason="none of its relays answers")
+            state = "unknown" if self._relays_are_new else "unreachable"
+            return WorkerReport(name=name, state=state, reason=f"no relay speaks for it: {said}")
+        report = WorkerReport(**asdict(condition))
+        if report.state not in WORKER_STATES:
+            report.state = "unknown"
+        if row and row.condition.version == report.version:
+            report.took_s, report.slowest = row.took_s, row.slowest
+        limit_s = SILENT_S if said else cutoff_s
+        if row and condition is row.condition and row.silent_s >= limit_s and not _has_left(row):
+            report.state, report.staging = "unreachable", False
+            report.reason = f"silent for {row.silent_s} s" + (f": {said}" if said else "")
+        return report
+
+
+def _by_name(rows: list[Row]) -> dict[str, Row]:
+    """A worker may have come back at another address. If both still speak, they are two that share
+    a name, and are shown as NAME@ADDRESS."""
+    latest_last = sorted(rows, key=_recency)
+    named = {row.condition.name: row for row in latest_last}
+    heard = {(row.condition.name, row.address): row for row in latest_last if is_heard(row)}
+    counts = Counter(name for name, _ in heard)
+    twins = {f"{name}@{at}": row for (name, at), row in heard.items() if counts[name] > 1}
+    return {name: row for name, row in named.items() if counts[name] < 2} | twins
+
+
+def _has_left(row: Row) -> bool:
+    return row.condition.state == "stopped"
+
+
+def is_heard(row: Row) -> bool:
+    return row.silent_s < SILENT_S and not _has_left(row)
+
+
+def _recency(row: Row) -> tuple[int, bool, int]:
+    """A worker that has changed relays is in both rolls."""
+    return -row.silent_s, not _has_left(row), row.condition.version
