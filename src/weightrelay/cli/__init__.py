@@ -1,4 +1,7 @@
-"""The `weightrelay` command. Each verb is the function `run` of the module with its name."""
+"""The `weightrelay` command. Each verb is the function `run` of the module with its name.
+
+The other three modules are what verbs share: `options`, `tables` and the progress `bar`.
+"""
 
 import importlib
 import os

@@ -1,10 +1,8 @@
-"""`weightrelay demo`"""
-
 from typing import Annotated
 
 import typer
 
-from weightrelay.local.demo import Scale, play
+from weightrelay.local.demo import Setup, play
 from weightrelay.local.signals import interruptible
 from weightrelay.local.units import parse_size
 
@@ -21,4 +19,4 @@ def run(
 ) -> None:
     """Watch a small cluster carry versions over slow links while parts of it fail."""
     with interruptible():
-        play(Scale(parse_size(size), changed, link_mbit * 1e6, regions, workers, step))
+        play(Setup(parse_size(size), changed, link_mbit * 1e6, regions, workers, step))

@@ -4,14 +4,15 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.bar import showing_progress
+from weightrelay.cli.options import Threads, WeightsPath
 from weightrelay.io.files import deltafile
 
 
 def run(
-    base: Annotated[Path, typer.Argument(help="A safetensors file or a Hugging Face folder.")],
+    base: WeightsPath,
     new: Annotated[Path, typer.Argument(help="The later weights, likewise.")],
     output: Annotated[Path, typer.Option("--output", "-o", help="The delta file to write.")],
-    threads: Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")] = None,
+    threads: Threads = None,
 ) -> None:
     """Write the delta that turns BASE into NEW."""
     with showing_progress():

@@ -15,7 +15,7 @@ from weightrelay.unlisted import default_name, find_worker
 _COLOURS = {"ok": "green", "warn": "yellow", "fail": "red"}
 
 
-class Patient(StrEnum):
+class HostRole(StrEnum):
     WORKER = "worker"
     RELAY = "relay"
     STORE = "store"
@@ -24,7 +24,7 @@ class Patient(StrEnum):
 
 def run(
     config: Config,
-    role: Annotated[Patient, typer.Argument(help="What this host is to run.")] = Patient.WORKER,
+    role: Annotated[HostRole, typer.Argument(help="What this host is to run.")] = HostRole.WORKER,
     name: OwnName = None,
     region: Region = None,
     address: OwnAddress = None,
@@ -37,11 +37,11 @@ def run(
     cluster = load_cluster(config, data_root)
     node: Node | None = None
     match role:
-        case Patient.WORKER:
+        case HostRole.WORKER:
             node = find_worker(cluster, name, region, address)
-        case Patient.RELAY:
+        case HostRole.RELAY:
             node = find_node(cluster.relays, name or default_name())
-        case Patient.STORE:
+        case HostRole.STORE:
             node = find_node(cluster.stores, name or default_name())
     verdicts = asyncio.run(_report(Doctor(cluster, Role(role), node, parse_size(size or "0"))))
     fitness = "not fit" if verdicts["fail"] else "fit"

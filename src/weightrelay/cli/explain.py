@@ -1,5 +1,3 @@
-"""`weightrelay explain`"""
-
 import asyncio
 from typing import Annotated
 

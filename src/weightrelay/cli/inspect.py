@@ -5,12 +5,13 @@ from typing import Annotated
 
 import typer
 
+from weightrelay.cli.options import AsJson
 from weightrelay.io.files.deltafile import DeltaFile
 
 
 def run(
     delta: Annotated[Path, typer.Argument(help="A file that `diff` wrote.")],
-    as_json: Annotated[bool, typer.Option("--json", help="Print one JSON object.")] = False,
+    as_json: AsJson = False,
 ) -> None:
     """Check a delta's checksums, and describe it."""
     with closing(DeltaFile(delta)) as file:

@@ -1,5 +1,3 @@
-"""`weightrelay log`"""
-
 import asyncio
 import time
 from typing import Annotated

@@ -4,13 +4,13 @@ import msgspec
 import typer
 
 from weightrelay.cli.options import Config
-from weightrelay.config import load_cluster
+from weightrelay.config import PORTS, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.io.node.running import run_node
 from weightrelay.monitor.node import run_monitor
 from weightrelay.protocol.fanout import Address
 
-DEFAULT_ADDRESS = "localhost:7403"
+DEFAULT_ADDRESS = f"localhost:{PORTS['monitor']}"
 
 
 def run(

@@ -14,6 +14,8 @@ DataRoot = Annotated[
     Path | None,
     typer.Option(help="Holds a folder for each node.", show_default="data, beside the file"),
 ]
+Threads = Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")]
+WeightsPath = Annotated[Path, typer.Argument(help="A safetensors file or a Hugging Face folder.")]
 
 # For a worker that joins, and so is in no configuration.
 Region = Annotated[

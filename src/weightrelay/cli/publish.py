@@ -1,17 +1,16 @@
-from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from weightrelay.cli.bar import showing_progress
-from weightrelay.cli.options import Config
+from weightrelay.cli.options import Config, WeightsPath
 from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
 from weightrelay.publisher.files import read_files
 
 
 def run(
-    path: Annotated[Path, typer.Argument(help="A safetensors file or a Hugging Face folder.")],
+    path: WeightsPath,
     config: Config,
     step: Annotated[int | None, typer.Option(help="The trainer's step, as a label.")] = None,
     keyframe: Annotated[bool, typer.Option("--keyframe", help="Send all the weights.")] = False,

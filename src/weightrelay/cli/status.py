@@ -1,5 +1,3 @@
-"""`weightrelay status`"""
-
 import asyncio
 import contextlib
 import re
@@ -25,6 +23,7 @@ _MOST_GROUPS = 6
 _SLOWEST = 3
 _SLOW_S = 2.0  # Reports are a second or so old.
 _REASON_CHARACTERS = 100
+_NODE_COLUMNS = ("node", "state", ">version", "reason")
 _WORST_FIRST = ("stale", "unreachable", "serving", "starting", "unknown", "draining", "stopped")
 
 
@@ -66,8 +65,8 @@ async def _watch(cluster: Cluster, as_json: bool, every: bool) -> None:
 
 
 def screen(found: Survey, every: bool = False) -> Group:
-    parts = [_verdict(found), _summary(found), _regions(found), _nodes(found, every)]
-    parts += [] if every else [_slowest(found)]
+    parts = [_verdict(found), _summary(found), _regions(found)]
+    parts += [_every_node(found)] if every else [_notable_nodes(found), _slowest(found)]
     shown = [part for part in parts if not isinstance(part, Table) or part.row_count]
     return Group(*[each for part in shown for each in ("", part)][1:])
 
@@ -126,28 +125,33 @@ def _lag(behind: RegionReport | WorkerReport) -> str:
     return f"{count} version{'s' * (count > 1)}, {seconds(behind.lag_s)}" if count else "none"
 
 
-def _nodes(found: Survey, every: bool) -> Table:
+def _every_node(found: Survey) -> Table:
+    rows = table(*_NODE_COLUMNS)
+    for node in [*found.etcd, *found.stores, *found.relays, *found.workers]:
+        _add_node(rows, node, node.name, _reason(node))
+    return rows
+
+
+def _notable_nodes(found: Survey) -> Table:
     """Those that need looking at. Nodes with like reasons share a row, which shows the worst."""
-    rows = table("node", "state", ">version", "reason")
-    groups = [[node] for node in _all(found)] if every else _alike(found)
-    for node, *others in groups if every else groups[:_MOST_GROUPS]:
+    rows, groups = table(*_NODE_COLUMNS), _alike(found)
+    for node, *others in groups[:_MOST_GROUPS]:
         name = f"{node.name} +{len(others)}" if others else node.name
-        reason = _reason(node) if every else textwrap.shorten(_reason(node), _REASON_CHARACTERS)
-        style = "red" if node.state in ("stale", "unreachable", "unready") else ""
-        rows.add_row(name, Text(node.state, style), str(node.version or UNKNOWN), reason)
-    if not every and (more := sum(map(len, groups[_MOST_GROUPS:]))):
+        _add_node(rows, node, name, textwrap.shorten(_reason(node), _REASON_CHARACTERS))
+    if more := sum(map(len, groups[_MOST_GROUPS:])):
         rows.add_row("...", "", "", f"and {more} more, which --all lists")
     return rows
+
+
+def _add_node(rows: Table, node: NodeReport, name: str, reason: str) -> None:
+    style = "red" if node.state in ("stale", "unreachable", "unready") else ""
+    rows.add_row(name, Text(node.state, style), str(node.version or UNKNOWN), reason)
 
 
 def _reason(node: NodeReport) -> str:
     if isinstance(node, WorkerReport) and node.state == "serving" and node.lag_versions:
         return f"{seconds(node.lag_s)} behind: {node.reason or 'it has not heard of the head'}"
     return (node.reason or "").removeprefix(f"{node.state}: ")
-
-
-def _all(found: Survey) -> list[NodeReport]:
-    return [*found.etcd, *found.stores, *found.relays, *found.workers]
 
 
 def _alike(found: Survey) -> list[list[NodeReport]]:

@@ -1,5 +1,3 @@
-"""`weightrelay synth`"""
-
 from pathlib import Path
 from typing import Annotated
 

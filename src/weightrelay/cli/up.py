@@ -1,5 +1,3 @@
-"""`weightrelay up`"""
-
 import time
 from pathlib import Path
 from typing import Annotated, Literal

@@ -40,10 +40,8 @@ async def _settle(cluster: Cluster, deadline_s: float, checks_members: bool) -> 
                 reasons += unaware(survey, stories, cluster.members_tag)
             if not reasons:
                 return version or 0
-            summary = "; ".join(reasons[:3]) + (
-                f"; and {len(reasons) - 3} more" if reasons[3:] else ""
-            )
             if now_s() > deadline_s:
-                raise Unavailable(f"mend this before the next step: {summary}")
+                more = f"; and {len(reasons) - 3} more" if reasons[3:] else ""
+                raise Unavailable(f"mend this before the next step: {'; '.join(reasons[:3])}{more}")
             progress.begin(reasons[0])
             await asyncio.sleep(_LOOK_EVERY_S)

@@ -70,7 +70,7 @@ def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Fin
 
 
 def check_tcp() -> Finding:
-    """The settings of docs/configuration.md."""
+    """The settings that docs/configuration.md asks for on a fast link."""
 
     def setting(name: str) -> list[str]:
         return Path("/proc/sys/net/ipv4", name).read_text().split()
@@ -113,5 +113,5 @@ def _check_writable(subject: str, folder: Path, setting: str) -> Finding | None:
 
 
 def _nearest(folder: Path) -> Path:
-    """The node makes its own folder."""
+    """The folder, or its closest parent that exists: a node makes its own when it starts."""
     return next(path for path in (folder, *folder.parents) if os.access(path, os.F_OK))

@@ -41,8 +41,8 @@ def check_keys(cluster: Cluster, role: Role) -> Iterator[Finding]:
     if exposed := [str(path) for path in (folder / role).glob("[!.]*") if _is_open(path)]:
         advice = f"run `chmod o= {' '.join(exposed)}`"
         yield Finding("permissions", "fail", "any user may read or change its keys", advice)
-    if (vault := folder / "authority").exists():
-        yield Finding("permissions", "warn", f"{vault} can make any key", "keep it offline")
+    if (authority := folder / "authority").exists():
+        yield Finding("permissions", "warn", f"{authority} can make any key", "keep it offline")
 
 
 def _is_open(path: Path) -> bool:

@@ -1,4 +1,4 @@
-"""The demo's story: publish versions, break things on the way, and check every worker's bytes."""
+"""The demo: publish versions, break things on the way, and check every worker's bytes."""
 
 import shutil
 import tempfile
@@ -25,7 +25,7 @@ PATIENCE_S = 60.0
 
 
 @dataclass(frozen=True)
-class Scale:
+class Setup:
     size_bytes: int
     changed: float
     link_bits_per_s: float
@@ -34,23 +34,23 @@ class Scale:
     step_s: float
 
 
-def play(scale: Scale) -> None:
-    synth = Synth(scale.size_bytes, scale.changed, seed=time.time_ns())
-    network = ShapedProxy(scale.link_bits_per_s)
+def play(setup: Setup) -> None:
+    synth = Synth(setup.size_bytes, setup.changed, seed=time.time_ns())
+    network = ShapedProxy(setup.link_bits_per_s)
     with _scratch_folder() as folder:
-        settings = Settings(cutoff_s=3 * scale.step_s, shm_dir=_shm_dir(scale, folder))
-        local = LocalCluster(folder, scale.regions, scale.workers, settings, network)
+        settings = Settings(cutoff_s=3 * setup.step_s, shm_dir=_shm_dir(setup, folder))
+        local = LocalCluster(folder, setup.regions, setup.workers, settings, network)
         print(f"Starting {len(local.names)} processes in {folder} ...", flush=True)
         with (
             local,
             weightrelay.Publisher(local.config_path) as publisher,
-            Display(local, synth.data.size, scale.link_bits_per_s) as display,
+            Display(local, synth.data.size, setup.link_bits_per_s) as display,
         ):
-            timeout_s = PATIENCE_S + 3 * synth.data.size * 8 / scale.link_bits_per_s
-            _Story(local, publisher, synth, display, timeout_s).tell()
+            timeout_s = PATIENCE_S + 3 * synth.data.size * 8 / setup.link_bits_per_s
+            _Demo(local, publisher, synth, display, timeout_s).play()
 
 
-class _Story:
+class _Demo:
     def __init__(
         self,
         local: LocalCluster,
@@ -68,7 +68,7 @@ class _Story:
         self._head = 0
         self._published_at = 0.0
 
-    def tell(self) -> None:
+    def play(self) -> None:
         regions = self._local.regions
         self._display.say("The first version is a keyframe: all the weights, compressed.")
         self._deliver("keyframe")
@@ -171,8 +171,8 @@ def _scratch_folder() -> Iterator[Path]:
         shutil.rmtree(doomed, ignore_errors=True)
 
 
-def _shm_dir(scale: Scale, folder: Path) -> str:
+def _shm_dir(setup: Setup, folder: Path) -> str:
     """A container often has only 64 MB of shared memory, and plain files will do for a demo."""
     usual = Settings().shm_dir
-    need_bytes = 2.2 * scale.size_bytes * scale.regions * scale.workers
+    need_bytes = 2.2 * setup.size_bytes * setup.regions * setup.workers
     return usual if shutil.disk_usage(usual).free > need_bytes else str(folder)
