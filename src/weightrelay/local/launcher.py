@@ -1,15 +1,13 @@
 """A whole cluster on this machine: each node a process of its own, with real sockets and disks."""
 
-import fcntl
 import os
-import secrets
 import shutil
 import signal
 import ssl
 import sys
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from contextlib import ExitStack
 from pathlib import Path
 from typing import Any, Literal, Self
 
@@ -22,22 +20,18 @@ from weightrelay.config import (
     Node,
     Settings,
     load_cluster,
-    parse_cluster,
 )
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.io.keys.authority import Authority
 from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.local import etcd, s3
+from weightrelay.local import etcd, folder, s3
 from weightrelay.local.network import Loopback, Network
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
 from weightrelay.local.topology import BUCKET, MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
 
-NAME_PREFIX = "local-"
 START_TIMEOUT_S = 90.0
 POLL_S = 0.05
-# Long enough for a killed launcher's janitor to finish.
-LOCK_TIMEOUT_S = 4.0
 # A worker is ready only once it serves, and there may be no version yet.
 _READY_PATHS = {"etcd": "/health", "worker": "/healthz", "bucket": "/healthz"}
 
@@ -87,8 +81,8 @@ class LocalCluster:
         etcd.find_etcd()
         self.dir.mkdir(parents=True, exist_ok=True)
         with ExitStack() as stack:
-            lock_fd = stack.enter_context(_locked(self.dir))
-            name = _cluster_name(self.config_path)
+            lock_fd = stack.enter_context(folder.locked(self.dir))
+            name = folder.cluster_name(self.config_path)
             self.placements = stack.enter_context(self.network.open(name, [*self.hosts.values()]))
             self._configure(name)
             if self._s3:
@@ -103,6 +97,8 @@ class LocalCluster:
 
     def __exit__(self, *_: object) -> None:
         self._stack.close()
+
+    # Stopping and starting nodes.
 
     def start(self, name: str, wait: bool = True) -> None:
         """Starts a node again. Waits only until it listens: a fault may keep it from more."""
@@ -133,8 +129,10 @@ class LocalCluster:
     def wipe(self, name: str) -> None:
         """The loss of a machine: kills the node and erases all it had. `start` replaces it."""
         self.kill(name)
-        for folder in (self.data_dir(name), self.cluster.shm_dir(name)):
-            shutil.rmtree(folder, ignore_errors=True)
+        for path in (self.data_dir(name), self.cluster.shm_dir(name)):
+            shutil.rmtree(path, ignore_errors=True)
+
+    # Finding nodes, and asking them.
 
     def running(self, name: str) -> bool:
         return self._processes.running(self._known(name))
@@ -216,13 +214,15 @@ class LocalCluster:
             raise BadConfig(f"no node is called {name!r}: use a name like {self.names[-1]}")
         return name
 
+    # Setting up.
+
     def _configure(self, name: str) -> None:
         hosts = list(self.hosts.values())
         cluster, members = plan_cluster(
             name, hosts, self.placements, self._settings, self.dir, self._tls
         )
         cluster = replace(cluster, engine=self._engine, bucket=self._plan_bucket(name))
-        _write(self.config_path, cluster)
+        folder.write_config(self.config_path, cluster)
         self.cluster = load_cluster(self.config_path)
         self._make_keys()
         self._members = {member.name: member for member in members}
@@ -233,7 +233,10 @@ class LocalCluster:
             self._nodes[MONITOR] = Node(name=MONITOR, address=cluster.monitor)
         if self._s3:
             self._nodes[BUCKET] = Node(name=BUCKET, address=self._s3.address)
-        # Relays that reach the stores by other addresses get a copy that names those.
+        self._configure_routes(cluster)
+
+    def _configure_routes(self, cluster: Cluster) -> None:
+        """Relays that reach the stores by other addresses get a copy that names those."""
         self._config_of: dict[str, Path] = {}
         for region in self.regions:
             stores = [
@@ -242,7 +245,7 @@ class LocalCluster:
             ]
             if stores != cluster.stores:
                 path = self.dir / f"cluster-{region}.toml"
-                _write(path, replace(cluster, stores=stores))
+                folder.write_config(path, replace(cluster, stores=stores))
                 self._config_of |= {relay.name: path for relay in cluster.relays_of(region)}
 
     def _plan_bucket(self, name: str) -> BucketSettings | None:
@@ -307,6 +310,7 @@ class LocalCluster:
         cpus: Collection[int] | None,
         env: Mapping[str, str],
     ) -> None:
+        """A subclass may start processes in some other way."""
         self._processes.start(name, [*self.placements[name].prefix, *command], cpus, env)
 
     def _etcd_command(self, name: str) -> list[str]:
@@ -331,42 +335,3 @@ class LocalCluster:
             f"admitting {member.name}",
             lambda: etcd.readmit(member, self.probe(others[0].name)),
         )
-
-
-def _cluster_name(config_path: Path) -> str:
-    if not config_path.exists():
-        return NAME_PREFIX + secrets.token_hex(4)
-    name = load_cluster(config_path).cluster
-    if not name.startswith(NAME_PREFIX):
-        raise BadConfig(f"{config_path} describes another cluster: choose another folder")
-    return name
-
-
-def _write(path: Path, cluster: Cluster) -> None:
-    """Scripts wait for the file to appear, so it appears whole."""
-    draft = path.with_suffix(".draft")
-    parse_cluster(text := cluster.to_toml(), path)  # A bad one would block the next start too.
-    draft.write_text(text)
-    draft.replace(path)
-
-
-@contextmanager
-def _locked(folder: Path) -> Iterator[int]:
-    fd = os.open(folder, os.O_RDONLY | os.O_DIRECTORY)
-    try:
-        deadline = time.monotonic() + LOCK_TIMEOUT_S
-        while not _try_lock(fd):
-            if time.monotonic() > deadline:
-                raise BadConfig(f"a cluster is running in {folder}: stop it, or use another folder")
-            time.sleep(POLL_S)
-        yield fd
-    finally:
-        os.close(fd)
-
-
-def _try_lock(fd: int) -> bool:
-    try:
-        fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        return False
-    return True

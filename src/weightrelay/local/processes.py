@@ -17,6 +17,8 @@ GRACE_S = 10.0
 
 
 class Child(Protocol):
+    """As much of Popen as is used."""
+
     pid: int
 
     def poll(self) -> int | None: ...
@@ -27,18 +29,21 @@ class Child(Protocol):
 
 
 class Processes:
-    """`litter` is removed after the last of them has gone, and until then `lock_fd` stays open."""
+    """Once the last of them has gone, the `scratch` folders are removed and `lock_fd` is let go.
 
-    def __init__(self, log_dir: Path, litter: Sequence[Path], lock_fd: int) -> None:
+    If this process is killed, its janitor sees to all that.
+    """
+
+    def __init__(self, log_dir: Path, scratch: Sequence[Path], lock_fd: int) -> None:
         self._log_dir = log_dir
-        self._litter = litter
+        self._scratch = scratch
         self._lock_fd = lock_fd
         self._children: dict[str, Child] = {}
 
     def __enter__(self) -> Self:
         self._log_dir.mkdir(exist_ok=True)
         self._janitor = subprocess.Popen(
-            [sys.executable, "-I", "-S", janitor.__file__, *self._litter],
+            [sys.executable, "-I", "-S", janitor.__file__, *self._scratch],
             stdin=subprocess.PIPE,
             stdout=subprocess.DEVNULL,
             pass_fds=[self._lock_fd],
@@ -48,7 +53,7 @@ class Processes:
 
     def __exit__(self, *_: object) -> None:
         self.kill(self._children)
-        for folder in self._litter:
+        for folder in self._scratch:
             shutil.rmtree(folder, ignore_errors=True)
         os.killpg(self._janitor.pid, signal.SIGKILL)
         self._janitor.communicate()

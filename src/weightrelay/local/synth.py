@@ -22,6 +22,7 @@ from numpy.typing import NDArray
 
 from weightrelay.errors import BadConfig
 from weightrelay.io.process import progress
+from weightrelay.io.process.threads import core_count
 from weightrelay.local.synth_model import Floats, Profile, Scale, draw_profile, model_layout
 
 T = TypeVar("T")
@@ -64,7 +65,7 @@ class Synth:
             data = self.data[self.layout.starts_bytes[tensor.name] :][: tensor.size_bytes]
             self.tensors[tensor.name] = data.view(ml_dtypes.bfloat16).reshape(tensor.shape)
         self._changed = changed
-        self._threads = threads or min(_cores(), _USEFUL_THREADS)
+        self._threads = threads or min(core_count(), _USEFUL_THREADS)
 
         rng = np.random.Generator(np.random.SFC64(seed))
         profiles = [draw_profile(tensor, rng) for tensor in self.layout.tensors]
@@ -223,11 +224,6 @@ def _correction(share: float, wanted: float) -> float:
     """What to multiply the rate by. The odds of a change are close to proportional to it."""
     share = min(max(share, wanted / 8), 0.99)
     return wanted / (1 - wanted) * (1 - share) / share
-
-
-def _cores() -> int:
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
-    return cores or 1
 
 
 def _check(size_bytes: int, changed: float, seed: int) -> None:

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 from itertools import count
 from pathlib import Path
 
-from weightrelay.config import Cluster, RegionNode, Security, Settings, StoreNode
+from weightrelay.config import PORTS, Cluster, RegionNode, Security, Settings, StoreNode
 from weightrelay.errors import BadConfig
 from weightrelay.local.etcd import Member
 from weightrelay.local.network import Host, Placement, Role
@@ -14,11 +14,10 @@ ETCD_MEMBERS = 3
 STORES = 3
 RELAYS_PER_REGION = 2
 MONITOR = "monitor"
-MONITOR_PORT = 7403
 BUCKET = "bucket"
 # Below the range that the kernel hands to outgoing connections, so that none of those can take
 # the port of a node while it restarts.
-PORTS = range(21_000, 32_768)
+_NODE_PORTS = range(21_000, 32_768)
 
 
 def plan_hosts(
@@ -29,7 +28,7 @@ def plan_hosts(
     bucket: bool = False,
 ) -> list[Host]:
     """The trainer's region comes first, so its ports stay the same when the fleet is resized."""
-    most = len(PORTS) - 2 * ETCD_MEMBERS - STORES
+    most = len(_NODE_PORTS) - 2 * ETCD_MEMBERS - STORES
     if regions < 0 or workers < 0 or regions * (relays + workers) > most:
         raise BadConfig(f"ask for between 0 and {most} relays and workers in all")
     hosts = [Host("trainer", "trainer")]
@@ -52,7 +51,7 @@ def plan_cluster(
     folder: Path,
     tls: bool,
 ) -> tuple[Cluster, list[Member]]:
-    ports = count(PORTS.start)
+    ports = count(_NODE_PORTS.start)
 
     def address(host: Host) -> str:
         return f"{placements[host.name].ip}:{next(ports)}"
@@ -82,6 +81,6 @@ def plan_cluster(
         ],
         relays=region_nodes("relay"),
         workers=region_nodes("worker"),
-        monitor=f"{placements[MONITOR].ip}:{MONITOR_PORT}" if having("monitor") else None,
+        monitor=f"{placements[MONITOR].ip}:{PORTS['monitor']}" if having("monitor") else None,
     )
     return cluster, members
