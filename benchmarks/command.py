@@ -1,3 +1,5 @@
+"""How a benchmark's command starts and ends."""
+
 import signal
 import sys
 from collections.abc import Callable

@@ -18,8 +18,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
-from pathlib import Path
 
+from benchmarks.cpu import loop_cpu_s
 from weightrelay import Publisher
 from weightrelay.config import RegionNode
 from weightrelay.io.keys.keyring import Keyring, Role
@@ -92,11 +92,11 @@ async def alarms(local: LocalCluster, publisher: Publisher, synth: Synth) -> Non
 
 
 async def cost(local: LocalCluster, head_hash: str) -> None:
-    relays = [Path(f"/proc/{local.pid(relay.name)}/schedstat") for relay in local.cluster.relays]
+    relays = [local.pid(relay.name) for relay in local.cluster.relays]
 
     def used() -> tuple[float, int]:
         link_bytes = sum(sum(local.network.link_bytes(region)) for region in local.regions)
-        return sum(int(relay.read_text().split()[0]) for relay in relays) / 1e9, link_bytes
+        return sum(map(loop_cpu_s, relays)), link_bytes
 
     async def measure(what: str) -> None:
         await asyncio.sleep(8)

@@ -1,17 +1,16 @@
 """What TLS and signatures cost: the same versions through the same cluster, with and without."""
 
-import os
 import secrets
 import statistics
 import tempfile
 import time
 from collections import defaultdict
 from contextlib import closing
-from pathlib import Path
 
 import typer
 
 import weightrelay
+from benchmarks.cpu import process_cpu_s
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
@@ -59,11 +58,8 @@ def measure(synth: Synth, tls: bool) -> dict[str, float]:
 
 
 def cpu_s(local: LocalCluster) -> dict[str, float]:
-    def of(name: str) -> float:
-        fields = Path(f"/proc/{local.pid(name)}/stat").read_text().rpartition(")")[2].split()
-        return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-    return {role: sum(of(name) for name in local.names if role in name) for role in ROLES}
+    used_s = {name: process_cpu_s(local.pid(name)) for name in local.names}
+    return {role: sum(used_s[name] for name in used_s if role in name) for role in ROLES}
 
 
 def rollout_ms(local: LocalCluster, *, reconnect: bool) -> float:

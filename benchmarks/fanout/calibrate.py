@@ -14,6 +14,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import weightrelay
+from benchmarks.cpu import loop_cpu_s
 from benchmarks.fanout.jobs import Cost, Costs
 from weightrelay.codec import piece
 from weightrelay.config import Settings
@@ -57,10 +58,6 @@ def pieces_of(local: LocalCluster, node: str, version: int) -> list[Path]:
     return sorted(local.data_dir(node).glob(f"attempts/{version}-*/p*"))
 
 
-def _loop_s(local: LocalCluster, name: str) -> float:
-    return int(Path(f"/proc/{local.pid(name)}/schedstat").read_text().split()[0]) / 1e9
-
-
 def _publish(local: LocalCluster, synth: Synth, least_pieces: int) -> list[Spent]:
     """Leaves out a publisher's first version, which is a keyframe or waits for its fence."""
     spent = []
@@ -69,11 +66,11 @@ def _publish(local: LocalCluster, synth: Synth, least_pieces: int) -> list[Spent
         weightrelay.Publisher(local.config_path) as publisher,
     ):
         for _ in range(1 + DELTAS):
-            before_s = {name: _loop_s(local, name) for name in (RELAY, WORKER)}
+            before_s = {name: loop_cpu_s(local.pid(name)) for name in (RELAY, WORKER)}
             number = publisher.publish(synth.tensors).number
             while f"serving version {number}," not in local.log_path(WORKER).read_text():
                 time.sleep(0.05)  # Asking the worker would cost its loop something.
-            loop_s = {name: _loop_s(local, name) - before_s[name] for name in before_s}
+            loop_s = {name: loop_cpu_s(local.pid(name)) - before_s[name] for name in before_s}
             spent.append(Spent(local, number, loop_s))
             synth.step()
             time.sleep(local.cluster.settings.spacing_s)  # or `publish` would, and be counted
@@ -83,9 +80,9 @@ def _publish(local: LocalCluster, synth: Synth, least_pieces: int) -> list[Spent
 async def _measure(local: LocalCluster, small: list[Spent], large: list[Spent]) -> Costs:
     async def cost_s(node: str, count: int, work: Callable[[], Awaitable[object]]) -> float:
         await work()  # opens the connections
-        before_s = _loop_s(local, node)
+        before_s = loop_cpu_s(local.pid(node))
         await work()
-        return (_loop_s(local, node) - before_s) / count
+        return (loop_cpu_s(local.pid(node)) - before_s) / count
 
     async def serve_s(node: str, delta: Spent) -> float:
         async def get(path: str) -> None:

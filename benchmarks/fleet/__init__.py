@@ -5,5 +5,5 @@ link bytes from the network, and memory, disk and CPU from the kernel.
 
 A profile is a fleet (`profiles`), and a scenario is what happens to it (`scenarios`). Each drives a
 `run`, which publishes under `load` and keeps the `roll` of who is connected. `report` makes the
-figures, and `compare` sets other systems beside them.
+figures, `summary` prints them, and `compare` sets other systems beside them.
 """

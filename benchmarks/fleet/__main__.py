@@ -20,6 +20,7 @@ from benchmarks.fleet.nursery import ClusterWithNursery
 from benchmarks.fleet.profiles import PROFILES, Profile
 from benchmarks.fleet.run import Run
 from benchmarks.fleet.scenarios import SCENARIOS
+from benchmarks.fleet.summary import summary
 from benchmarks.fleet.weights import Replay, Synthetic
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
@@ -99,9 +100,7 @@ def main(
     output.write_text(json.dumps(result, indent=2) + "\n")
     del source, run
     result = compare.add(output, beside)
-    print(
-        f"wrote {output}", *compare.summary(result), report.summary(result, of_scenario), sep="\n"
-    )
+    print(f"wrote {output}", *compare.summary(result), summary(result, of_scenario), sep="\n")
     # A slow machine may miss a limit. Wrong bytes have no excuse.
     raise typer.Exit(0 if result["all_exact"] and compare.peers_are_exact(result) else 1)
 

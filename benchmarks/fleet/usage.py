@@ -9,6 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
+from benchmarks.cpu import process_cpu_s
 from weightrelay.local.network import Role
 
 
@@ -58,8 +59,7 @@ class Meter:
         """A process that has died counts as it was last seen."""
         pid = self.pid
         with suppress(FileNotFoundError, ProcessLookupError):
-            after_name = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-            self._cpu_s_by_pid[pid] = sum(map(int, after_name[11:13])) / os.sysconf("SC_CLK_TCK")
+            self._cpu_s_by_pid[pid] = process_cpu_s(pid)
         return sum(self._cpu_s_by_pid.values())
 
 
