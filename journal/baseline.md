@@ -1,6 +1,6 @@
 # The baseline
 
-Later work is measured against commit **9cd58aa**: the brief's codec, stored and forwarded, with
+Later work is measured against commit **9cd58aa**: the codec of [planes.md](planes.md), stored and forwarded, with
 workers fetching straight from relays, and no TLS.
 
 ## The fleet

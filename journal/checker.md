@@ -3,7 +3,7 @@
 ## The problem
 
 The cluster tests were written with the system, and check a worker's answers with the worker's own
-engine. A misreading shared by both would pass. So the checker was written from the brief and
+engine. A misreading shared by both would pass. So the checker was written from the promises and
 `docs/` alone, before its author had read the system's code. It has its own hash and engine
 (`tests/faults/reference.py`), which agreed with the real ones at the first try.
 

@@ -1,0 +1,68 @@
+# The journal
+
+One page for each decision: the problem, the options with their numbers, the choice, and what went
+wrong. A page tells what was true when it was written. [The documents](../docs/architecture.md) tell what
+is true now.
+
+**The codec**
+
+- [research](research.md): published work, and a study of real updates
+- [synth](synth.md): synthetic weights that are as hard to compress as real ones
+- [planes](planes.md): the first codec
+- [classes](classes.md): coding by the base's exponent, which replaced it for most deltas
+- [choosing](choosing.md): which coding a chunk gets
+- [keyframes](keyframes.md): coding with no base
+- [threads](threads.md): many threads, and the GIL
+
+**Publishing, and keeping it safe**
+
+- [log](log.md): the log as one record in etcd
+- [last-store](last-store.md): when one store may vouch for the log alone
+- [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
+- [trainers](trainers.md): taking weights as trainers have them
+- [files](files.md): carrying the configuration and tokenizer
+- [bucket](bucket.md): a bucket behind the stores
+- [security](security.md): what a relay or worker in the wrong hands can do
+
+**Getting it there**
+
+- [streaming](streaming.md): from the sum of the stages to the slowest
+- [once-over-the-link](once-over-the-link.md): two relays, one crossing
+- [link](link.md): filling a long link, and sharing it
+- [intake](intake.md): TLS on more than one core
+- [folding](folding.md): making keyframes in the region, or sending them
+- [fanout](fanout.md): how a version spreads among workers
+
+**Serving**
+
+- [pins](pins.md): two buffers, long rollouts, and 30 seconds
+- [gateway](gateway.md): what becomes of running rollouts at a swap
+- [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
+- [example](example.md): online RL on a small real model
+
+**Running it**
+
+- [status](status.md): how the fleet reports on itself
+- [metrics](metrics.md): metrics, alerts and logs
+- [page](page.md): the monitor's page
+- [deploy](deploy.md): joining, stopping and checking a host
+- [operations](operations.md): what the drills measured, and what they broke
+
+**Measuring it**
+
+- [launcher](launcher.md): a cluster on one machine, and [shaping](shaping.md) its links
+- [baseline](baseline.md): the first working system, which later figures are compared with
+- [peers](peers.md): other systems, and where each second went
+- [slice](slice.md): the whole path at full speed, and what it says of 140 GB
+- [fleet900](fleet900.md): 900 workers on one machine
+- [separate-machines](separate-machines.md): real machines, and real power cuts
+- [soak](soak.md): whether anything grows over 500 versions
+
+**Trying to break it**
+
+- [checker](checker.md): holding recorded histories to the promises
+- [faults](faults.md): the campaign, on real processes
+- [failover](failover.md): one node failing in mid-transfer
+- [simulation](simulation.md): seeded faults on virtual time
+- [bugs](bugs.md): each one found, with its cause and its fix
+- [simplifying](simplifying.md): what a reading of the whole tree found, and what went
