@@ -111,11 +111,11 @@ def test_it_says_what_a_version_lacks(place: Place) -> None:
     archive, names = place.open(), step.pieces()
     archive.put(names[1], sealed())
     archive.put(PieceName(FIRST, 0, folded=True), sealed())
-    assert archive.lacks(step) == [FIRST, names[0], names[2]]
-    assert archive.missing(step) == [names[0], names[2]]
-    for item in archive.lacks(step):
+    assert archive.missing_items(step) == [FIRST, names[0], names[2]]
+    assert archive.missing_pieces(step) == [names[0], names[2]]
+    for item in archive.missing_items(step):
         archive.put(item, sealed())
-    assert (archive.lacks(step), archive.size_bytes(step)) == ([], 3 * 1096)
+    assert (archive.missing_items(step), archive.size_bytes(step)) == ([], 3 * 1096)
 
 
 def test_more_pieces_than_fit_a_page_are_listed_and_removed(place: Place) -> None:

@@ -126,7 +126,7 @@ class Prefetcher:
         key = (step.manifest.attempt, step.folded)
         if key in self._fetched:
             return
-        missing = await in_thread(None, self._depot.archive.missing, step)
+        missing = await in_thread(None, self._depot.archive.missing_pieces, step)
         upstream, width = None if may_cross else self._siblings, min(width, len(missing))
         with contextlib.suppress(*(() if may_cross else (Missing, Unavailable))):
             await each(missing, lambda item: self._depot.obtain(item, upstream), width=width)

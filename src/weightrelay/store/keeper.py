@@ -101,7 +101,7 @@ class Keeper:
         if state.folding is None:
             return
         step = Step(await named_manifest(self._depot, state.folding), folded=True)
-        missing = await in_thread(None, self._archive.missing, step)
+        missing = await in_thread(None, self._archive.missing_pieces, step)
         await each(missing, self._depot.obtain, width=FOLD_THREADS)
         size_bytes = await in_thread(None, self._archive.size_bytes, step)
         keyframe = Keyframe(state.folding, size_bytes, folded=True)
@@ -124,9 +124,9 @@ class Keeper:
 
     def _list(self, archive: Archive, attempt: Attempt, inventory: Inventory) -> None:
         manifest = open_manifest(self._keys, attempt, archive.read(attempt))
-        if not archive.missing(Step(manifest)):
+        if not archive.missing_pieces(Step(manifest)):
             inventory.whole.append(attempt)
         step = Step(manifest, folded=manifest.base is not None)
-        if not archive.missing(step):
+        if not archive.missing_pieces(step):
             size_bytes = archive.size_bytes(step)
             inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.folded))

@@ -56,7 +56,9 @@ class Vault:
         return await self._read_log()
 
     async def missing(self, steps: Sequence[Step]) -> list[Item]:
-        return await in_thread(None, lambda: [i for s in steps for i in self.archive.lacks(s)])
+        return await in_thread(
+            None, lambda: [i for s in steps for i in self.archive.missing_items(s)]
+        )
 
     async def fill(self, items: list[Item]) -> None:
         await each(items, self._depot.obtain, width=self.width)
@@ -180,7 +182,7 @@ class BucketVault(Vault):
         lacking: dict[Step, list[Item]] = {}
 
         async def look(step: Step) -> None:
-            lacking[step] = await self._shelf.ask(self.archive.lacks, step)
+            lacking[step] = await self._shelf.ask(self.archive.missing_items, step)
 
         await each(steps, look, width=self.width)
         return [item for step in steps for item in lacking[step]]

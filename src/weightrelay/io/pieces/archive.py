@@ -75,11 +75,11 @@ class Archive(ABC):
                 items.append(PieceName.parse(str(attempt), leaf))
         return items
 
-    def missing(self, step: Step) -> list[PieceName]:
-        return [item for item in self.lacks(step) if isinstance(item, PieceName)]
+    def missing_pieces(self, step: Step) -> list[PieceName]:
+        return [item for item in self.missing_items(step) if isinstance(item, PieceName)]
 
-    def lacks(self, step: Step) -> list[Item]:
-        """Of its manifest and its pieces."""
+    def missing_items(self, step: Step) -> list[Item]:
+        """Its manifest too."""
         attempt = step.manifest.attempt
         held = set(self._leaves(attempt))
         pieces = (name for name in step.pieces() if name.leaf not in held)
