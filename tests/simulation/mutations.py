@@ -82,7 +82,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "await asyncio.sleep(cutoff_s * DRIFT_MARGIN)", "pass"),
     ("each relay crosses the link", "service", "relay/siblings.py",
      "for sibling in siblings:", "for sibling in siblings[:0]:"),
-    ("nobody hedges against a frozen node", "ambush", "io/net/client.py",
+    ("nobody hedges against a frozen node", "ambush", "io/net/liveness.py",
      "if not ready and self.is_quiet(address):", "if False:"),
     ("no margin for drift", "protocol", "protocol/freshness.py",
      "DRIFT_MARGIN = 1.02", "DRIFT_MARGIN = 1.0"),

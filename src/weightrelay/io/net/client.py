@@ -1,24 +1,29 @@
-"""Requests to other nodes, any of which may be dead, frozen, slow or wrong."""
+"""Requests to other nodes, any of which may be dead, frozen, slow or wrong.
+
+                  with a timeout    for as long as the node is alive
+on its own        request, ask      transfer
+on a `Pipeline`   get_in_line       get_through
+"""
 
 import asyncio
 import contextlib
-import math
 import ssl
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
 from typing import Any, Self, TypeVar
 
 import aiohttp
 from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node
-from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
+from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.liveness import Liveness
 from weightrelay.io.net.membership import follow
 from weightrelay.io.net.pipeline import Pace, Pipeline
 from weightrelay.io.net.refusals import error_in
 from weightrelay.io.net.transport import make_control_socket, make_socket, take_over_connections
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.tasks import SingleFlight, cancel, mark_seen
+from weightrelay.io.process.tasks import cancel, mark_seen
 
 T = TypeVar("T")
 Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
@@ -28,14 +33,10 @@ _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
 _LARGE_BODY_BYTES = 1 << 20
 _LEAST_WINDOW_BYTES = 1 << 20
-_QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
-_PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
-_PROBE_TIMEOUT_S = 15.0  # or up to this long if the asker's own ticks are late.
-_TRANSFER_TIMEOUT_S = 300.0
 
 
 class Client:
-    """One pool of connections, and what it has shown about who is alive."""
+    """A process's connections. While it is open, `cluster` follows the file's list of members."""
 
     def __init__(self, cluster: Cluster, keys: Keyring, node: Node | None = None) -> None:
         """`node` is the one that this process runs, if any."""
@@ -46,11 +47,7 @@ class Client:
         self._session = _new_session(make_socket)
         self._control_session = _new_session(make_control_socket)
         self._sessions = [self._session, self._control_session]
-        self._heard_at_s: dict[str, float] = {}
-        self._suspects: set[str] = set()
-        self._probes = SingleFlight[str, bool]()
-        self._transfers: dict[str, dict[asyncio.Timeout, None]] = {}  # in the order they began
-        self._watches: dict[str, asyncio.Task[None]] = {}
+        self._liveness = Liveness(self._roles, partial(self.request, method="GET", path="/readyz"))
         self._pipelines: list[Pipeline] = []
         self._idle_uploaders: dict[str, list[Pipeline]] = {}
         self._lingering: list[asyncio.Future[bytearray]] = []
@@ -61,7 +58,7 @@ class Client:
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await cancel([self._following, *self._watches.values(), *self._lingering])
+        await cancel([self._following, *self._liveness.watches, *self._lingering])
         for pipeline in self._pipelines:
             pipeline.close()
         for session in self._sessions:
@@ -179,7 +176,7 @@ class Client:
         idle.append(pipeline)
         if status != 200:
             raise error_in(address, status, bytes(reply[:2048]))
-        self._hear(address)
+        self._liveness.hear(address)
         return reply
 
     async def transfer(
@@ -191,11 +188,8 @@ class Client:
         *,
         limit_bytes: int = _SMALL_REPLY_BYTES,
     ) -> bytearray:
-        """A request that may take long. It is given up within seconds if the node falls silent.
-
-        No one timeout can tell a slow link from a frozen node, so the node is asked.
-        """
-        async with self._watched(address):
+        """A request that may take long. It is given up within seconds if the node falls silent."""
+        async with self._liveness.watched(address):
             return await self.request(
                 address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
             )
@@ -216,13 +210,13 @@ class Client:
         self, pipeline: Pipeline, path: str, limit_bytes: int, pace: Pace
     ) -> bytearray:
         """A `transfer` that shares its connection with those before and after it."""
-        async with self._watched(pipeline.address):
+        async with self._liveness.watched(pipeline.address):
             return await self._get_piped(pipeline, path, limit_bytes, None, pace)
 
     async def get_in_line(
         self, pipeline: Pipeline, path: str, limit_bytes: int, timeout_s: float
     ) -> bytearray:
-        """Likewise a `request`, read as fast as it comes."""
+        """A `request` that shares its connection, and is read as fast as it comes."""
         if not pipeline.opened_at_s:
             pipeline.set_window(_LEAST_WINDOW_BYTES, binding=False)
         body = await self._get_piped(pipeline, path, limit_bytes, timeout_s, None)
@@ -241,7 +235,7 @@ class Client:
         address = pipeline.address
 
         async def hear_and_pace(size_bytes: int) -> None:
-            self._hear(address)
+            self._liveness.hear(address)
             if pace:
                 await pace(size_bytes)
 
@@ -253,89 +247,29 @@ class Client:
         return body
 
     def is_suspect(self, address: str) -> bool:
-        """Whether its last request failed. If so it is probed, so that it can clear its name."""
-        if address in self._suspects:
-            self._probes.start(address, lambda: self._probe(address))
-        return address in self._suspects
+        return self._liveness.is_suspect(address)
+
+    def is_quiet(self, address: str) -> bool:
+        return self._liveness.is_quiet(address)
 
     async def _read(self, address: str, response: aiohttp.ClientResponse, limit: int) -> bytearray:
         body = bytearray()
-        self._hear(address)
+        self._liveness.hear(address)
         async for block in response.content.iter_any():
-            self._hear(address)
+            self._liveness.hear(address)
             body += block
             if len(body) > limit:
                 raise Corrupt(f"{address}: its reply is longer than {limit} bytes")
         return body
-
-    def _hear(self, address: str) -> None:
-        if address not in self._heard_at_s:
-            for worker in filter(self.is_quiet, self._heard_at_s.keys() - self._roles.keys()):
-                del self._heard_at_s[worker]
-        self._heard_at_s[address] = now_s()
-        self._suspects.discard(address)
-
-    def is_quiet(self, address: str) -> bool:
-        return now_s() - self._heard_at_s.get(address, -math.inf) > _QUIET_S
 
     @contextlib.contextmanager
     def _blaming(self, address: str) -> Iterator[None]:
         try:
             yield
         except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
-            if address in self._roles:  # A relay can name workers without end.
-                self._suspects.add(address)
+            self._liveness.blame(address)
             reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
             raise Unavailable(f"{address}: {reason}") from None
-
-    @contextlib.asynccontextmanager
-    async def _watched(self, address: str) -> AsyncIterator[None]:
-        """All transfers from one node share a watch, and end together if it falls silent."""
-        transfers = self._transfers.setdefault(address, {})
-        if address not in self._watches or self._watches[address].done():
-            self._watches[address] = asyncio.create_task(self._watch(address))
-        deadline = asyncio.timeout(_TRANSFER_TIMEOUT_S)
-        try:
-            async with deadline:
-                transfers[deadline] = None
-                yield
-        except TimeoutError:
-            self._suspects.add(address)
-            raise Unavailable(f"{address}: not ready, or not answering") from None
-        finally:
-            transfers.pop(deadline, None)
-
-    async def _watch(self, address: str) -> None:
-        transfers = self._transfers[address]
-        await asyncio.sleep(_QUIET_S)
-        while transfers:
-            if self.is_quiet(address):
-                ready = await self._probes.join(address, lambda: self._probe(address))
-                if not ready and self.is_quiet(address):
-                    break
-            await asyncio.sleep(max(_TICK_S, self._heard_at_s[address] + _QUIET_S - now_s()))
-        for deadline in transfers:
-            if not deadline.expired():
-                deadline.reschedule(asyncio.get_running_loop().time())
-
-    async def _probe(self, address: str) -> bool:
-        """Counts ticks and not the clock: a node that is short of CPU mustn't blame the other."""
-        reply = asyncio.create_task(
-            self.request(address, "GET", "/readyz", timeout_s=_PROBE_TIMEOUT_S)
-        )
-        try:
-            for _ in range(_PROBE_TICKS):
-                await asyncio.wait([reply], timeout=_TICK_S)
-                if reply.done():
-                    # A RuntimeError means that the client was closed meanwhile.
-                    with contextlib.suppress(WeightRelayError, RuntimeError):
-                        reply.result()
-                        return True
-                    break
-        finally:
-            await cancel([reply])
-        self._suspects.add(address)
-        return False
 
 
 class _Connector(aiohttp.TCPConnector):
