@@ -1,9 +1,10 @@
-"""The bodies of requests and replies between nodes, in MessagePack."""
+"""The bodies of requests and replies between nodes, and the records they keep, in MessagePack."""
 
 from typing import TypeVar
 
 import msgspec
 
+from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.log import Keyframe, LogState
@@ -42,3 +43,12 @@ def decode(data: bytes | bytearray, kind: type[T]) -> T:
         return msgspec.msgpack.decode(data, type=kind)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Corrupt(f"malformed {kind.__name__}: {error}") from None
+
+
+def seal(record: object) -> bytes:
+    """With a checksum, for a disk or a bucket."""
+    return envelope.seal([encode(record)])
+
+
+def unseal(data: bytes, kind: type[T], name: str) -> T:
+    return decode(bytes(envelope.unseal(data, name).body), kind)

@@ -87,7 +87,7 @@ class Reader:
 
     async def _read(self) -> LogState:
         try:
-            await self._witness.until_informed()
+            await self._witness.until_mark_is_known()
             accept, asked_at_s = self._witness.expect(), now_s()
             state = accept(await self._log.read())
         except WeightRelayError as error:

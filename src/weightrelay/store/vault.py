@@ -173,7 +173,7 @@ class BucketVault(Vault):
         )
 
     async def read_log(self) -> LogState:
-        self._witness.heed(mark := await self.read_mark())
+        self._witness.note_mark(mark := await self.read_mark())
         if (state := await self._read_log()).is_after(mark):
             await self._shelf.ask(self._shelf.marks.add, state)
         return state

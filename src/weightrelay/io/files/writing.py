@@ -65,6 +65,15 @@ def write_file(path: Path, data: bytes | bytearray, *, durable: bool) -> None:
             os.fsync(file.fileno())
 
 
+def replace_file(path: Path, data: bytes, *, durable: bool) -> None:
+    """For a small file in a folder that has one writer."""
+    partial = path.with_suffix(".partial")
+    write_file(partial, data, durable=durable)
+    partial.replace(path)
+    if durable:
+        sync_folder(path.parent)
+
+
 def sync_folder(path: Path) -> None:
     fd = os.open(path, os.O_RDONLY)
     try:

@@ -4,9 +4,8 @@ import asyncio
 from collections.abc import Callable
 from pathlib import Path
 
-from weightrelay.codec import envelope
 from weightrelay.errors import BadConfig, Corrupt, Unavailable
-from weightrelay.io.files.writing import sync_folder, write_file
+from weightrelay.io.files.writing import replace_file
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.retries import Trouble
 from weightrelay.io.process.threads import in_thread
@@ -25,19 +24,20 @@ class Witness:
         self.changes = Changes()
         self.seen = self._load() or LogState(cluster_name)
         self._saved: LogState | None = self.seen
-        # How far the bucket says that the log went. Without a past of its own, a store must know.
-        self.mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
+        # How far the bucket says that the log went. A store with an empty disk has only that to
+        # go by, so until it has been read this is None, and no read of the log is believed.
+        self._mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
         if self.seen.cluster != cluster_name:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
             )
 
-    def heed(self, mark: LogState) -> None:
-        self.mark = mark
+    def note_mark(self, mark: LogState) -> None:
+        self._mark = mark
         self.changes.announce()
 
-    async def until_informed(self) -> None:
-        if self.mark is None and not await self.changes.until(lambda: self.mark, _MARK_WAIT_S):
+    async def until_mark_is_known(self) -> None:
+        if self._mark is None and not await self.changes.until(lambda: self._mark, _MARK_WAIT_S):
             raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
 
     def expect(self) -> Callable[[LogState], LogState]:
@@ -45,7 +45,7 @@ class Witness:
 
         Reads overtake each other, so each must follow only from what had been seen by its start.
         """
-        before, mark = self.seen, self.mark
+        before, mark = self.seen, self._mark
 
         def accept(state: LogState) -> LogState:
             check_follows(state, before)
@@ -80,23 +80,22 @@ class Witness:
 
     def _is_rotten(self) -> bool:
         try:
-            envelope.unseal(self._path.read_bytes(), str(self._path))
+            self._read()
         except (Corrupt, OSError) as error:
             return not isinstance(error, FileNotFoundError)
         return False
 
-    def _write(self, state: LogState) -> None:
-        partial = self._path.with_suffix(".partial")
-        write_file(partial, envelope.seal([messages.encode(state)]), durable=True)
-        partial.replace(self._path)
-        sync_folder(self._path.parent)
-
     def _load(self) -> LogState | None:
         try:
-            body = envelope.unseal(self._path.read_bytes(), str(self._path)).body
-            return messages.decode(bytes(body), LogState)
+            return self._read()
         except FileNotFoundError:
             return None
         except Corrupt as error:
             logger.warning("starting as if with an empty disk: %s", error)
             return None
+
+    def _read(self) -> LogState:
+        return messages.unseal(self._path.read_bytes(), LogState, str(self._path))
+
+    def _write(self, state: LogState) -> None:
+        replace_file(self._path, messages.seal(state), durable=True)

@@ -7,9 +7,9 @@ from typing import Generic, TypeVar
 
 from aiohttp import web
 
-from weightrelay.codec import envelope, packing
+from weightrelay.codec import packing
 from weightrelay.errors import Corrupt
-from weightrelay.io.files.writing import write_file
+from weightrelay.io.files.writing import replace_file
 from weightrelay.io.keys.keyring import Role
 from weightrelay.io.process.threads import in_thread
 from weightrelay.io.process.waiting import Changes
@@ -31,8 +31,8 @@ class Chronicle(Generic[T]):
         self._is_saved = True
         self._changes = Changes()
         with contextlib.suppress(Corrupt, OSError):
-            body = envelope.unseal(self._path.read_bytes(), str(self._path)).body
-            self._accounts = messages.decode(bytes(body), dict[int, kind])  # type: ignore[valid-type]
+            data = self._path.read_bytes()
+            self._accounts = messages.unseal(data, dict[int, kind], str(self._path))  # type: ignore[valid-type]
 
     def put(self, account: T) -> None:
         self._accounts[account.version] = account
@@ -52,14 +52,12 @@ class Chronicle(Generic[T]):
             await asyncio.sleep(_SAVE_AFTER_S)
         finally:  # also when the node is told to stop
             self._is_saved = True
-            await in_thread(None, self._write, messages.encode(self._accounts))
+            await in_thread(None, self._write, messages.seal(self._accounts))
 
-    def _write(self, body: bytes) -> None:
+    def _write(self, data: bytes) -> None:
         """It is not worth an fsync, nor a complaint about a disk that others complain of."""
-        partial = self._path.with_suffix(".partial")
         with contextlib.suppress(OSError):
-            write_file(partial, envelope.seal([body]), durable=False)
-            partial.replace(self._path)
+            replace_file(self._path, data, durable=False)
 
 
 def packed(report: object) -> web.Response:

@@ -166,13 +166,11 @@ class Marks:
     def newest(self) -> LogState | None:
         for key in self._keys():
             with contextlib.suppress(Missing, Corrupt):
-                body = envelope.unseal(self._bucket.get(key), key).body
-                return messages.decode(bytes(body), LogState)
+                return messages.unseal(self._bucket.get(key), LogState, key)
         return None
 
     def add(self, state: LogState) -> None:
-        sealed = envelope.seal([messages.encode(state)])
-        self._bucket.put(f"seen/{state.epoch:019}-{state.revision:019}", sealed)
+        self._bucket.put(f"seen/{state.epoch:019}-{state.revision:019}", messages.seal(state))
 
     def prune(self) -> None:
         self._bucket.delete(self._keys()[_MARKS_KEPT:])
