@@ -129,7 +129,7 @@ class RealFleet(Fleet):
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
-            "weightrelay.io.pieces.depot.FOLD_THREADS": 2,
+            "weightrelay.io.pieces.folding.FOLD_THREADS": 2,
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.building.builder._THREADS": 1,
             "weightrelay.worker.building.builder._WIDTH": 8,

@@ -12,7 +12,8 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.archive import Archive
 from weightrelay.io.pieces.chain import find_route, named_manifest
 from weightrelay.io.pieces.checks import open_manifest
-from weightrelay.io.pieces.depot import FOLD_THREADS, Depot
+from weightrelay.io.pieces.depot import Depot
+from weightrelay.io.pieces.folding import FOLD_THREADS
 from weightrelay.io.pieces.stores import Stores
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import SingleFlight, each

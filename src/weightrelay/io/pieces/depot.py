@@ -8,16 +8,14 @@ import asyncio
 import contextlib
 import math
 import threading
-from collections import deque
 from collections.abc import Awaitable, Callable
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor
 from functools import partial
 from typing import TypeVar
 
 from aiohttp import web
 
-from weightrelay.codec.chunk import encode_chunk
-from weightrelay.codec.piece import Attempt, Item, Piece, encode_piece
+from weightrelay.codec.piece import Attempt, Item, Piece
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.keys.keyring import Keyring
 from weightrelay.io.net.access import Handler
@@ -26,14 +24,14 @@ from weightrelay.io.net.filler import Filler
 from weightrelay.io.pieces.archive import Archive, DiskArchive
 from weightrelay.io.pieces.chain import find_route, manifests_after, named_manifest
 from weightrelay.io.pieces.checks import open_manifest, open_piece, open_signed_piece, prove_piece
+from weightrelay.io.pieces.folding import Folding, keyframe_before, pieces_under
 from weightrelay.io.pieces.paths import ITEM_PATHS, item_of
-from weightrelay.io.pieces.rebuild import Rebuilder, Slot, fresh_slots
 from weightrelay.io.pieces.upstream import Upstream
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.recent import Recent
 from weightrelay.io.process.tasks import SingleFlight
-from weightrelay.io.process.threads import background_pool, core_count, in_thread
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe
 from weightrelay.protocol.fanout import RESTED_S
 from weightrelay.protocol.log import LogState
@@ -42,7 +40,6 @@ from weightrelay.protocol.retention import is_garbage
 
 T = TypeVar("T")
 
-FOLD_THREADS = min(4, core_count())
 _SPILL_BYTES = 64 << 20
 _SCRUB_DUTY = 0.05
 _RECENT_ITEMS = 512
@@ -105,11 +102,7 @@ class Depot:
         self._removing = asyncio.Lock()
         self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
         self._flights = SingleFlight[Item, None]()
-        self._fold_pool = background_pool(FOLD_THREADS)
-        self._folder = Rebuilder(self, self._fold_pool)
-        self._folding = asyncio.Semaphore(FOLD_THREADS)
-        self._mender = Rebuilder(self, ThreadPoolExecutor(FOLD_THREADS))
-        self._mending = asyncio.Semaphore(FOLD_THREADS)
+        self._folding = Folding(self)
 
     def routes(self, get_item: Handler | None = None) -> list[web.RouteDef]:
         return [
@@ -164,10 +157,11 @@ class Depot:
         return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
 
     async def scrub(self, pause_s: float) -> None:
-        """Reading a file drops it, if it has rotted."""
-        await scrub(
-            self.archive, None, lambda item: in_thread(None, deque, self.archive.blocks(item), 0)
-        )
+        def read_through(item: Item) -> None:
+            for _ in self.archive.blocks(item):  # This drops the file, if it has rotted.
+                pass
+
+        await scrub(self.archive, None, partial(in_thread, None, read_through))
         await asyncio.sleep(pause_s)
 
     async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
@@ -206,7 +200,7 @@ class Depot:
             if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
                 raise
             await in_thread(None, self.archive.discard, item)
-        except Missing:
+        except Missing:  # If it was held, the read has just dropped it as damaged.
             if not was_held:
                 raise
         return await read()
@@ -222,7 +216,7 @@ class Depot:
             if item.index >= len(step.piece_chunks):
                 raise Missing(f"there is no piece {item}")
             if item.folded and (route := await self._fold_route(step, item.index)):
-                await self._fold(route, step, item.index)
+                await self._folding.fold(route, step, item.index, self._keep)
                 return
             size_bytes, check = step.size_bytes(item.index), partial(prove_piece, step, item.index)
         failures: list[Exception] = []
@@ -241,30 +235,12 @@ class Depot:
 
     async def _fold_route(self, step: Step, index: int) -> Route | None:
         """The way to fold this piece from an older keyframe, if that keyframe is held here."""
-        state, target = self._state(), step.manifest
-        entries = [keyframe.entry for keyframe in state.keyframes] + [state.folding]
-        if target.entry not in entries[1:] or not self._may_fold(state, target.version):
+        state = self._state()
+        older = keyframe_before(state, step.manifest.entry)
+        if older is None or not self._may_fold(state, step.manifest.version):
             return None
-        route = await find_route(self, state.keyframes[entries.index(target.entry) - 1], target)
-        older = route.steps[0]
-        chunks = target.layout.chunks[target.spans[index].start : target.spans[index].stop]
-        found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
-        needed = {older.piece(older.piece_of(chunk.index)) for chunk in found}
-        return route if all(map(self._holds, needed)) else None
-
-    async def _fold(self, route: Route, step: Step, index: int) -> None:
-        def recode(slots: list[Slot]) -> None:
-            coded = [encode_chunk(slot.out, None, slot.chunk.tensor.dtype) for slot in slots]
-            first_chunk = slots[0].chunk.index
-            slots.clear()
-            data = encode_piece(step.piece(index), first_chunk, coded)
-            prove_piece(step, index, data)  # An older chain will be deleted on its word.
-            self._keep(step.piece(index), data)
-
-        async with self._folding:
-            slots = fresh_slots(step.manifest, step.manifest.spans[index])
-            await self._folder.fill(route, step.manifest, slots)
-            await in_thread(self._fold_pool, recode, slots)
+        route = await find_route(self, older, step.manifest)
+        return route if all(map(self._holds, pieces_under(route, step, index))) else None
 
     # Routes.
 
@@ -283,11 +259,7 @@ class Depot:
         if index >= manifest.layout.chunk_count:
             raise Missing(f"version {manifest.version} has no chunk {index}")
         route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
-        async with self._mending:
-            [slot] = fresh_slots(manifest, range(index, index + 1))
-            await self._mender.fill(route, manifest, [slot])
-            coded = await in_thread(None, encode_chunk, slot.out, None, slot.chunk.tensor.dtype)
-        return web.Response(body=coded)
+        return web.Response(body=await self._folding.code_chunk(route, manifest, index))
 
     async def _send(self, request: web.Request, item: Item) -> web.StreamResponse:
         """A block at a time, so that a slow reader holds little memory and delays nobody."""
