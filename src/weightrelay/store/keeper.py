@@ -2,16 +2,13 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
 
-from weightrelay.codec.piece import Attempt, attempt_of
+from weightrelay.codec.piece import attempt_of
 from weightrelay.config import Cluster
-from weightrelay.errors import Corrupt, Missing
+from weightrelay.errors import Missing
 from weightrelay.io.log.etcd import Log
 from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.archive import Archive
 from weightrelay.io.pieces.chain import find_route, named_manifest
-from weightrelay.io.pieces.checks import open_manifest
 from weightrelay.io.pieces.depot import Depot
 from weightrelay.io.pieces.folding import FOLD_THREADS
 from weightrelay.io.pieces.stores import Stores
@@ -20,7 +17,8 @@ from weightrelay.io.process.tasks import SingleFlight, each
 from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import Keyframe, LogState, begin_fold, record_keyframe
-from weightrelay.protocol.messages import Inventory, Progress, Secure
+from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.store.reader import Reader
 from weightrelay.store.vault import Vault
 
 _SECURE_HOLD_S = 1.0
@@ -33,32 +31,25 @@ class Keeper:
         client: Client,
         depot: Depot,
         log: Log,
-        read_log: Callable[[], Awaitable[LogState]],
+        reader: Reader,
         vault: Vault,
     ) -> None:
+        """`vault` is the one that a version must be in, for this store to count."""
         self._settings = cluster.settings
-        self._keys = client.keys
         self._stores = Stores(cluster, client)
         self._depot = depot
         self._archive = depot.archive
         self._log = log
-        self._read_log = read_log
+        self._reader = reader
         self._securing = SingleFlight[Secure, None]()
         self._vault = vault
 
     async def secure(self, wish: Secure) -> Progress:
-        """No missing pieces means that the version and its chain are in the vault."""
-        target = await self._depot.manifest(wish.attempt)
-        keyframe = wish.keyframe
-        if keyframe is None:
-            state = await self._vault.read_log()
-            keyframe = state.keyframes[-1] if state.keyframes and target.base else None
-        if keyframe is not None:
-            route = await find_route(self._depot, keyframe, target)
-        elif target.base is None:
-            route = Route(None, (Step(target),))
-        else:
-            raise Missing("the log names no keyframe for this delta")
+        """No missing pieces means that the version and its chain are in the vault.
+
+        It answers within a moment all the same, so that the asker can see whether it is gaining.
+        """
+        route = await self._route_to_secure(wish)
         if missing := await self._vault.missing(route.steps):
             filling = self._securing.start(wish, lambda: self._vault.fill(missing))
             await asyncio.wait([filling], timeout=_SECURE_HOLD_S)
@@ -70,6 +61,18 @@ class Keeper:
         if not missing:
             await self._vault.sync(route.steps)
         return Progress(len(missing))
+
+    async def _route_to_secure(self, wish: Secure) -> Route:
+        target = await self._depot.manifest(wish.attempt)
+        if wish.keyframe:
+            return await find_route(self._depot, wish.keyframe, target)
+        # Read for a keyframe too: that refuses a log that has gone back, and marks the bucket.
+        state = await self._vault.read_log()
+        if target.base is None:
+            return Route(None, (Step(target),))
+        if not state.keyframes:
+            raise Missing("the log names no keyframe for this delta")
+        return await find_route(self._depot, state.keyframes[-1], target)
 
     async def collect(self, vault: Vault, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
@@ -95,10 +98,11 @@ class Keeper:
             vault.oldest_version = state.floor
 
     async def fold(self, state: LogState) -> None:
+        """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
         every = self._settings.keyframe_every
         if begin_fold(state, every) != state:
             await self._log.change(lambda latest: begin_fold(latest, every))
-            state = await self._read_log()
+            state = await self._reader.read()
         if state.folding is None:
             return
         step = Step(await named_manifest(self._depot, state.folding), folded=True)
@@ -106,28 +110,8 @@ class Keeper:
         await each(missing, self._depot.obtain, width=FOLD_THREADS)
         size_bytes = await in_thread(None, self._archive.size_bytes, step)
         keyframe = Keyframe(state.folding, size_bytes, folded=True)
-        state = await self._read_log()
+        state = await self._reader.read()
         if state.head is not None and state.folding == keyframe.entry:
             await self._stores.secure(Secure(state.head.attempt, keyframe))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
             logger.info("folded a keyframe", extra={"version": keyframe.version})
-
-    async def take_stock(self, vault: Vault, inventory: Inventory) -> None:
-        """Adds what it holds. One that doesn't answer must not pass for one that holds less."""
-
-        async def add(attempt: Attempt) -> None:
-            with contextlib.suppress(Missing, Corrupt):
-                await in_thread(vault.pool, self._list, vault.archive, attempt, inventory)
-
-        attempts = await in_thread(vault.pool, vault.archive.attempts)
-        inventory.attempts.extend(attempts)
-        await each(attempts, add, width=vault.width)
-
-    def _list(self, archive: Archive, attempt: Attempt, inventory: Inventory) -> None:
-        manifest = open_manifest(self._keys, attempt, archive.read(attempt))
-        if not archive.missing_pieces(Step(manifest)):
-            inventory.whole.append(attempt)
-        step = Step(manifest, folded=manifest.base is not None)
-        if not archive.missing_pieces(step):
-            size_bytes = archive.size_bytes(step)
-            inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.folded))

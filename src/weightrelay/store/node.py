@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import Corrupt, NoSpace
+from weightrelay.errors import NoSpace
 from weightrelay.io.keys.keyring import Role
 from weightrelay.io.log.etcd import Log
 from weightrelay.io.log.tethers import Tethers
@@ -36,27 +36,20 @@ from weightrelay.io.process.tasks import together
 from weightrelay.io.process.threads import in_thread
 from weightrelay.io.process.waiting import Budget
 from weightrelay.protocol import messages
-from weightrelay.protocol.freshness import MAX_BEHIND
-from weightrelay.protocol.heads import (
-    NONCE_BYTES,
-    PUBLIC_NONCE,
-    Batch,
-    sign_head,
-    state_tag,
-    unvouched,
-)
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
-from weightrelay.protocol.reports import MAX_TEXT, LogReport, Publication
+from weightrelay.protocol.reports import Publication
+from weightrelay.store.async_bucket import AsyncBucket, PeersThenBucket
 from weightrelay.store.drafts import Drafts
+from weightrelay.store.heads import Heads
+from weightrelay.store.inventory import take_stock
 from weightrelay.store.keeper import Keeper
 from weightrelay.store.reader import Reader
-from weightrelay.store.vault import BucketVault, Shelf, Vault
+from weightrelay.store.uploads import Uploads
+from weightrelay.store.vault import BucketVault, DiskVault, Vault
 
 _LOOK_AGAIN_S = 5.0
-_BUCKET_PAUSES = 3  # Each look at a bucket is paid for, so it rests this many of a scrub's pauses.
-_NEWS_HOLD_S = 20.0
-_MEMBER_TIMEOUT_S = 1.2
+_BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
 # The trainer may fill only this share of the disk limit. The rest is for the fold that frees it.
 _TRAINER_SHARE = 0.7
 # A piece is read only once there is room, however many ranks send and however slow the disk.
@@ -72,34 +65,35 @@ class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._client, self._keys = client, client.keys
-        self._log = Log(cluster, client, first=cluster.stores.index(node))
+        log = Log(cluster, client, first=cluster.stores.index(node))
         self._witness = Witness(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
-        self._reader = Reader(
-            cluster.settings, self._log, self._witness, Stores(cluster, client), self._tethers
+        self._reader = reader = Reader(
+            cluster.settings, log, self._witness, Stores(cluster, client), self._tethers
         )
+        self._heads = Heads(log, reader, self._witness, client.keys.sign, self._settings.cutoff_s)
         peers = Peers(Sources(client, lambda now: addresses_of(now.stores, but=node)))
-        shelf = Shelf(cluster, peers) if cluster.bucket else None
-        self._depot = Depot(
+        bucket = AsyncBucket(cluster) if cluster.bucket else None
+        self._depot = depot = Depot(
             DiskArchive(folder, cluster.settings.disk_limit_bytes, durable=True),
             client.keys,
-            shelf or peers,
+            PeersThenBucket(peers, bucket) if bucket else peers,
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than folding.
             may_fold=lambda state, version: version > state.keyframes[-1].version,
             draft_piece_bytes=lambda: MAX_SPAN_BYTES,
         )
+        self._disk = DiskVault(depot, reader)
+        self._bucket: BucketVault | None = None
+        if bucket:
+            uploads = Uploads(bucket, depot, client, node.address)
+            self._bucket = BucketVault(bucket, uploads, depot, reader, self._witness)
+        vault = self._bucket or self._disk
+        self._keeper = Keeper(cluster, client, depot, log, reader, vault)
         self._drafts = Drafts(self._witness)
         self._errands = Errands()
         self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
-        read_log = self._reader.read
-        self._disk = Vault(self._depot, read_log)
-        self._bucket = shelf and BucketVault(
-            self._depot, read_log, shelf, self._witness, client, node.address
-        )
-        vault = self._bucket or self._disk
-        self._keeper = Keeper(cluster, client, self._depot, self._log, read_log, vault)
         metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: vault.whole_version)
 
@@ -113,10 +107,10 @@ class Store:
             self._on_change("fold a keyframe", disk, lambda _, state: keeper.fold(state)),
             forever("scrub", self._scrub),
             forever("save the history", self._chronicle.save_changes),
-            *([self._tend(self._bucket)] if self._bucket else []),
+            *([self._keep_bucket(self._bucket)] if self._bucket else []),
         )
 
-    async def _tend(self, bucket: BucketVault) -> None:
+    async def _keep_bucket(self, bucket: BucketVault) -> None:
         rest_s = _BUCKET_PAUSES * self._settings.scrub_pause_s
         await together(
             self._on_change("collect the bucket's garbage", bucket, self._keeper.collect, rest_s),
@@ -168,13 +162,16 @@ class Store:
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
                 *self._depot.routes(errand(self._get_item)),
-                web.post("/head", self._head),
-                web.get(r"/news/{version:[0-9]{1,19}}", self._news),
+                web.post("/head", self._heads.post_head),
+                web.get(r"/news/{version:[0-9]{1,19}}", self._heads.get_news),
                 web.get("/draft/{mark}", self._drafts.get),
             ],
-            SURVEYORS: [web.get("/report", self._report), web.get(HISTORY_PATH, self._history)],
+            SURVEYORS: [
+                web.get("/report", self._heads.get_report),
+                web.get(HISTORY_PATH, self._history),
+            ],
             (Role.TRAINER, Role.STORE): [web.post("/secure", errand(self._secure))],
-            (Role.STORE,): self._bucket.routes() if self._bucket else [],
+            (Role.STORE,): self._bucket.uploads.routes() if self._bucket else [],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.put("/draft", self._drafts.put),
@@ -183,40 +180,6 @@ class Store:
                 web.put("/manifests/{attempt}", errand(self._put_manifest)),
             ],
         }
-
-    async def _head(self, request: web.Request) -> web.Response:
-        root = await request.read()
-        if len(root) != NONCE_BYTES:
-            raise Corrupt(f"send a nonce of {NONCE_BYTES} bytes")
-        # Whoever has a store remember takes its word for itself alone, and not for a second.
-        if "remember" in request.query:
-            state, root = await self._reader.read(), unvouched(root)
-        else:
-            state = await self._reader.vouch()
-        head = sign_head(state, root, self._keys.sign)
-        ages_s = self._reader.ages_s(1 + MAX_BEHIND)
-        if request.query.get("known") == state_tag(head.state):
-            # They are said again for a while, in case the first reply was held up on the link.
-            ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._settings.cutoff_s}
-            head = replace(head, state=b"")
-        head = replace(head, ages_s=ages_s)
-        return web.Response(body=messages.encode(head))
-
-    async def _news(self, request: web.Request) -> web.Response:
-        """Answers as soon as the head is beyond the asker's, or with nothing after a while."""
-        known, witness = int(request.match_info["version"]), self._witness
-        if not await witness.changes.until(lambda: witness.seen.version > known, _NEWS_HOLD_S):
-            return web.Response()
-        head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._keys.sign)
-        head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
-        return web.Response(body=messages.encode(head))
-
-    async def _report(self, _: web.Request) -> web.Response:
-        troubles = await self._log.troubles(_MEMBER_TIMEOUT_S)
-        members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
-        seen, reader = self._witness.seen, self._reader
-        head = seen.version, seen.head.hash if seen.head else None, seen.floor
-        return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))
 
     async def _history(self, request: web.Request) -> web.Response:
         return packed(self._chronicle.asked_for(request))
@@ -232,9 +195,9 @@ class Store:
 
     async def _inventory(self, _: web.Request) -> web.Response:
         inventory = messages.Inventory(self._witness.seen, [], [], [])
-        await self._keeper.take_stock(self._disk, inventory)
+        await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
-            await self._keeper.take_stock(self._bucket, inventory)
+            await take_stock(self._bucket, self._keys, inventory)
             seen = inventory.seen.or_later(await self._bucket.read_mark())
             inventory = replace(inventory, seen=seen)
         return web.Response(body=messages.encode(inventory))
@@ -265,7 +228,7 @@ class Store:
     def _note(self, item: Item, size_bytes: int) -> None:
         self._drafts.note(item, size_bytes)
         if self._bucket:
-            self._bucket.note(item)
+            self._bucket.uploads.note(item)
 
     async def _secure(self, request: web.Request) -> web.Response:
         wish = messages.decode(await request.read(), messages.Secure)

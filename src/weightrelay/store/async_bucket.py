@@ -1,0 +1,94 @@
+"""The bucket, for the event loop. It has threads of its own, so nothing else waits if it hangs."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
+
+from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
+from weightrelay.config import Cluster
+from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable, WeightRelayError
+from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks
+from weightrelay.io.pieces.upstream import Peers
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.threads import in_thread
+from weightrelay.io.process.waiting import Changes
+
+T = TypeVar("T")
+
+BUCKET_WIDTH = 32  # items that one job works on at once
+_IN_FLIGHT_BYTES = 6 * MAX_SPAN_BYTES  # each way
+
+
+class AsyncBucket:
+    def __init__(self, cluster: Cluster) -> None:
+        bucket = Bucket(cluster)
+        self.archive, self.marks = BucketArchive(bucket), Marks(bucket)
+        self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
+        self.writing = _AdaptiveBudget(bucket.timeout_s)
+        self.reading = _AdaptiveBudget(bucket.timeout_s)
+        self.trouble: str | None = None  # with the last request
+
+    async def ask(self, work: Callable[..., T], *args: object) -> T:
+        """`work` uses `archive` or `marks`."""
+        try:
+            answer = await in_thread(self.pool, work, *args)
+        except (Unavailable, Forbidden) as error:
+            self.trouble = str(error)
+            raise
+        self.trouble = None
+        return answer
+
+
+class PeersThenBucket:
+    """An `Upstream`. The other stores come first, as they are nearer and cost nothing."""
+
+    def __init__(self, peers: Peers, bucket: AsyncBucket) -> None:
+        self._peers = peers
+        self._bucket = bucket
+
+    async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
+        with contextlib.suppress(WeightRelayError):
+            return await self._peers.fetch(item, size_bytes, take)
+        bucket = self._bucket
+        try:
+            async with bucket.reading.claim(size_bytes):
+                await bucket.ask(lambda: take(bytearray(bucket.archive.read(item))))
+        except Corrupt as error:  # Intact in itself, but not what belongs under this name.
+            bucket.archive.discard(item)
+            raise Missing(f"the bucket has no good {item}: {error}") from None
+
+    def fetches_alone(self, item: Item) -> bool:
+        return False
+
+
+class _AdaptiveBudget:
+    """Bounds the bytes in flight to what the bucket takes in good time.
+
+    Otherwise a slow one would share itself among so many requests that all of them timed out.
+    """
+
+    def __init__(self, timeout_s: float) -> None:
+        self._good_s = timeout_s / 4
+        self._limit_bytes = self._used_bytes = 0
+        self._line = asyncio.Lock()
+        self._changes = Changes()
+
+    @contextlib.asynccontextmanager
+    async def claim(self, size_bytes: int) -> AsyncIterator[None]:
+        async with self._line:
+            await self._changes.until(
+                lambda: not self._used_bytes or self._used_bytes + size_bytes <= self._limit_bytes
+            )
+            self._used_bytes += size_bytes
+        began_s, is_full = now_s(), 2 * self._used_bytes > self._limit_bytes
+        try:
+            yield
+        finally:
+            self._used_bytes -= size_bytes
+            if now_s() - began_s > self._good_s:
+                self._limit_bytes = max(0, self._limit_bytes - size_bytes)
+            elif is_full:
+                self._limit_bytes = min(_IN_FLIGHT_BYTES, self._limit_bytes + size_bytes)
+            self._changes.announce()

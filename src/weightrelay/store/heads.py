@@ -1,0 +1,71 @@
+"""A store's answers about the log, for those who can't reach etcd. See `protocol/heads.py`."""
+
+from aiohttp import web
+from msgspec.structs import replace
+
+from weightrelay.codec.envelope import Sign
+from weightrelay.errors import Corrupt
+from weightrelay.io.log.etcd import Log
+from weightrelay.io.log.witness import Witness
+from weightrelay.io.node.chronicle import packed
+from weightrelay.protocol import messages
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.heads import (
+    NONCE_BYTES,
+    PUBLIC_NONCE,
+    Batch,
+    sign_head,
+    state_tag,
+    unvouched,
+)
+from weightrelay.protocol.reports import MAX_TEXT, LogReport
+from weightrelay.store.reader import Reader
+
+_NEWS_HOLD_S = 20.0
+_MEMBER_TIMEOUT_S = 1.2
+
+
+class Heads:
+    def __init__(
+        self, log: Log, reader: Reader, witness: Witness, sign: Sign, cutoff_s: float
+    ) -> None:
+        self._log = log
+        self._reader = reader
+        self._witness = witness
+        self._sign = sign
+        self._cutoff_s = cutoff_s
+
+    async def post_head(self, request: web.Request) -> web.Response:
+        root = await request.read()
+        if len(root) != NONCE_BYTES:
+            raise Corrupt(f"send a nonce of {NONCE_BYTES} bytes")
+        # This asker hears two stores itself. It gets one store's own read, once that is on disk,
+        # under a root that no worker would accept.
+        if "remember" in request.query:
+            state, root = await self._reader.read(), unvouched(root)
+        else:
+            state = await self._reader.vouch()
+        head = sign_head(state, root, self._sign)
+        ages_s = self._reader.ages_s(1 + MAX_BEHIND)
+        if request.query.get("known") == state_tag(head.state):
+            # Recent ages are sent again, in case the first reply was held up on the link.
+            ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._cutoff_s}
+            head = replace(head, state=b"")
+        head = replace(head, ages_s=ages_s)
+        return web.Response(body=messages.encode(head))
+
+    async def get_news(self, request: web.Request) -> web.Response:
+        """Answers as soon as the head is beyond the asker's, or with nothing after a while."""
+        known, witness = int(request.match_info["version"]), self._witness
+        if not await witness.changes.until(lambda: witness.seen.version > known, _NEWS_HOLD_S):
+            return web.Response()
+        head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._sign)
+        head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
+        return web.Response(body=messages.encode(head))
+
+    async def get_report(self, _: web.Request) -> web.Response:
+        troubles = await self._log.troubles(_MEMBER_TIMEOUT_S)
+        members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
+        seen, reader = self._witness.seen, self._reader
+        head = seen.version, seen.head.hash if seen.head else None, seen.floor
+        return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))
