@@ -112,14 +112,14 @@ class RegionNode(Node, frozen=True, kw_only=True):
     region: Name
 
 
-class Source(_Section, frozen=True):
-    """A configuration file, and what was in it."""
+class ConfigFile(_Section, frozen=True):
+    """Where the configuration was read from, and a checksum of what was there."""
 
     path: str
     checksum: int
 
     @classmethod
-    def of(cls, path: Path, text: str) -> "Source":
+    def of(cls, path: Path, text: str) -> "ConfigFile":
         return cls(str(path.absolute()), zlib.crc32(text.encode()))
 
 
@@ -137,7 +137,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     # Relative paths start here. By default, the folder that holds the configuration.
     root_dir: Folder = "."
     data_root: Folder = "data"
-    source: Source | None = None  # Set by `load_cluster`, for nodes to see when members change.
+    source: ConfigFile | None = None  # Set by `load_cluster`, for nodes to see when members change.
 
     @property
     def members(self) -> list[str]:
@@ -171,7 +171,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
 def load_cluster(path: str | Path, data_root: Path | None = None) -> Cluster:
     path = Path(path)
     text = read_config(path)
-    source = Source.of(path, text) if path.is_file() else None  # A pipe can be read only once.
+    source = ConfigFile.of(path, text) if path.is_file() else None  # A pipe can be read only once.
     cluster = parse_cluster(text, path)
     root = str(data_root.absolute()) if data_root else cluster.data_root
     return msgspec.structs.replace(cluster, source=source, data_root=root)

@@ -27,10 +27,8 @@ from weightrelay.io.keys.keyring import SIGNERS, Role, hash_api_key, read_keys
 # No node's clock can be so wrong that it finds a certificate not yet valid.
 _VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _VALID_FOR = datetime.timedelta(days=3650)
-_AUTHORITIES = (
-    "ca.pem",
-    "etcd-ca.pem",
-)  # etcd admits all that its authority signed: keep it apart.
+# etcd admits anyone whom its authority has signed, so it has one of its own.
+_AUTHORITIES = ("ca.pem", "etcd-ca.pem")
 
 
 class Authority:
@@ -39,25 +37,25 @@ class Authority:
             raise BadConfig("this cluster has no keys: set keys_dir under [security]")
         self._cluster = cluster
         self._folder = cluster.keys_dir
-        self._vault = self._folder / "authority"
+        self._secrets = self._folder / "authority"
 
     def create(self) -> None:
         if self._folder.exists():
             raise BadConfig(f"{self._folder} exists: keep it, or remove it to start afresh")
-        self._vault.mkdir(0o700, parents=True)
+        self._secrets.mkdir(0o700, parents=True)
         self.add_generation()
         self.issue()
 
     def add_generation(self) -> None:
         """Everyone is to trust it before anyone uses it."""
-        number = max((int(folder.name) for folder in self._vault.glob("[0-9]*")), default=0) + 1
-        self._check_vault()
-        draft = self._vault / "draft"
+        number = max((int(folder.name) for folder in self._secrets.glob("[0-9]*")), default=0) + 1
+        self._check_present()
+        draft = self._secrets / "draft"
         for name in _AUTHORITIES:
             _write(draft / name, _Identity.authority(f"{name[:-4]} {secrets.token_hex(8)}").pem)
         for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
             _write(draft / name, secrets.token_hex(32) + "\n")
-        draft.rename(self._vault / str(number))
+        draft.rename(self._secrets / str(number))
         self._write_trust()
 
     def issue(self) -> None:
@@ -95,13 +93,13 @@ class Authority:
     def newest_trainer_key(self) -> Ed25519PublicKey:
         return _public_key(self._generations()[-1], Role.TRAINER)
 
-    def _check_vault(self) -> None:
-        if not self._vault.is_dir():
-            raise BadConfig(f"{self._vault} is not here: run this where `init` ran")
+    def _check_present(self) -> None:
+        if not self._secrets.is_dir():
+            raise BadConfig(f"{self._secrets} is not here: run this where `init` ran")
 
     def _generations(self) -> list[Path]:
-        self._check_vault()
-        return sorted(self._vault.glob("[0-9]*"), key=lambda folder: int(folder.name))
+        self._check_present()
+        return sorted(self._secrets.glob("[0-9]*"), key=lambda folder: int(folder.name))
 
     def _write_trust(self) -> None:
         generations = self._generations()

@@ -26,7 +26,7 @@ from weightrelay.io.process.retries import retry
 from weightrelay.io.process.tasks import cancel, first_of, mark_seen, together
 from weightrelay.protocol.log import LogState
 
-_TUG_EVERY_S = 1.0
+_ASK_EVERY_S = 1.0
 
 
 class Tethers:
@@ -41,12 +41,12 @@ class Tethers:
 
     async def keep(self) -> None:
         while True:
-            await first_of(together(*(it.keep() for it in self._tethers)), self._until_replaced())
+            members, keeping = self._client.cluster.etcd, [it.keep() for it in self._tethers]
+            await first_of(together(*keeping), self._until_replaced(members))
 
-    async def _until_replaced(self) -> None:
-        members = self._client.cluster.etcd
+    async def _until_replaced(self, members: list[str]) -> None:
         while members == self._client.cluster.etcd:
-            await asyncio.sleep(_TUG_EVERY_S)
+            await asyncio.sleep(_ASK_EVERY_S)
 
     async def read(self, since_s: float, timeout_s: float) -> LogState:
         """Linearizable, and includes all that has been committed after `since_s`."""
@@ -80,7 +80,7 @@ class _Tether:
         while True:
             with contextlib.suppress(WeightRelayError):
                 await self._ask(linearizable=False)
-            await asyncio.sleep(_TUG_EVERY_S)
+            await asyncio.sleep(_ASK_EVERY_S)
 
     async def read(self, since_s: float) -> Sighting:
         if self._tied_at_s < since_s:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, Node, RegionNode, Source, parse_cluster, read_config
+from weightrelay.config import Cluster, ConfigFile, Node, RegionNode, parse_cluster, read_config
 from weightrelay.errors import BadConfig
 from weightrelay.io.process.logging import logger
 
@@ -58,7 +58,7 @@ def _is_member(node: Node, cluster: Cluster) -> bool:
     return any((peer.name, peer.address) == (node.name, node.address) for peer in peers)
 
 
-async def _edits(source: Source) -> AsyncIterator[str]:
+async def _edits(source: ConfigFile) -> AsyncIterator[str]:
     """Only what two looks in a row have found, since the first half of a file may well be valid."""
     path, taken, seen = Path(source.path), source, source
     while True:
@@ -67,7 +67,7 @@ async def _edits(source: Source) -> AsyncIterator[str]:
             text = read_config(path)
         except BadConfig:  # It is being replaced, or descriptors have run out.
             continue
-        before, seen = seen, Source.of(path, text)
+        before, seen = seen, ConfigFile.of(path, text)
         if seen == before != taken:
             taken = seen
             yield text

@@ -16,7 +16,7 @@ from pathlib import Path
 from blake3 import blake3
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.files.writing import sync_folder, write_file
 from weightrelay.io.process import metrics
@@ -167,7 +167,7 @@ class DiskArchive(Archive):
         return b"".join(self.blocks(item))
 
     def discard(self, item: Item) -> None:
-        version = (item if isinstance(item, Attempt) else item.attempt).version
+        version = attempt_of(item).version
         metrics.DAMAGED_FILES.inc()
         logger.warning("dropping %s, which is damaged on disk", item, extra={"version": version})
         with self._lock, contextlib.suppress(FileNotFoundError):

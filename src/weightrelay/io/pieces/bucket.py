@@ -97,8 +97,9 @@ class Bucket:
 
 
 class BucketArchive(Archive):
-    """A damaged object is never deleted, as it may be the read that was bad, and this the last
-    copy. It counts as not held, for this store, until it has been read intact or put again.
+    """A damaged object is never deleted: the fault may be the read's, and this the last copy.
+
+    This store just takes it for missing, until it has been read intact or put again.
     """
 
     def __init__(self, bucket: Bucket) -> None:

@@ -81,7 +81,7 @@ class Stores:
         await self._on_two(lambda at: retry(lambda: write(at), self._timeout_s), len(data))
 
     async def secure(self, wish: Secure) -> None:
-        """Returns once two machines hold the version and its whole chain, fsynced."""
+        """Returns once two stores have the version and its whole chain in their vaults."""
         await self._on_two(lambda address: self._secure_on(address, wish))
 
     async def witness_log(self, timeout_s: float) -> LogState:
@@ -180,7 +180,7 @@ async def ask_head(
     remember: bool = False,
     known: bytes = b"",
 ) -> tuple[SignedHead, LogState]:
-    """With `remember`, the store answers for itself alone, once what it read is on its disk.
+    """With `remember`, the store gives its own read, with no second's, once that is on its disk.
 
     If the state is still the `known` one, the store sends only its signature.
     """

@@ -1,3 +1,5 @@
+"""A dict that can't grow without end."""
+
 from typing import TypeVar
 
 K = TypeVar("K")
