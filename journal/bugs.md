@@ -314,3 +314,12 @@ returned as it is, unfinished (`tests/test_segments.py`).
 Found by reading. A survey bounds each node's text and removes control characters, but it missed a
 store's `bucket_trouble`, which so reached `status --json` and the page's JSON as it was sent. It is now
 treated like the rest (`tests/monitor/test_survey.py`).
+
+## A second reading of the bucket
+
+- **One store with a mistyped prefix stopped all publishing**, though two stores are enough. The others asked it
+  to upload its third, believed its answer, found the pieces missing, and asked it again. A store now uploads
+  for itself whatever is still missing after another has answered for it (`tests/deploy/test_bucket.py`).
+- **Marks that were all damaged counted as no marks.** Had every store's disk and etcd been lost as well, the
+  empty log would have been believed, and the next publisher would have made garbage of the only copy. The
+  epoch and revision in a mark's name now count if none is intact (`tests/deploy/test_archives.py`).

@@ -16,13 +16,13 @@ from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, Settings
-from weightrelay.errors import Forbidden, Missing, Unavailable
+from weightrelay.errors import BadLog, Forbidden, Missing, Unavailable
 from weightrelay.io.pieces.archive import Archive, DiskArchive, key_of
 from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks, try_bucket
 from weightrelay.local import s3
 from weightrelay.local.network import loopback_ip
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -205,6 +205,17 @@ def test_the_newest_intact_mark_counts_whatever_came_last(cluster: Cluster) -> N
     assert marks.newest() == LogState("c", 1, 2)
     bucket.put(f"seen/{max(bucket.sizes_in('seen'))}", b"rot")
     assert marks.newest() == LogState("c", 0, 12)
+
+
+def test_marks_that_are_all_damaged_still_refuse_a_lost_log(cluster: Cluster) -> None:
+    marks, seen = Marks(bucket := Bucket(cluster)), LogState(cluster.cluster, 1, 12, fence=3)
+    marks.add(seen)
+    bucket.put(f"seen/{max(bucket.sizes_in('seen'))}", b"rot")
+    mark = marks.newest()
+    assert mark
+    check_follows(seen, mark)
+    with pytest.raises(BadLog):
+        check_follows(LogState(cluster.cluster), mark)
 
 
 def test_a_trial_tells_a_good_bucket_from_wrong_keys_and_a_dead_server(

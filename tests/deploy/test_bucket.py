@@ -149,6 +149,22 @@ def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) 
     lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+def test_one_store_that_uploads_to_the_wrong_place_stops_nothing(lab: Lab) -> None:
+    local, right = lab.local, lab.local.config_path.read_text()
+    bucket = local.cluster.bucket
+    assert bucket
+    local.kill("store-3")
+    local.config_path.write_text(right.replace(bucket.url, f"{bucket.url}/mistyped"))
+    local.start("store-3")
+    local.config_path.write_text(right)
+
+    head = lab.trainer.publish(3)
+    lab.lose(*STORES)
+    lab.start(*STORES)
+    lab.wait_for_stores("version", head.number)
+    lab.assert_exported(head)
+
+
 def test_what_the_bucket_spoils_is_mended_from_a_cache_or_by_a_keyframe(lab: Lab) -> None:
     lab.trainer.publish(2)
     lost, rotten = lab.key(1, 1), lab.key(2, 0)

@@ -6,6 +6,7 @@ other that finds it missing asks those before it, and uploads it itself only if 
 
 import asyncio
 import contextlib
+from collections.abc import Callable
 from functools import partial
 
 from aiohttp import web
@@ -28,6 +29,7 @@ class Uploads:
         self._client = client
         self._own_address = own_address
         self._flights = SingleFlight[Item, None]()
+        self._left_to_others: set[Item] = set()
         self._room = asyncio.Semaphore(BUCKET_WIDTH)
 
     def routes(self) -> list[web.RouteDef]:
@@ -39,14 +41,17 @@ class Uploads:
             self._flights.start(item, partial(self._put_if_missing, item))
 
     async def have_uploaded(self, item: Item) -> None:
-        # To the others, an object that this store has found damaged still looks whole.
-        others = [] if item in self._bucket.archive.damaged else self._uploaders(item)
+        # To the others, an object that this store has found damaged still looks whole. And one
+        # that is missing after another has answered for it may have gone to another bucket.
+        is_ours = item in self._bucket.archive.damaged or item in self._left_to_others
+        others = [] if is_ours else self._uploaders(item)
         for address in others:
             if address == self._own_address:
                 break
             if not self._client.is_suspect(address):
                 with contextlib.suppress(WeightRelayError):
                     await self._client.transfer(address, "POST", f"/uploads{path_of(item)}")
+                    self._left_to_others.add(item)
                     return
         await self._upload(item)
 
@@ -56,6 +61,10 @@ class Uploads:
         bucket, disk = self._bucket, self._depot.archive
         async with bucket.writing.claim(disk.length(item)):
             await bucket.ask(lambda: bucket.archive.put(item, disk.read(item)))
+
+    def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
+        for items in (self._left_to_others, self._bucket.archive.damaged):
+            items -= {item for item in items.copy() if is_doomed(attempt_of(item))}
 
     def _uploaders(self, item: Item) -> list[str]:
         index = 0 if isinstance(item, Attempt) else item.index + 1

@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from concurrent.futures import Executor
 from functools import partial
 
-from weightrelay.codec.piece import Item, attempt_of
+from weightrelay.codec.piece import Item
 from weightrelay.errors import Unavailable
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.pieces.archive import Archive
@@ -125,8 +125,7 @@ class BucketVault(Vault):
             if (await self._reader.read()).epoch != state.epoch:
                 return
             await self._bucket.ask(self.archive.remove, attempt)
-        damaged = self._bucket.archive.damaged
-        damaged -= {item for item in damaged.copy() if is_doomed(attempt_of(item))}
+        self.uploads.forget(is_doomed)
         await self._bucket.ask(self._bucket.marks.prune)
 
     async def scrub(self, pause_s: float) -> None:

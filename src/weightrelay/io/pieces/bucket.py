@@ -28,6 +28,7 @@ from weightrelay.protocol.log import LogState
 # A request that hangs must leave `publish` the time to try it again.
 _TIMEOUT_SHARE = 1 / 3
 _MARKS_KEPT = 8
+_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})")
 
 
 class Bucket:
@@ -37,6 +38,7 @@ class Bucket:
         from obstore.store import S3Store  # Most nodes never need it.
 
         assert cluster.bucket is not None
+        self.cluster_name = cluster.cluster
         self.url = f"{cluster.bucket.url.rstrip('/')}/{cluster.cluster}"
         given = {"endpoint": cluster.bucket.endpoint, "region": cluster.bucket.region}
         config: Any = {key: value for key, value in given.items() if value}
@@ -165,9 +167,12 @@ class Marks:
         self._bucket = bucket
 
     def newest(self) -> LogState | None:
-        for key in self._keys():
+        for key in (keys := self._keys()):
             with contextlib.suppress(Missing, Corrupt):
                 return messages.unseal(self._bucket.get(key), LogState, key)
+        # With none intact, a name still says enough that a lost log is not taken for a new one.
+        for name in filter(None, map(_MARK_KEY.fullmatch, keys)):
+            return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
         return None
 
     def add(self, state: LogState) -> None:
