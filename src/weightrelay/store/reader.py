@@ -24,7 +24,7 @@ from weightrelay.protocol.log import LogState
 _READY_S = 5.0
 _AGES = 64
 _SECOND_TIMEOUT_S = 2.0
-_SECOND_HEAD_START_S = 0.1  # Its word is the better, as it assumes nothing of etcd.
+_SECOND_HEAD_START_S = 0.1  # A second store's word is better: it assumes nothing of etcd.
 
 
 class Reader:
@@ -40,7 +40,7 @@ class Reader:
         self._mending = SingleFlight[int, LogState]()
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
-        # A publisher has the stores read the log as soon as it has committed.
+        # That is about when each was committed, as a publisher then has the stores read the log.
         self._first_read_at_s = Recent[int, float](_AGES)
         self.first_version = 0
 
@@ -54,7 +54,7 @@ class Reader:
         """A read that workers may rely on. It doesn't wait for the disk."""
         state = await self._read()
         if (breaks := self._vigil.unmended_breaks) is not None:
-            # Once for all who ask. Breaks come when a store is short of CPU, and this costs some.
+            # Shared by all who ask, since a break often means that the store is short of CPU.
             state = state.or_later(await self._mending.join(breaks, lambda: self._mend(breaks)))
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._witness.seen)
@@ -73,6 +73,7 @@ class Reader:
             raise Unavailable(self._trouble)
 
     async def _mend(self, breaks: int) -> LogState:
+        """Shows, in whichever way is quicker, that the log did not go back during the breaks."""
         state = await first_of(
             self._stores.agree_on_log(_SECOND_TIMEOUT_S), self._read_across(self._vigil.broken_at_s)
         )
@@ -82,7 +83,7 @@ class Reader:
     async def _read_across(self, broken_at_s: float) -> LogState:
         await asyncio.sleep(_SECOND_HEAD_START_S)
         accept = self._witness.expect()
-        # It gives up later than the other way, which a failure here must not cut short.
+        # A failure here would end the wait for a second store too, so this gives up later.
         return accept(await self._tethers.read(broken_at_s, 2 * _SECOND_TIMEOUT_S))
 
     async def _read(self) -> LogState:
