@@ -17,13 +17,13 @@ from weightrelay.relay.traffic import Traffic
 EVERYTHING: Any = SimpleNamespace(match_info={"up_to": "99", "count": "99"})
 
 
-def spreads(folder: Path, *reports: Report) -> list[Spread]:
-    """Versions 2 and 3 were committed 20 and 10 s ago."""
+def spreads(folder: Path, *reports: Report, head: int = 3) -> list[Spread]:
+    """The head was committed 10 s ago, and each version from 2 on, 10 s before the next."""
 
     async def hear() -> list[Spread]:
-        commits = {2: now_s() - 20, 3: now_s() - 10}
+        commits = {v: now_s() - 10 * (1 + head - v) for v in range(2, head + 1)}
         heads = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
-        heads.state = SimpleNamespace(version=3)
+        heads.state = SimpleNamespace(version=head)
         roll = Roll(folder, cast(Any, heads), Traffic())
         await first_of(roll.follow(), asyncio.sleep(0))
         for report in reports:
@@ -43,6 +43,13 @@ def test_a_skipped_version_is_served_by_the_next(tmp_path: Path) -> None:
     two, three = spreads(tmp_path, served("quick", 2, 19), served("slow", 3, 8))
     assert (two.workers, two.last_worker, three.workers) == (2, "slow", 1)
     assert (two.served_s, three.served_s) == pytest.approx((12, 2), abs=1)
+
+
+def test_a_worker_that_fell_far_behind_counts_in_every_version_that_it_missed(
+    tmp_path: Path,
+) -> None:
+    two, *_ = spreads(tmp_path, served("slow", 21, 0, connected_s=999), head=21)
+    assert (two.version, two.served_s) == (2, pytest.approx(200, abs=1))
 
 
 def test_joiners_and_those_counted_before_are_not_counted(tmp_path: Path) -> None:

@@ -16,6 +16,7 @@ MAX_TEXT = 300
 MAX_WORD = 64
 NO_MAJORITY = "it answers, but has no majority"
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
+OPEN_VERSIONS = 64  # that are still being timed, for workers that have fallen behind
 SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
@@ -23,7 +24,7 @@ Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
 Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
 Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Sums of a few of these fit in Seconds.
 Stages = Annotated[dict[Word, Seconds], msgspec.Meta(max_length=8)]  # by the names in STAGES
-Ages = Annotated[dict[Natural, Age], msgspec.Meta(max_length=64)]  # since each version's commit
+Ages = Annotated[dict[Natural, Age], msgspec.Meta(max_length=OPEN_VERSIONS)]  # since each commit
 
 STAGES = {
     # the publisher's
@@ -163,7 +164,7 @@ class Spreads(_Record, frozen=True):
 
     spreads: Annotated[list[Spread], msgspec.Meta(max_length=HISTORY_VERSIONS)]
     # The connected workers that lack each of the last few versions,
-    waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=64)]
+    waiting: Annotated[dict[Natural, Natural], msgspec.Meta(max_length=OPEN_VERSIONS)]
     head: Natural
     connected: Natural  # and all of them, who lack whatever comes after the relay's head
 

@@ -29,12 +29,12 @@ from weightrelay.protocol.heads import (
     open_head,
 )
 from weightrelay.protocol.log import LogState, check_follows
+from weightrelay.protocol.reports import OPEN_VERSIONS
 
 _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
 _HURRIED_GAP_S = 0.3
 _NEWS_TIMEOUT_S = 25.0
-_COMMITS = 16  # whose times are remembered
 
 
 class Heads:
@@ -54,7 +54,7 @@ class Heads:
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
         self.state = LogState(cluster.cluster)
         self.first_version = 0  # the head when this relay first read the log
-        self.committed_at_s = Recent[int, float](_COMMITS)  # by this relay's clock
+        self.committed_at_s = Recent[int, float](OPEN_VERSIONS)  # by this relay's clock
         self.changes = Changes()
 
     @property

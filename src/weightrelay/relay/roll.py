@@ -14,8 +14,10 @@ from weightrelay.io.node.chronicle import Chronicle, packed
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.recent import Recent
 from weightrelay.protocol.fanout import MAX_SEATS
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.reports import (
     MAX_TEXT,
+    OPEN_VERSIONS,
     SILENT_S,
     Condition,
     Report,
@@ -30,7 +32,6 @@ from weightrelay.relay.heads import Heads
 from weightrelay.relay.traffic import Traffic
 
 _FORGET_S = 900.0
-_OPEN_VERSIONS = 8  # whose spreads still take reports
 
 
 @dataclass(slots=True)
@@ -67,7 +68,7 @@ class Roll:
         self._entries: dict[tuple[str, str], _Entry] = {}
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the chronicle's copies count from the commit.
-        self._open = Recent[int, Spread](_OPEN_VERSIONS)
+        self._open = Recent[int, Spread](OPEN_VERSIONS)
         self.chronicle = Chronicle(folder, Spread)
 
     @contextlib.contextmanager
@@ -90,7 +91,7 @@ class Roll:
             if max(self._open, default=heads.first_version) < version <= heads.state.version:
                 self._open[version] = Spread(version, relay_s={"tell": now_s()})
         known = heads.state, dict(heads.committed_at_s)
-        for spread in self._open.values():
+        for spread in list(self._open.values())[-1 - MAX_BEHIND :]:  # Older times are settled.
             self._record(spread)
         await heads.changes.until(lambda: (heads.state, heads.committed_at_s) != known)
 

@@ -5,16 +5,16 @@ import math
 from weightrelay.codec.piece import Item, attempt_of, is_folded
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.recent import Recent
+from weightrelay.protocol.reports import OPEN_VERSIONS
 
 _WINDOW_S = 180  # two steps
-_VERSIONS = 32
 
 
 class Traffic:
     def __init__(self) -> None:
         self._began_at_s = now_s()
         self._bytes_by_second = Recent[int, int](_WINDOW_S)
-        self._by_version = Recent[int, tuple[int, float]](_VERSIONS)
+        self._by_version = Recent[int, tuple[int, float]](OPEN_VERSIONS)
 
     def add(self, item: Item, size_bytes: int) -> None:
         second, version = int(now_s()), attempt_of(item).version

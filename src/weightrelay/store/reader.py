@@ -20,9 +20,9 @@ from weightrelay.io.process.recent import Recent
 from weightrelay.io.process.tasks import SingleFlight, first_of
 from weightrelay.protocol.freshness import Vigil, read_period_s
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.reports import OPEN_VERSIONS
 
 _READY_S = 5.0
-_AGES = 64
 _SECOND_TIMEOUT_S = 2.0
 _SECOND_HEAD_START_S = 0.1  # A second store's word is better: it assumes nothing of etcd.
 
@@ -41,7 +41,7 @@ class Reader:
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         # That is about when each was committed, as a publisher then has the stores read the log.
-        self._first_read_at_s = Recent[int, float](_AGES)
+        self._first_read_at_s = Recent[int, float](OPEN_VERSIONS)
         self.first_version = 0
 
     async def read(self) -> LogState:
@@ -63,7 +63,7 @@ class Reader:
         await self.vouch()
         await asyncio.sleep(self._period_s)
 
-    def ages_s(self, count: int = _AGES) -> dict[int, float]:
+    def ages_s(self, count: int = OPEN_VERSIONS) -> dict[int, float]:
         """Since the commits of the last few versions."""
         latest = list(self._first_read_at_s.items())[-count:]
         return {version: now_s() - at_s for version, at_s in latest}
