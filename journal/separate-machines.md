@@ -144,3 +144,33 @@ These count against the version in which they were sent, although they are copie
 
 A rehearsal on unfinished code (seed 3848350359) took 2.00 s with 4 workers and 2.41 s with 20. Its 16
 joiners took 85 to 103 s, and a relay sent 3.3 copies at worst.
+
+## Packet loss
+
+The 2.8 GB stand-in on 20 virtual machines (AMD EPYC), at b612de7 with seed 1851510588: three regions of two
+relays and three workers, links of 200 Mbit/s with round trips of 40, 90 and 150 ms, NICs of 500 Mbit/s (2,000 at
+the trainer and the stores), and packets of 1,500 bytes. Each worker had one core, and the trainer four. A version
+came every 15 s. It is one run, whose conditions we changed as it went.
+
+| Loss | The hosts' default | Versions | Time-to-fleet: median; worst | Each worker: p50; p99 |
+|---|---|---|---|---|
+| none | BBR | 6 | 2.94; 3.42 s | 2.30; 3.42 s |
+| 0.1% each way on the links | BBR | 16, of which 13 beside a keyframe | **3.67; 4.62 s** | 2.59; 4.58 s |
+| the same | CUBIC, at the stores | 9 | **153; 213 s** | 54; 213 s |
+| the same, with the fix | CUBIC | 4, beside a keyframe | 3.60; 4.24 s | 2.87; 4.24 s |
+| and 0.1% of all that relays and workers send | CUBIC | 6, beside a keyframe | 3.41; 3.98 s | 2.44; 3.98 s |
+
+All 112,000 answers and 382 buffers were right. A delta alone cost a link 1.05 times its size, with TLS, IP and
+TCP headers and idle traffic, by the relays' kernels; packets that were lost on the way are not in that count.
+
+**CUBIC was the finding.** Every machine that we had measured on happened to default to BBR, and most that a lab
+has won't. With this loss the 150 ms link carried about 12 Mbit/s of its 200, which is less than the trainer made.
+Two regions fell behind and refused 31% of all rollouts, until we changed it.
+
+- More connections would have done at 200 Mbit/s, where about 50 are needed by Mathis's formula. At 10 Gbit/s it
+  would be thousands, so we didn't try.
+- **Nodes now ask for BBR on the sockets that they listen on**, whatever the host's default. Without root that
+  works only where BBR is allowed, which `doctor` checks and `deploy/systemd/sysctl.conf` arranges.
+
+The same spell showed that `weightrelay log` flattered a fleet that was far behind: 108 s for the version that
+took 213. Relays stopped timing a version after eight more. They now go on for 64.

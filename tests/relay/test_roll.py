@@ -49,7 +49,7 @@ def test_a_worker_that_fell_far_behind_counts_in_every_version_that_it_missed(
     tmp_path: Path,
 ) -> None:
     two, *_ = spreads(tmp_path, served("slow", 21, 0, connected_s=999), head=21)
-    assert (two.version, two.served_s) == (2, pytest.approx(200, abs=1))
+    assert two.version == 2 and two.served_s == pytest.approx(200, abs=1)
 
 
 def test_joiners_and_those_counted_before_are_not_counted(tmp_path: Path) -> None:
