@@ -13,6 +13,7 @@ import pytest
 from tests.weights.files import Tensors, frame, read_with_safetensors, write_tensors
 from weightrelay.errors import Corrupt, WrongBase
 from weightrelay.io.files import deltafile
+from weightrelay.release import RELEASE
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -192,3 +193,8 @@ def test_memory_stays_far_below_the_size_of_the_files(tmp_path: Path) -> None:
         assert peak_kib << 10 < size_bytes // 2, command[0]
     for path in files[:3]:
         path.unlink()
+
+
+def test_the_usual_flags_give_the_release_and_help() -> None:
+    assert succeed("--version") == f"weightrelay {RELEASE}\n"
+    assert "--output" in succeed("diff", "-h")

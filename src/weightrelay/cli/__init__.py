@@ -6,10 +6,12 @@ The other three modules are what verbs share: `options`, `tables` and the progre
 import importlib
 import os
 import sys
+from typing import Annotated
 
 import typer
 
 from weightrelay.errors import WeightRelayError
+from weightrelay.release import RELEASE
 
 VERBS = (
     *("up", "demo", "store", "relay", "worker", "monitor"),
@@ -22,9 +24,12 @@ VERBS = (
 def main() -> None:
     # Nothing here multiplies matrices, and a BLAS pool costs each of many processes its memory.
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    app = typer.Typer(add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
-    app.callback(help="Keep rollout servers on the trainer's latest weights, bit for bit.")(
-        lambda: None
+    app = typer.Typer(
+        callback=_before_the_verb,
+        add_completion=False,
+        no_args_is_help=True,
+        pretty_exceptions_enable=False,
+        context_settings={"help_option_names": ["--help", "-h"]},
     )
     # A node imports only its own verb, which keeps it small and quick to start.
     for verb in [verb for verb in sys.argv[1:2] if verb in VERBS] or VERBS:
@@ -33,3 +38,17 @@ def main() -> None:
         app(prog_name="weightrelay")
     except (WeightRelayError, OSError) as error:
         sys.exit(f"weightrelay: {error}")
+
+
+def _print_release(wanted: bool) -> None:
+    if wanted:
+        typer.echo(f"weightrelay {RELEASE}")
+        raise typer.Exit
+
+
+def _before_the_verb(
+    _: Annotated[
+        bool, typer.Option("--version", callback=_print_release, help="Print the release.")
+    ] = False,
+) -> None:
+    """Keep rollout servers on the trainer's latest weights, bit for bit."""
