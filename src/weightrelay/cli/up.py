@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import typer
 
-from weightrelay.config import BucketSettings, Settings
+from weightrelay.config import BucketSettings, EngineSettings, Settings
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Loopback, ShapedProxy
@@ -19,6 +19,10 @@ def run(
     folder: Annotated[Path, typer.Option("--dir", help="For cluster.toml, the data and logs.")],
     regions: Annotated[int, typer.Option(min=1, help="Each has two relays.")] = 3,
     workers: Annotated[int, typer.Option(min=0, help="In each region.")] = 2,
+    engine: Annotated[
+        str | None,
+        typer.Option(help="Serve OpenAI's API with this kind. `standin` takes any weights."),
+    ] = None,
     link_mbit: Annotated[
         float | None,
         typer.Option(help="Slow each region's link to this many Mbit/s.", show_default="no limit"),
@@ -45,14 +49,20 @@ def run(
         raise BadConfig("give --cutoff in seconds, above zero and at most a day")
     settings = Settings(cutoff_s=cutoff, shm_dir=str(shm_dir.absolute()))
     network = Loopback() if link_mbit is None else ShapedProxy(link_mbit * 1e6)
-    kept_in = _bucket(bucket, bucket_endpoint)
+    local = LocalCluster(
+        folder,
+        regions,
+        workers,
+        settings,
+        network,
+        tls=tls,
+        engine=EngineSettings(kind=engine) if engine else None,
+        monitor=True,
+        bucket=_bucket(bucket, bucket_endpoint),
+    )
+    typer.echo(f"starting {len(local.names)} processes ...")
     try:
-        with (
-            interruptible(),
-            LocalCluster(
-                folder, regions, workers, settings, network, tls=tls, monitor=True, bucket=kept_in
-            ) as local,
-        ):
+        with interruptible(), local:
             _introduce(local)
             _watch(local)
     except KeyboardInterrupt:
