@@ -33,6 +33,7 @@ ADMITTED = 'weightrelay_rollouts_total{outcome="admitted"}'
 def test_a_rollout_is_tagged_and_can_be_recomputed(launch: Launch, train: Train) -> None:
     local = launch()
     assert "starting" in rollout(local, WORKER).json["error"]
+    assert "no engine" in http(local, WORKER, "/v1/models").json["error"]["message"]
     trainer = train(local)
     for _ in range(2):
         version = trainer.publish()

@@ -10,13 +10,13 @@ import shutil
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, NoReturn
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
-from weightrelay.errors import BadConfig, Stale
+from weightrelay.errors import BadConfig, Missing, Stale
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.net.access import API_KEY, Routes
@@ -160,7 +160,10 @@ class Worker:
     def routes(self) -> Routes:
         rollouts = Rollouts(self._node.name, self.admission)
         return {
-            (API_KEY,): [web.post("/rollout", self._errands.counted(rollouts.handle))],
+            (API_KEY,): [
+                web.post("/rollout", self._errands.counted(rollouts.handle)),
+                web.route("*", "/v1/{rest:.*}", _lacks_engine),
+            ],
             (Role.WORKER,): self._swarm.routes(),
         }
 
@@ -180,3 +183,7 @@ class Worker:
         except Stale as error:
             refusal = str(error)
         return Condition.of(self._node.name, self.status(ready=refusal is None), refusal)
+
+
+async def _lacks_engine(_: web.Request) -> NoReturn:
+    raise Missing("this worker has no engine: set [engine] in cluster.toml, or use `up --engine`")
