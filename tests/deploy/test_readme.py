@@ -11,16 +11,16 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import openai
 import pytest
 
 import weightrelay
-from tests.cluster.kit import Trainer, flatten, openai_options
+from tests.cluster.kit import Trainer, flatten
 from tests.deploy.documents import ROOT, Snippet, snippets
 from tests.waiting import wait_until
 from weightrelay.cli import VERBS
-from weightrelay.config import EngineSettings, Settings
+from weightrelay.config import Settings, load_cluster
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.probe import Probe
 
 README = (ROOT / "README.md").read_text()
 SHARDED_TRAINER = """
@@ -36,20 +36,29 @@ torch.distributed.destroy_process_group()
 """
 
 
-def run(code: str, **given: object) -> dict[str, Any]:
-    exec(code, names := {"weightrelay": weightrelay, **given})
+def run(code: str) -> dict[str, Any]:
+    """As typed: a snippet is given no names."""
+    names: dict[str, Any] = {}
+    exec(code, names)
     return names
 
 
-def lab(engine: EngineSettings | None = None) -> LocalCluster:
+def shell(code: str) -> list[str]:
+    """With weightrelay on PATH only if the snippet puts it there."""
+    folders = [each for each in os.get_exec_path() if not Path(each, "weightrelay").exists()]
+    return ["env", f"PATH={os.pathsep.join(folders)}", "bash", "-ec", code]
+
+
+def lab() -> LocalCluster:
     """Smaller than the one that `up` starts."""
-    return LocalCluster("lab", 2, 1, Settings(cutoff_s=6.0), relays=1, engine=engine)
+    return LocalCluster("lab", 2, 1, Settings(cutoff_s=6.0), relays=1)
 
 
 @contextmanager
 def up() -> Iterator[None]:
-    [command] = re.findall(r"`(weightrelay up [^`]*)`", README)
-    with subprocess.Popen(shlex.split(command), stdout=subprocess.PIPE, text=True) as process:
+    [code] = [it.code for it in snippets("README.md") if "weightrelay up " in it.code]
+    command = shell(code.replace("weightrelay up ", "exec weightrelay up "))
+    with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             assert any(line.startswith("ready") for line in process.stdout or ())
             yield
@@ -73,12 +82,25 @@ def make(code: str) -> None:
         subprocess.run([*command, "--dry-run"], cwd=ROOT, check=True, capture_output=True)
 
 
+def start(_: str) -> None:
+    with up():
+        assert b"weightrelay" in Probe(load_cluster("lab/cluster.toml").monitor or "").ask("/")
+
+
+def publish_files(code: str) -> None:
+    with up():
+        printed = subprocess.run(shell(code), check=True, stdout=subprocess.PIPE, text=True).stdout
+    assert re.search(r"published version 2 \w+: a delta", printed)
+    assert "no promise is at risk" in printed
+
+
 def publish(code: str) -> None:
     torch = pytest.importorskip("torch")
-    model = torch.nn.Linear(64, 33, bias=False)
     with up():
-        assert run(code, model=model, step=7)["version"].number == 1
-        bits = model.weight.detach().bfloat16().view(torch.uint8).numpy().tobytes()
+        names = run(code)
+        assert names["version"].number == 1
+        both = torch.cat([names["model"].bias, names["model"].weight.flatten()])
+        bits = both.detach().bfloat16().view(torch.uint8).numpy().tobytes()
         wait_until(lambda: served_bits() == bits, "the model's bits on a worker")
 
 
@@ -93,27 +115,28 @@ def submit_from_ranks(code: str) -> None:
 
 
 def chat(code: str) -> None:
-    with (
-        lab(EngineSettings(kind="standin")) as local,
-        closing((trainer := Trainer(local)).publisher),
-    ):
-        local.wait_for_version(trainer.publish().number)
-        with openai.OpenAI(**openai_options(local, "eu-worker-1")) as client:
-            names = run(code, client=client, messages=[{"role": "user", "content": "hi"}])
-    text, version = names["sample"]
-    assert text
-    assert version == 1
+    with up():
+        with weightrelay.Publisher("lab/cluster.toml") as publisher:
+            publisher.publish({"w": np.arange(1000)})
+        workers = [Probe(node.address) for node in load_cluster("lab/cluster.toml").workers]
+        wait_until(lambda: all(worker.answers("/readyz") for worker in workers), "version 1")
+        reply = run(code)["reply"]
+    assert reply.choices[0].message.content
+    assert reply.weights_version == 1
 
 
 def attach(code: str) -> None:
     with lab() as local, closing((trainer := Trainer(local)).publisher):
         local.wait_for_version(trainer.publish().number)
-        assert run(code, generate=flatten)["sample"] == (trainer.history[1].tobytes(), 1)
+        weights = run(code)["weights"]
+        assert (flatten(weights.tensors), weights.version) == (trainer.history[1].tobytes(), 1)
 
 
 # By words that only that snippet has.
 RUNNERS: dict[str, Callable[[str], None]] = {
     "make demo": make,
+    "weightrelay up ": start,
+    "weightrelay synth ": publish_files,
     "publisher.publish(model": publish,
     "publisher.submit(fsdp_model": submit_from_ranks,
     "client.chat.completions.create(": chat,
@@ -126,7 +149,7 @@ def test_a_snippet_does_what_the_readme_says(
     snippet: Snippet, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("PATH", str(Path(sys.executable).parent), prepend=os.pathsep)
+    Path(".venv").symlink_to(sys.prefix)
     runners = [runner for words, runner in RUNNERS.items() if words in snippet.code]
     assert len(runners) == 1, f"add to RUNNERS a function that runs:\n{snippet.code}"
     runners[0](snippet.code)
