@@ -18,8 +18,8 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo example dist test test-checker test-deploy test-engines test-verl simulate faults \
-	lint fuzz bench-codec bench-fleet bench-fanout bench-gateway bench-link \
+.PHONY: help demo example dist test test-bench test-checker test-deploy test-engines test-verl \
+	simulate faults lint fuzz bench-codec bench-fleet bench-fanout bench-gateway bench-link \
 	setup etcd engines deploy-tools peers
 
 help:
@@ -27,6 +27,7 @@ help:
 	@echo 'make example       online RL on a small real model, with rollouts in three regions; ARGS=--help'
 	@echo 'make dist          an sdist, and a wheel made from it, in dist/'
 	@echo 'make test          the tests; ARGS goes to pytest'
+	@echo 'make test-bench    shows that the benchmarks run, and notice wrong bytes'
 	@echo 'make test-checker  shows that the history checker catches systems broken on purpose'
 	@echo 'make test-deploy   what needs outside programs, such as promtool, and the long drills'
 	@echo 'make test-engines  real vLLM, SGLang, transformers and trainers, on the CPU (installs 3.5 GB)'
@@ -51,8 +52,12 @@ dist: | $(BIN)/pip
 	@$(INSTALL) build
 	$(BIN)/python -m build
 
+# These clusters are small and wait much, so a core can carry one.
 test: setup
-	$(BIN)/python -m pytest -n auto $(ARGS)
+	$(BIN)/python -m pytest -n $$(nproc) --maxprocesses 8 --dist worksteal $(ARGS)
+
+test-bench: setup
+	$(BIN)/python -m pytest -n auto $(or $(ARGS),tests/benchmarks)
 
 test-checker: setup
 	$(BIN)/python -m pytest -n auto tests/faults/broken_systems.py $(ARGS)
