@@ -1,8 +1,8 @@
 # Simplifying
 
-The whole tree was read independently, following one version from `publish` to
-the swap and then one part in full. Formats, routes, metrics' names, the API and the commands stayed as
-they were, and no test's assertion was loosened. Lines are by `wc -l`.
+The whole tree was read independently, following one version from `publish` to the swap, and then one
+part at a time. Formats, routes, metrics' names, the API and the commands stayed as they were, and no
+test's assertion was loosened. Lines are by `wc -l`.
 
 ## The publisher, the integrations and the codec
 
@@ -24,3 +24,19 @@ several spans.
 ## Relays and workers
 
 ## The commands, the monitor and the rest of the tree
+
+Reading `status` meant going through three folders: the survey lay in `io/` and `protocol/`, though no node
+uses it. It is now all in `monitor/`, and its 330-line module is three: the questions, the roster of a
+region's workers, and their assembly. One field of a store's had [escaped its filter](bugs.md#a-stores-word-on-its-bucket-unfiltered).
+"Span", "scale", "story", "vault" and "draft" each had a second meaning here. The verbs share their options, the
+benchmarks their readers of processor time, and the Makefile its pip line.
+
+The journal, the tests and the benchmarks had no way in, and now have an index each. The architecture's
+glossary had grown to be read before it could be understood, so a word of one step is now told at that
+step. `tests/test_documents.py` fails when a link, an anchor or a file's name leads nowhere.
+
+This part went from 5,191 lines of Python to about 5,300, by imports and docstrings. Little in it was dead.
+
+Left: `local/` is one flat folder, with a map in its docstring, and it keeps a way to adopt
+processes that only the 900-worker benchmark uses. The single-file benchmarks parse their arguments in
+three ways.
