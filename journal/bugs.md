@@ -323,3 +323,14 @@ treated like the rest (`tests/monitor/test_survey.py`).
 - **Marks that were all damaged counted as no marks.** Had every store's disk and etcd been lost as well, the
   empty log would have been believed, and the next publisher would have made garbage of the only copy. The
   epoch and revision in a mark's name now count if none is intact (`tests/deploy/test_archives.py`).
+
+## Planned stops, at a relay
+
+Both were found by reading, and shown by `tests/relay/test_node.py`.
+
+- **A goodbye could be undone.** A worker's last question for the head is still held at its relay when it
+  says goodbye. If a read answered that question before the process had gone, the worker was seated again,
+  and named as a feeder for 10 s more. The relay now goes by the roll's latest word of the worker.
+- **A version could go uncounted.** A draining relay refused a question before it took the report in it. The
+  worker takes a refusal to mean that it was heard, so the sibling didn't count that version either. The
+  report is now taken first.

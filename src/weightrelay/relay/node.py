@@ -123,13 +123,16 @@ class Relay:
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
-        if not query.urgent:  # One in a hurry may have no other relay.
-            self._errands.check_staying()
         draft = self._drafts.for_workers
         lacks_draft = draft is not None and draft.attempt != query.known_draft
+        # The report is taken first: the worker counts it as told even if it is then refused.
         with self._roll.attending(query.address, query.report):
+            if not query.urgent:  # One in a hurry may have no other relay.
+                self._errands.check_staying()
             answer = await self._heads.answer(query, lacks_draft=lacks_draft)
         guide = self._usher.seat(query, self._heads.state.version)
+        if query.address and self._roll.is_leaving(query.address, query.report):
+            self._usher.unseat(query.address)  # It may have said so while this question was held.
         return web.Response(
             body=messages.encode(replace(answer, guide=guide, draft=self._drafts.for_workers))
         )

@@ -49,9 +49,12 @@ class _Entry:
         return 0.0 if self.questions else now_s() - self.heard_at_s
 
     @property
+    def is_leaving(self) -> bool:
+        return self.condition.state in ("draining", "stopped")
+
+    @property
     def is_connected(self) -> bool:
-        is_leaving = self.condition.state in ("draining", "stopped")
-        return self.silent_s < SILENT_S and self.condition.connected_s > 0 and not is_leaving
+        return self.silent_s < SILENT_S and self.condition.connected_s > 0 and not self.is_leaving
 
     def ended_s(self, since_s: float = 0.0) -> dict[str, float]:
         """When each stage of its version ended, counted from `since_s` on the relay's clock."""
@@ -103,6 +106,11 @@ class Roll:
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return address
         return None
+
+    def is_leaving(self, address: str, report: Report | None) -> bool:
+        """By the latest word from the worker that sent this report."""
+        entry = self._entries.get((report.condition.name, address)) if report else None
+        return entry is not None and entry.is_leaving
 
     async def get_report(self, _: web.Request) -> web.Response:
         rows = [self._row(entry) for entry in self._entries.values()]

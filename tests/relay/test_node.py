@@ -1,0 +1,78 @@
+"""A relay's routes, when it or one of its workers is stopping."""
+
+import asyncio
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from weightrelay.codec import packing
+from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.errors import Unavailable
+from weightrelay.protocol import messages
+from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
+from weightrelay.protocol.reports import Condition, Report, RollCall
+from weightrelay.relay.heads import Heads
+from weightrelay.relay.node import Relay
+
+NONCE = bytes(NONCE_BYTES)
+
+
+@pytest.fixture
+def relay(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Relay:
+    """It holds each question for one turn of the event loop."""
+
+    async def answer(*_: object, **__: object) -> HeadAnswer:
+        await asyncio.sleep(0)
+        return HeadAnswer(SignedHead(b"", NONCE, b""), 0, [])
+
+    monkeypatch.setattr(Heads, "answer", answer)
+    node = RegionNode(name="relay", address="relay:1", region="us")
+    stores = [StoreNode(name="store", address="store:1")]
+    cluster = Cluster(cluster="test", etcd=[], stores=stores, relays=[node], root_dir=str(tmp_path))
+    return Relay(cluster, node, Mock(cluster=cluster))
+
+
+async def call(relay: Relay, path: str, message: object = None) -> bytes:
+    routes = {route.path: route for routes in relay.routes().values() for route in routes}
+    handler: Any = routes[path].handler
+    reply = await handler(SimpleNamespace(read=AsyncMock(return_value=messages.encode(message))))
+    return bytes(reply.body or b"")
+
+
+def condition(name: str, state: str = "serving") -> Condition:
+    return Condition(name, 9, "hash", state, None, False, 99)
+
+
+async def ask_for_feeders(relay: Relay, name: str) -> set[str]:
+    query = HeadQuery(NONCE, 9, False, f"{name}:1", 9, report=Report(condition(name)))
+    guide = messages.decode(await call(relay, "/head", query), HeadAnswer).guide
+    return {feeder for stripe in guide.feeders for feeder in stripe}
+
+
+def test_a_question_that_a_goodbye_overtakes_does_not_seat_the_worker_again(relay: Relay) -> None:
+    async def scenario() -> None:
+        await ask_for_feeders(relay, "leaver")
+        assert await ask_for_feeders(relay, "stayer") == {"leaver:1"}
+        goodbye = call(relay, "/goodbye", condition("leaver", "stopped"))
+        await asyncio.gather(ask_for_feeders(relay, "leaver"), goodbye)
+        assert not await ask_for_feeders(relay, "stayer")
+        await ask_for_feeders(relay, "leaver")  # It has been started again.
+        assert await ask_for_feeders(relay, "stayer") == {"leaver:1"}
+
+    asyncio.run(scenario())
+
+
+def test_a_relay_that_drains_takes_the_report_of_a_worker_that_it_sends_away(relay: Relay) -> None:
+    """The worker takes a refusal to mean that it was heard, and no other relay will count it."""
+
+    async def scenario() -> bytes:
+        await relay.drain()
+        with pytest.raises(Unavailable, match="draining"):
+            await ask_for_feeders(relay, "worker")
+        return await call(relay, "/report")
+
+    roll = messages.decode(packing.unpack(asyncio.run(scenario()), 1 << 20, "the roll"), RollCall)
+    assert [row.condition for row in roll.rows] == [condition("worker")]
