@@ -23,6 +23,23 @@ several spans.
 
 ## Relays and workers
 
+The reading found no wrong answer, and [two small bugs](bugs.md#planned-stops-at-a-relay) in planned stops.
+
+- `worker/` had three jobs in one folder. They are now `fanout/`, `building/` and `serving/`, and `make lint`
+  holds their order. A stripe's wants and offers, the worker's cache and a relay's siblings have modules
+  of their own.
+- "Chunk", "turn", "meter" and "line" each meant two things. "Bulk", "seeded" and "roomy" now say keyframe and donor.
+- At each notice from a store, a relay walked over every piece that had arrived. For 8,400 pieces, told ten at a
+  time, that took 3.6 s of CPU and now takes 0.14 (one run of a loop round `Drafts._take`, on a 32-core Xeon).
+- To show that behaviour had stayed, 42 schedules ran before and after (`make simulate ARGS="--seed 810000
+  roles:15 service:6 crowd:9 hostile:6 peer:6"`). Every count was the same but for 16 fewer events, which
+  were a wake-up that had been sent twice.
+- Left: a request that is too early is still handled in three places, since each has a different thing not to
+  do. `relay/drafts.py` now tells the whole of it. The rule for leaving a feeder keeps all its cases, each of
+  which a failure paid for.
+
+4,805 lines became 5,083: nothing was dead, and new modules have headers and imports.
+
 ## The commands, the monitor and the rest of the tree
 
 Reading `status` meant going through three folders: the survey lay in `io/` and `protocol/`, though no node
