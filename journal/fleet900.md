@@ -174,7 +174,7 @@ of the cores.
 The 49 joins that took over 90 s were all in one region and in the first four minutes of churn, and the
 eight that I looked at had all started on the same relay. Probably most workers had failed over to the
 other one during version 1, and stayed. New workers came to both, so half of them shared a few donors.
-A joiner now moves to a relay that has a donor for it. **That has not been run with 900.**
+A joiner now moves to a relay that has a donor for it. [The third run](#the-third-whole-run) has that.
 
 ## Joiners that wanted old deltas
 
@@ -194,3 +194,23 @@ slow link makes a join last about 20 versions. With joins of 13 versions there w
 What is left is always the version that has just been folded. Relays then hold its keyframe, so a donor that
 is still building it sends a joiner's request on to them, and those pieces count as copies. Keeping the
 joiner itself from the relays gave 4.6 and 3.5, and needed a flag across three classes, so it was dropped.
+
+## The third whole run
+
+`make bench-fleet PROFILE=fleet900 ARGS="--compare none"`, seed 1076316712, at b612de7: 27 deltas, with the same
+churn. The monitor, a Chromium that showed its page, and other light work shared the cores.
+
+| | Second run | Now | Limit |
+|---|---|---|---|
+| Exact | all | all; 652,364 rollouts, none wrong | |
+| Refused | 1 | 1 | |
+| Time-to-fleet, median and worst | 10.9 s, 20.8 s | 12.2 s, 25.9 s | 30 |
+| Each worker, p50 and p99 | 6.5 s, 9.8 s | 6.6 s, 11.3 s | |
+| `link_bytes_ratio`, a sent keyframe apart | 1.091 to **1.118** | 1.091 to **1.115**; 8 of 22 are over | 1.1 |
+| A relay's copies, likewise | at most 3.5, but **5.9** once | at most 3.8, but **10.8** once | 4 |
+| Requests over a link | 19 | 12 | flat |
+| 1,080 joins, median and worst | 53 s, **148 s** | 49 s, 73 s | 90 |
+
+Joins now meet their limit. The 10.8 copies were in version 21, which had just been folded: the case that is left
+above. The four slowest versions, of 19 to 26 s, came straight after it. We don't know whether the fold or the
+other work made them so.
