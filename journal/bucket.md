@@ -68,7 +68,8 @@ and the commit waits for about five in a row after the last piece, and for a lis
 which is nine pages at 140 GB. We have not measured that.
 
 One run on own disks (seed 779150055) missed the limit on the link's bytes, at 1.82. The other five had
-1.07. Its logs were not kept, and we don't know why.
+1.07. Its logs were not kept. Probably version 11's keyframe had begun to cross in the run's last round, with no piece
+whole yet, and [the harness charges that to the delta](soak.md#why-the-count-of-link-bytes-failed).
 
 ## Under faults
 

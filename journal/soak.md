@@ -52,5 +52,23 @@ a refused pin as wrong bytes, so which it was can't be told; it now waits for an
 | worker | 177 throughout | | 45, 48, 45, 45 | 13, 13, 11, 10 |
 
 A store's memory still rises by a few MB a quarter, less each time. The count of link bytes fails here
-too: the worst version shows 1.54, and the sent keyframes 0.88 of their size. With versions a second apart,
-a keyframe's bytes may be landing in versions that the harness takes for plain ones. That is not confirmed.
+too: the worst version shows 1.54, and the sent keyframes 0.88 of their size.
+
+## Why the count of link bytes failed
+
+Two short soaks on four busy cores of the Xeon, with three workers in one region and a keyframe sent early, kept every
+reading of the counters (seeds 510706490 and 412545299). Both faults are the harness's.
+
+- **Bytes fell between rounds.** Reading the counters left 0.1 to 0.3 s between one round and the next, just when no
+  delta was wanted and the keyframe had the link. In the second soak those gaps carried 10.7 MB of its 33.3. A sent
+  keyframe's count now includes them, and came to 1.057.
+- **Unfinished pieces are charged to a plain version: not mended.** A relay counts a keyframe's piece once it is whole,
+  and the harness allows for one round before that. In both soaks the ratio went from 1.09 or less to 1.56 in the round
+  after the log first showed the keyframe, two or three rounds before a piece was counted. In the long run above, all
+  five plain versions that passed 1.1 lie between a keyframe's falling due and its last piece. Leaving such versions
+  out would loosen the check. The cure is for relays to count bytes as they arrive.
+
+The second doesn't explain the other two long runs' misses, most of which were far from any keyframe.
+
+A keyframe also starts slowly when versions come about a second apart, since it gives way to each. In the first soak
+under 4 of its 33 MB had crossed after 18 versions.

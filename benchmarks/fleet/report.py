@@ -230,7 +230,7 @@ def _sent_keyframes(run: Run) -> Figures | None:
         return None
     keyframe_bytes = sum(sizes.values())
     delta_bytes = sum(each.published.size_bytes for each in rounds)
-    busy = [busy_link_bytes(run, each.spent) for each in rounds]
+    busy = [busy_link_bytes(run, _spent_until_next(run, each)) for each in rounds]
     link_bytes = {region: sum(spent[region] for spent in busy) for region in run.cluster.regions}
     during = [each for each in rounds if _carries_a_keyframe(each)]
     return {
@@ -243,6 +243,12 @@ def _sent_keyframes(run: Run) -> Figures | None:
         "crossed": min(link_bytes.values()) >= keyframe_bytes + delta_bytes
         and all(_fetched_bytes(run, region) >= keyframe_bytes for region in link_bytes),
     }
+
+
+def _spent_until_next(run: Run, each: Round) -> Counters:
+    """Reading the counters leaves a gap between rounds, in which a keyframe goes on crossing."""
+    following = run.rounds[each.published.number :]
+    return following[0].before - each.before if following else each.spent
 
 
 def _fetched_bytes(run: Run, region: str) -> float:

@@ -42,6 +42,7 @@ class Round:
     serving_since: dict[str, float]  # for those who were connected throughout
     swap_pause_s: float  # the workers' own word, since no client can time so short a thing
     inexact: list[str]
+    before: Counters  # the totals at its start
     spent: Counters
     log: LogState  # at its end
     load: float  # the machine's, over the last minute
@@ -150,7 +151,9 @@ class Run:
         time.sleep(max(rested_at - time.monotonic(), turn_at - time.monotonic(), 0))
         spent, log = self.read_counters() - before, read_log(self.cluster)
         load = os.getloadavg()[0]
-        done = Round(published, event, changed, serving_since, pause_s, inexact, spent, log, load)
+        done = Round(
+            published, event, changed, serving_since, pause_s, inexact, before, spent, log, load
+        )
         self.rounds.append(done)
         print(_describe(done), flush=True)
         return done
