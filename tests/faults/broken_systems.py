@@ -175,6 +175,12 @@ BROKEN = {
         "link carried",
         [Patch("relay/siblings.py", "for sibling in siblings:", "for sibling in []:")],
     ),
+    "stops without draining": Broken(
+        stage.worker_stopped,
+        promises.graceful,
+        "revoked early",
+        [Patch("worker/node.py", "_drain_rollouts(self._stop_timeout_s)", "_drain_rollouts(0)")],
+    ),
     "doesn't forward": Broken(
         stage.crowd_under_one_relay,
         promises.forwarded,
@@ -259,6 +265,7 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.three_versions: [],
     stage.store_lost: ["faults"],
     stage.worker_replaced: ["restarts"],
+    stage.worker_stopped: ["stops", "running_at_stop"],
     stage.cut_while_idle: ["asked_past_cutoff"],
     stage.burst_while_cut: ["asked_past_cutoff"],
     stage.two_trainers: ["fenced_calls"],

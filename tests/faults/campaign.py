@@ -85,6 +85,7 @@ class Campaign:
         last_audit = rig.start_client("audit")
         rig.wait_for("the last audit", lambda: not rig.is_running(last_audit))
         rig.stop_clients(*clients)
+        rig.wait_for("`status` to find no risk", lambda: not rig.is_at_risk())
 
     def _play(self, episode: Episode, tries: int) -> None:
         confirmed = self._strike(episode, Damage())

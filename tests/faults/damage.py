@@ -56,6 +56,7 @@ class Excuses(TypedDict):
     restarted: list[str]
     rotted: list[str]
     publishing_may_fail: bool
+    publishing_must_fail: bool
     exports_may_fail: bool
 
 
@@ -77,11 +78,13 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
     can_publish = damage.reaching(["trainer"], majority) and any(
         damage.joins(*pair) for pair in combinations(writable, 2)
     )
+    spares_down = (damage.down.intersection(fleet.having(role)) for role in ("store", "etcd"))
     return Excuses(
         unconnected=[w for w in workers if w not in connected or w in damage.starved],
         cut_off=[w for w in workers if w not in connected and w not in damage.down],
         restarted=[w for w in workers if w in own.dead],
         rotted=sorted(own.rotted),
         publishing_may_fail=not can_publish or BUCKET in damage.down,
+        publishing_must_fail=BUCKET in damage.down or max(map(len, spares_down)) > 1,
         exports_may_fail=len(sound) < 2,
     )

@@ -85,6 +85,7 @@ class Run(Record, frozen=True):
     publish_timeout_s: float = 30.0
     scrub_pause_s: float = 10.0
     send_keyframe_every: int = 200
+    stop_timeout_s: float = 30.0
 
 
 class Opened(Record, frozen=True):
@@ -155,6 +156,14 @@ class Status(Record, frozen=True):
     version: int
 
 
+class Stopped(Record, frozen=True):
+    """A node was sent SIGTERM at `start`, and had ended by `at`."""
+
+    start: float
+    node: str
+    exit_status: int
+
+
 class Audit(Record, frozen=True):
     """An export from the stores, from `start` to `at`."""
 
@@ -197,6 +206,8 @@ class Fault(Record, frozen=True):
     # The trainer is dead or frozen, or lacks two stores or a majority of etcd. Being fenced off by
     # another recorded trainer needs no excuse.
     publishing_may_fail: bool = False
+    # From `struck` to `healing`, two stores, two members or the bucket are dead or frozen.
+    publishing_must_fail: bool = False
     # More than one machine of the trainer's region is gone, or out of the auditor's reach.
     exports_may_fail: bool = False
 
@@ -217,6 +228,7 @@ AnyRecord = (
     | Rollout
     | Scored
     | Status
+    | Stopped
     | Audit
     | LinkSample
     | Fault

@@ -15,6 +15,7 @@ from tests.faults.injectors import (
     disks,
     engines,
     network,
+    operators,
     peers,
     processes,
     streams,
@@ -286,6 +287,27 @@ def all_stores_lost(with_log: bool, _: Random) -> Fault:
     )
 
 
+def objects_then_stores_lost(rng: Random) -> Fault:
+    names, seed = FLEET.having("store"), rng.getrandbits(32)
+    return Fault(names, _lost(names), lambda rig: buckets.objects_then_stores_lost(rig, seed))
+
+
+def stop(role: str, rng: Random) -> Fault:
+    name = _one(rng, role)
+    inject = operators.worker_stopped if role == "worker" else operators.spare_stopped
+    return Fault([name], _killed([name]).damage, lambda rig: inject(rig, name))
+
+
+def move(role: str, rng: Random) -> Fault:
+    name = _one(rng, role)
+    return Fault([name], _lost([name]), lambda rig: operators.moved(rig, name))
+
+
+def join_unlisted(rng: Random) -> Fault:
+    worker = _one(rng, "worker")
+    return Fault([worker], _lost([worker]), lambda rig: operators.joined_unlisted(rig, worker))
+
+
 KINDS: dict[str, Kind] = {
     **{f"kill_{role}": Kind(partial(kill, role)) for role in ROLES},
     **{f"freeze_{role}": Kind(partial(freeze, role)) for role in ROLES},
@@ -328,6 +350,12 @@ KINDS: dict[str, Kind] = {
     "freeze_rank": Kind(partial(rank_lost, False), alone=True),
     "staged_memory_rot": Kind(staged_memory_rot, alone=True),
     "both_relays_lose_disks": Kind(both_relays_lose_disks),
+    **{f"stop_{role}": Kind(partial(stop, role), alone=role == "worker") for role in DISKS},
+    **{f"move_{role}": Kind(partial(move, role), alone=True) for role in ("store", "relay")},
+    "join_unlisted": Kind(join_unlisted, alone=True),
+    "operator_rolls_back": Kind(
+        lambda _: of_trainer(operators.rolled_back, down=False), alone=True
+    ),
     "kill_feeder": _feeder(lambda worker: _killed([worker])),
     "freeze_feeder": _feeder(lambda worker: _frozen([worker])),
     "throttle_feeder": _feeder(_throttled, "root"),
@@ -345,5 +373,6 @@ KINDS: dict[str, Kind] = {
     "bucket_rot": Kind(partial(bucket_rot, False), "bucket", alone=True),
     "bucket_loses_objects": Kind(partial(bucket_rot, True), "bucket", alone=True),
     "all_stores_lost": Kind(partial(all_stores_lost, False), "bucket", "after_publish", alone=True),
+    "objects_then_stores_lost": Kind(objects_then_stores_lost, "bucket", alone=True),
     "all_stores_and_log_lost": Kind(partial(all_stores_lost, True), "bucket", alone=True),
 }

@@ -87,7 +87,7 @@ class Caller:
         async with asyncio.TaskGroup() as group:
             while not stop.is_set():
                 for _ in range(BURST if rng.random() < BURST_SHARE else 1):
-                    self._launch(group, self._rollout(_draw(rng, options.long_s)))
+                    self._launch(group, self._rollout(_draw(rng, options)))
                 if now() > status_due:
                     self._launch(group, self._status())
                     status_due = now() + STATUS_EVERY_S
@@ -190,9 +190,10 @@ class GatewayCaller(Caller):
         return Rollout(start, self._worker, "http", "broken", reason=reason)
 
 
-def _draw(rng: random.Random, long_s: float) -> Ask:
-    if rng.random() < LONG_SHARE:
-        return Ask(rng.choice(PROMPTS), MAX_TOKENS, rng.uniform(0.05, 1) * long_s / MAX_TOKENS)
+def _draw(rng: random.Random, options: argparse.Namespace) -> Ask:
+    if rng.random() < options.long_share:
+        prompt, duration_s = rng.choice(PROMPTS), rng.uniform(0.05, 1) * options.long_s
+        return Ask(prompt, MAX_TOKENS, duration_s / MAX_TOKENS)
     return Ask(rng.choice(PROMPTS), rng.choice([1, 4, 8, 16, MAX_TOKENS]))
 
 
@@ -232,6 +233,7 @@ def main() -> None:
     parser.add_argument("--worker", action="extend", nargs="+", help="by default, all")
     parser.add_argument("--rate", type=float, default=8.0, help="a second, to the mean worker")
     parser.add_argument("--long-s", type=float, default=20.0, help="the longest rollout")
+    parser.add_argument("--long-share", type=float, default=LONG_SHARE, help="of all rollouts")
     options = parser.parse_args()
     with Recorder(options.history) as recorder:
         asyncio.run(run(options, recorder, stop))

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 from typing import NamedTuple
 
-from tests.faults.history import Audit, LinkSample, Opened, Rollout, Scored, Status
+from tests.faults.history import Audit, LinkSample, Opened, Rollout, Scored, Status, Stopped
 from tests.faults.timeline import (
     ACTIVATION_S,
     CLOCK_RATE,
@@ -23,6 +23,8 @@ RELAY_COPIES = 4
 CONTROL_BYTES_PER_S = 5000
 # For the reply of a rollout that ended just within its limit to reach a busy client.
 REPLY_S = 2.0
+# For a signal, or a request, to be taken up by a busy node.
+NOTICE_S = 1.0
 # Two programs that compute in 32 bits, in batches of any size, agree on a logprob within this.
 LOGPROB_TOLERANCE = 1e-3
 
@@ -50,6 +52,11 @@ def safe(t: Timeline) -> Verdicts:
         alone = t.by_version[call.version] is call
         wrong = f"version {call.version} was given out twice, or after {before}"
         yield _hold("publishes", call.end, alone and call.version > before, wrong)
+    for outage in (o for o in t.outages if o.fault.publishing_must_fail):
+        start, end = outage.struck + t.slack_s, outage.healing - t.slack_s
+        for call in (call for call in t.calls if start < call.start < end):
+            wrong = f"version {call.version} was returned while it could not be made safe"
+            yield _hold("calls_that_must_wait", call.end, not call.version or call.end > end, wrong)
     for audit in t.history.of(Audit):
         yield _audited(t, audit)
 
@@ -324,23 +331,25 @@ def _unanswered(t: Timeline, rollout: Rollout) -> Verdict:
 
 def pinned(t: Timeline) -> Verdicts:
     """A pin is revoked neither before its time nor never."""
-    run = t.run
     for answer in t.answers:
-        if t.excused(answer.worker, answer.start, answer.at):
-            continue
-        what = f"{answer.worker}'s pin on version {answer.version}"
-        if answer.via == "gateway":
-            yield from _drained(t, answer)
-        elif answer.finished:
-            replaced = t.served[answer.worker].reaches(answer.version + 1)
-            if replaced < answer.at:
-                limit = replaced + run.pin_limit_s * CLOCK_RATE + REPLY_S + t.slack_s
-                wrong = f"{what} lasted {answer.at - replaced:.0f} s after it was replaced"
-                yield _hold("pins_outliving_version", answer.at, answer.at <= limit, wrong)
-        else:
-            expired = t.head_at_most(answer.at - run.pin_limit_s / CLOCK_RATE) > answer.version
-            drained = t.head_at_most(answer.at - run.drain_s / CLOCK_RATE) > answer.version + 1
-            yield _hold("revocations", answer.at, expired or drained, f"{what} was revoked early")
+        if not t.excused(answer.worker, answer.start, answer.at):
+            yield from _given_its_time(t, answer)
+
+
+def _given_its_time(t: Timeline, answer: Rollout) -> Verdicts:
+    run, what = t.run, f"{answer.worker}'s pin on version {answer.version}"
+    if answer.via == "gateway":
+        yield from _drained(t, answer)
+    elif answer.finished:
+        replaced = t.served[answer.worker].reaches(answer.version + 1)
+        if replaced < answer.at:
+            limit = replaced + run.pin_limit_s * CLOCK_RATE + REPLY_S + t.slack_s
+            wrong = f"{what} lasted {answer.at - replaced:.0f} s after it was replaced"
+            yield _hold("pins_outliving_version", answer.at, answer.at <= limit, wrong)
+    else:
+        expired = t.head_at_most(answer.at - run.pin_limit_s / CLOCK_RATE) > answer.version
+        drained = t.head_at_most(answer.at - run.drain_s / CLOCK_RATE) > answer.version + 1
+        yield _hold("revocations", answer.at, expired or drained, f"{what} was revoked early")
 
 
 def _drained(t: Timeline, answer: Rollout) -> Verdicts:
@@ -352,6 +361,29 @@ def _drained(t: Timeline, answer: Rollout) -> Verdicts:
     if (replaced := t.served[answer.worker].reaches(answer.version + 1)) < answer.at:
         wrong = f"{what} went on {answer.at - replaced:.0f} s into the next"
         yield _hold("ends_at_swap", answer.at, answer.at <= replaced + REPLY_S + t.slack_s, wrong)
+
+
+def graceful(t: Timeline) -> Verdicts:
+    """A node that is told to stop exits cleanly. A worker admits no more, and finishes the rest."""
+    for stop in t.history.of(Stopped):
+        took_s = stop.at - stop.start
+        holds = not stop.exit_status and took_s <= t.run.stop_timeout_s * CLOCK_RATE + REPLY_S
+        wrong = f"{stop.node} exited with {stop.exit_status}, {took_s:.1f} s after SIGTERM"
+        yield _hold("stops", stop.at, holds, wrong)
+        for rollout in t.rollouts.get(stop.node, ()):
+            if stop.start + NOTICE_S + t.slack_s < rollout.start < stop.at - t.slack_s:
+                wrong = f"{stop.node} admitted a rollout while it was draining"
+                yield _hold("asked_while_draining", rollout.at, not rollout.version, wrong)
+            elif rollout.start + NOTICE_S + t.slack_s < stop.start < rollout.at:
+                yield from _seen_through(t, rollout, stop)
+
+
+def _seen_through(t: Timeline, rollout: Rollout, stop: Stopped) -> Verdicts:
+    wrong = f"{stop.node} hung up on a rollout as it stopped: {rollout.reason}"
+    yield _hold("running_at_stop", rollout.at, rollout.outcome != "silent", wrong)
+    is_in_time = rollout.at < stop.start + t.run.stop_timeout_s / CLOCK_RATE
+    if rollout.outcome == "answered" and is_in_time:
+        yield from _given_its_time(t, rollout)
 
 
 def once(t: Timeline) -> Verdicts:
@@ -487,6 +519,7 @@ PROMISES: tuple[Callable[[Timeline], Verdicts], ...] = (
     timely,
     available,
     pinned,
+    graceful,
     once,
     forwarded,
     converged,

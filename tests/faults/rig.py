@@ -2,6 +2,7 @@
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
@@ -16,6 +17,7 @@ from tests.faults.damage import Fleet
 from tests.faults.engine import FRAIL
 from tests.faults.history import Opened, Published, Publishing, now
 from tests.faults.machines import OwnClocks, own_disks, provided
+from tests.faults.members import EditedCluster
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
@@ -118,7 +120,7 @@ class Rig:
         self.network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S) if "root" in provided() else None
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         engine = ENGINE if "gateway" in provided() else None
-        self.local = LocalCluster(
+        self.local = EditedCluster(
             folder,
             REGIONS,
             WORKERS_PER_REGION,
@@ -183,6 +185,25 @@ class Rig:
         for name in set(names) - {"trainer"}:
             self.wait_for(f"{name} to listen", self.local.probe(name).listens)
 
+    def command(self, verb: str, *arguments: str) -> str:
+        """Runs `weightrelay` as an operator would, and returns what it printed."""
+        done = self._run(verb, *arguments)
+        if done.returncode:
+            raise Broken(f"`weightrelay {verb}` failed: {done.stderr.strip()}")
+        return done.stdout
+
+    def is_at_risk(self) -> bool:
+        done = self._run("status")
+        print(done.stdout, flush=True)
+        if done.returncode != ("AT RISK" in done.stdout):
+            raise Broken(f"`weightrelay status` exited with {done.returncode}: {done.stderr}")
+        return bool(done.returncode)
+
+    def _run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
+        command = [sys.executable, "-m", "weightrelay", *arguments]
+        command.append(f"--config={self.local.config_path}")
+        return subprocess.run(command, capture_output=True, text=True, check=False)
+
     def said(self, client: str) -> str:
         return self.clients.log_path(client).read_text(errors="replace")
 
@@ -244,8 +265,8 @@ class Rig:
         self.wait_for_versions(1)
         self.converge()
 
-    def converge(self, names: Iterable[str] | None = None) -> None:
-        head = self.publishes.head
+    def converge(self, names: Iterable[str] | None = None, version: int = 0) -> None:
+        head = version or self.publishes.head
         for name in names or self.local.names:
             self.wait_for(f"{name} to be well at version {head}", partial(self._has, name, head))
 
@@ -290,5 +311,6 @@ def _describe_run() -> history.Run:
         drain_s=SETTINGS.drain_s,
         publish_timeout_s=SETTINGS.publish_timeout_s,
         scrub_pause_s=SETTINGS.scrub_pause_s,
+        stop_timeout_s=SETTINGS.stop_timeout_s,
         send_keyframe_every=SETTINGS.send_keyframe_every,
     )

@@ -19,6 +19,7 @@ from tests.faults.history import (
     Recorder,
     Rollout,
     Run,
+    Stopped,
     now,
     read,
 )
@@ -128,6 +129,20 @@ class Stage:
         self.local.start(node)
         self.recorder.step(fault, "healed")
 
+    def stop(self, worker: str) -> None:
+        """Under long rollouts. It is started again."""
+        load = self._start(
+            "load", f"--worker={worker}", "--rate=20", "--long-s=4", "--long-share=1"
+        )
+        self.run_for(4)
+        fault = self.recorder.fault("stop", [worker], unconnected=[worker])
+        began_s = now()
+        self.local.stop(worker)
+        self.recorder.write(Stopped(began_s, worker, exit_status=0))
+        _stop(load)
+        self.local.start(worker)
+        self.recorder.step(fault, "healed")
+
     def finish(self) -> None:
         audit(self.local.config_path, self.recorder)
         for process in self._load:
@@ -171,6 +186,12 @@ def worker_replaced(stage: Stage) -> None:
     stage.run_for(1)
     with stage.lost(WORKERS[0], restarted=WORKERS[:1]):
         stage.run_for(1)
+    stage.converge()
+
+
+def worker_stopped(stage: Stage) -> None:
+    stage.publish(3)
+    stage.stop(WORKERS[0])
     stage.converge()
 
 

@@ -27,6 +27,7 @@ from tests.faults.history import (
     Run,
     Scored,
     Status,
+    Stopped,
     read,
 )
 
@@ -440,6 +441,50 @@ def test_an_engine_serves_one_version_at_a_time(end: float, broken: set[str]) ->
 def test_a_minimum_version_is_kept(min_version: int, broken: set[str]) -> None:
     story = Story(2)
     story.answer(150, 1, via="gateway", min_version=min_version)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("healed", "broken"), [(199.8, set()), (200.2, {"safe"})])
+def test_no_publish_returns_while_it_cannot_be_safe(healed: float, broken: set[str]) -> None:
+    story = Story(2)
+    story.fault(150, healed, publishing_must_fail=True)
+    assert story.broken() == broken
+
+
+def stopping(exit_status: int = 0, ended_at: float = 160.0) -> Story:
+    """The worker is sent SIGTERM at 150."""
+    story = Story(1)
+    story.fault(150, 190, restarted=["w"])
+    story.add(Stopped(150, "w", exit_status, at=ended_at))
+    story.answer(200, 1)
+    return story
+
+
+@pytest.mark.parametrize(
+    ("status", "at", "holds"), [(0, 182, True), (0, 183, False), (1, 151, False)]
+)
+def test_a_node_stops_cleanly_and_in_time(status: int, at: float, holds: bool) -> None:
+    assert stopping(status, at).broken() == (set() if holds else {"graceful"})
+
+
+@pytest.mark.parametrize(("start", "broken"), [(150.5, set()), (151.5, {"graceful"})])
+def test_a_draining_worker_admits_nothing(start: float, broken: set[str]) -> None:
+    story = stopping()
+    story.answer(start, 1)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("cut_at", "broken"), [(155.0, {"graceful"}), (180.0, set())])
+def test_a_draining_worker_lets_rollouts_finish(cut_at: float, broken: set[str]) -> None:
+    story = stopping(ended_at=181)
+    story.answer(145, 1, finished=False, at=cut_at)
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("start", "broken"), [(148.5, {"graceful"}), (149.5, set())])
+def test_a_draining_worker_does_not_hang_up(start: float, broken: set[str]) -> None:
+    story = stopping()
+    story.add(Rollout(start, "w", "http", "silent", at=151))
     assert story.broken() == broken
 
 

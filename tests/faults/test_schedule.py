@@ -50,4 +50,8 @@ def test_a_second_fault_excuses_what_only_the_two_together_do() -> None:
 
 def test_workers_must_go_on_serving_with_one_store_left() -> None:
     both = {"publishing_may_fail": True, "exports_may_fail": True}
-    assert excused(down("store-1", "store-2")) == both
+    assert excused(down("store-1", "store-2")) == both | {"publishing_must_fail": True}
+
+
+def test_without_its_bucket_a_cluster_serves_on_and_publishes_nothing() -> None:
+    assert excused(down("bucket")) == {"publishing_may_fail": True, "publishing_must_fail": True}

@@ -48,6 +48,15 @@ def stores_lost(rig: Rig) -> Iterator[None]:
 
 
 @contextmanager
+def objects_then_stores_lost(rig: Rig, seed: int) -> Iterator[None]:
+    """The one publish between the two must have put back all that its version rests on."""
+    with objects_spoiled(rig, True, 0.5, seed):
+        rig.wait_for_versions(1)
+    with stores_lost(rig):
+        yield
+
+
+@contextmanager
 def stores_and_log_lost(rig: Rig) -> Iterator[None]:
     with killed(rig, ["trainer"]):
         with disks.emptied(rig, FLEET.having("etcd", "store")):

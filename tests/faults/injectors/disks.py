@@ -4,7 +4,6 @@ import errno
 import os
 import shutil
 import subprocess
-import sys
 import threading
 from collections.abc import Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
@@ -85,17 +84,14 @@ def log_lost(rig: Rig, rolled_back: bool) -> Iterator[None]:
 
 def restore(rig: Rig) -> None:
     """Records it as a publish of the last version that returned, or of one begun since."""
-    command = [sys.executable, "-m", "weightrelay", "restore", f"--config={rig.local.config_path}"]
     began_s = now()
-    done = subprocess.run(command, capture_output=True, text=True, check=False)
-    if done.returncode:
-        raise Broken(f"`weightrelay restore` failed: {done.stderr.strip()}")
-    *_, version, hash = done.stdout.split()
+    said = rig.command("restore")
+    *_, version, hash = said.split()
     calls = rig.publishes.of(Publishing)
     last = [call.attempt for call in calls].index(rig.publishes.returned()[-1].attempt)
     source = next((call for call in calls[last:] if call.hash == hash), None)
     if source is None:
-        raise Broken(f"version {rig.publishes.head} was lost: {done.stdout.strip()}")
+        raise Broken(f"version {rig.publishes.head} was lost: {said.strip()}")
     call = replace(source, at=began_s, attempt=new_id(), publisher="restore")
     rig.recorder.write(call)
     rig.recorder.write(Published(call.attempt, "returned", int(version), hash, keyframe=True))
