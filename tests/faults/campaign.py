@@ -156,7 +156,9 @@ def carry_out(order: Order) -> Outcome:
     for log in sorted(folder.glob("logs/*.log")):
         if crashes := _CRASH.findall(log.read_text(errors="replace")):
             outcome.violations.append(f"{log.stem} logged a traceback, {len(crashes)} in all")
-    report = checker.check(history.read(folder.glob("*.jsonl")))
+    if not (histories := list(folder.glob("*.jsonl"))):  # The cluster never started.
+        return outcome
+    report = checker.check(history.read(histories))
     outcome.violations += map(str, report.violations)
     outcome.counts, outcome.vacuous = dict(report.counts), list(report.vacuous)
     outcome.recovery_s = dict(report.recovery_s)
