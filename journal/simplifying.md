@@ -21,6 +21,23 @@ several spans.
 
 ## Stores, and what the roles share
 
+**Found.** `io/` was over thirty modules in no order. One held the clock, the logger, threads, retries and
+locks. The client had four jobs, and the server three. The bucket's vault inherited from the disk's and
+overrode all of it. The bucket had [two bugs](bugs.md#a-second-reading-of-the-bucket).
+
+**Changed.** `io/` has seven folders, whose order `make lint` holds. Liveness, the choice of whom to ask,
+access, refusals, folding and the checks of a piece each have a module, and so have a store's heads, uploads
+and inventory. The two vaults stand side by side. A small record is sealed and replaced in one way, not three.
+
+`io/` and `store/` went from 5,585 lines to 5,932, not counting the survey, which left. The growth is mostly
+imports and the modules' first lines. The longest file went from 556 lines to 311. A worker loads the same
+libraries at its start. The protocol and the configuration read well, and stayed.
+
+**Left.** "Two machines" goes by `cluster.toml` alone, so a store that is listed by name and again by IP counts
+twice: a cure would change the replies. That file and the keys are read on the event loop, so they must not be
+on a mount that can hang. A scrub checks an item against its own checksum only, so an intact piece under the
+wrong name is found when it is used, and no sooner.
+
 ## Relays and workers
 
 The reading found no wrong answer, and [two small bugs](bugs.md#planned-stops-at-a-relay) in planned stops.
