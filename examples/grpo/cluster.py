@@ -51,5 +51,7 @@ def play_outage(cluster: LocalCluster, step: int, outage: range) -> None:
     if step == outage.start:
         time.sleep(0.3)  # so that its worker is in the middle of a rollout
         cluster.network.cut(cluster.regions[-1])
+        print(f"      Cut the link to {cluster.regions[-1]}.")
     elif step == outage.stop:
         cluster.network.heal(cluster.regions[-1])
+        print("      Healed the link.")
