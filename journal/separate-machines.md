@@ -174,3 +174,61 @@ Two regions fell behind and refused 31% of all rollouts, until we changed it.
 
 The same spell showed that `weightrelay log` flattered a fleet that was far behind: 108 s for the version that
 took 213. Relays stopped timing a version after eight more. They now go on for 64.
+
+## 900 workers
+
+At 049bf51, with seed 3653856074. [The figures](../docs/benchmarks.md#the-whole-fleet-on-separate-machines) are in the
+benchmarks. The healthy median was 3.8 s, against an aim of 5. **A region that had been cut off missed the 30 s.**
+
+**Set-up.** 911 virtual machines (AMD EPYC), which can differ in speed by a factor of two.
+
+- A trainer with 8 cores; three machines with 4, each a store and a member of etcd; six relays with 2; and 900 workers
+  with one core and 4 GiB. The workers were in no file, and joined by `--region`. TLS throughout.
+- 1/100 of the job: 1.4 GB, which fills 83% of a worker's machine. Each region's relays shared 100 Mbit/s, with a round
+  trip of 40, 90 or 150 ms. NICs had 250 Mbit/s, or 1,000 at the trainer and the stores. Traffic went through tunnels
+  that use the machines' own cores, in packets of up to 60 kB.
+- A version every 10 s, with `pin_limit_s` and `drain_s` a ninth of their defaults. A keyframe was folded every 10
+  versions, and four of those were sent, so one was crossing during most of the run.
+- On each worker's machine a client sent 18 short rollouts a second and one long one of up to 8 s at a time, and hashed
+  the whole buffer at each version. 1% of the long ones were cut short.
+- The first keyframe spread before the limits were set: 69 s for the median worker, and 94 s for the last. The tunnels of
+  four machines were reported silent for part of that.
+
+A rehearsal with 84 workers (5cb2f9c, seed 486801060) had a median of 2.8 s, and put the cost of one machine for
+each worker within reach. Eleven times the workers took 1.36 times as long.
+
+**Faults**, each on top of the last. A machine took up to 20 s to be destroyed, so we can place those only by their effects.
+
+| Version | | |
+|---|---|---|
+| 24 to 39 | 15 workers and their clients frozen | They refused from their first request on waking. Two requests that the freeze caught timed out. |
+| 27 | A relay destroyed, after it had crossed 40% of the version | 6.4 s |
+| 31 | A store and its member of etcd destroyed | 5.2 s, of which `publish` took 1.1 |
+| 44 to 50 | The farthest region cut off for about 67 s | Its 300 workers all began to refuse within 0.2 s of each other, 15 s after the cut. |
+
+### The miss: a region comes back slowly
+
+Its relays read the log again, and 35 s later its workers had the seven versions that they had missed. By then they were
+three behind again, and those took 20 s more. So they refused, on and off, for 54 s, and the first three versions after the
+link's return took 48, 38 and 28 s. That is within the 90 s that [we promise](../docs/guarantees.md#6-within-30-seconds) a
+reconnected worker, but the backlog is only 110 MB, or 9 s of the link. The rehearsal, five behind, took 14 s.
+
+**Not yet mended.** The relays' counters and the code suggest two causes, and neither has been tested alone.
+
+1. The link ran at about 40% of its rate for the first 20 s, with no keyframe on it. A lane's window may start
+   from where the outage left it, and `relay/prefetch.py` takes one version at a time.
+2. Version 51 was folded meanwhile. A relay prefetches only the deltas after the newest keyframe, so it turned to that
+   keyframe, which no worker wanted. What was left of the chain crossed only as workers asked, a few pieces at a time,
+   through five rows and 150 ms. The last piece of version 51 crossed 46 s after its `publish`.
+
+At a version every 90 s the same outage is one version, and an outage of seven would meet a fold a third of the time.
+
+### Also seen
+
+- Version 2 was the slowest healthy one, and a relay sent 5.7 copies of it. Its slowest worker was on one of the four
+  machines whose tunnels had been silent.
+- The paused workers' 16 old deltas came down from the relays, since peers keep only the last few: 18.5 copies' worth in
+  one step. It cost the others under a second.
+- With a region's relays out of reach, `status` shows 0 workers there, since it knows of them only through those relays.
+  It does say that the region is being cut off.
+- `weightrelay log` agreed with the clients to within 0.15 s, while all its relays were there.
