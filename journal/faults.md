@@ -1,6 +1,6 @@
 # The fault campaign
 
-`make faults SEED=n` strikes each of 67 kinds of fault once; `ARGS="--faults 1000"` goes on. Clusters
+`make faults SEED=n` strikes each of 74 kinds of fault once; `ARGS="--faults 1000"` goes on. Clusters
 run side by side, each with TLS, three etcd members, three stores, and two regions of two relays and
 two workers, at 50 MB with a cutoff of 4 s. After each fault, or pair of faults, a cluster must
 publish again and every node must catch up. A node that dies by itself or logs a traceback is a
@@ -367,3 +367,54 @@ members stood for election within 2 ms of each other, and the log could not be r
 cutoff is 4 s, and counts on elections of at most 2. The workers' last reads were 4 s old for about 0.2 s, so
 they refused, as they must. The default cutoff of 15 s has room for this. Nothing was changed, so the campaign
 can fail this way again.
+
+## A fifth reader: stops, moves, rollback and the bucket
+
+The promises were listed again from the documents. No history had held these:
+
+| Promise | Now held by |
+|---|---|
+| After SIGTERM a node exits with 0 in time. A worker admits no more, finishes what runs, and frees its memory | `stop_store`, `stop_relay`, `stop_worker`, and the check `graceful` |
+| A store or relay moves to a new address with no other restart, and `wait` returns | `move_store`, `move_relay`, which excuse nothing |
+| A worker joins unlisted | `join_unlisted` |
+| `rollback` serves the old bits under a new number, and fences the trainer | `operator_rolls_back` |
+| `status` exits with 1 without a spare, and with 0 for a stopped worker or a healed fleet | The three stops, and the end of every run |
+| No `publish` returns while two stores, two members or the bucket are down | `safe`. Failing was excused, but not demanded |
+| A publish puts back what the bucket has lost | `objects_then_stores_lost`. `bucket_loses_objects` takes a store's word for it |
+
+`make faults SEED=n ARGS="--size 10MB --jobs 4"` at 2db3544, on six cores of the same machine, shared, in under
+6 minutes each. The seeds were drawn at random, each was run once, and every kind struck.
+
+| Seed | | Faults | Rollouts | Publishes | Violations |
+|---|---|---|---|---|---|
+| 696991 | | 74 | 26,549 | 366 | 0 |
+| 895155 | `--gateway` | 77 | 24,029 | 375 | 0 |
+| 658759 | `--bucket` | 81 | 27,044 | 389 | 0 |
+| 175925 | `--jobs 5 --faults 80 --minutes 4`: the seven new kinds among nine old | 79 | 22,082 | 413 | 0 |
+
+They had 24 stops, with 54 rollouts running at the signal, and 11 calls of `publish` that had to wait. The new
+kinds deal seed 1 another schedule: as a small CI machine runs it, just before that commit, it gave 65 faults and no
+violation. `make test-checker` passed, with one more broken system, which stops without draining. So did
+`make simulate ARGS="--seed 13952900 protocol:10000 roles:300 service:60 ambush:40 peer:40 crowd:40 hostile:30"`.
+
+The changes to tests since 560fef8 were read, those of the last refactoring too. No assertion was loosened.
+
+| Change | Verdict |
+|---|---|
+| A traceback counts anywhere in a line, and nodes log at `debug` | Needed to stay as strict: logfmt quotes tracebacks, and would mute them after ten. |
+| An engine's complaint is matched in logfmt | The same lines as before. |
+| Publishing is excused while the bucket is down | As guarantee 1 says. It excuses no worker and no export. |
+| The fuzzed routes may leave a `history` | Two names, on stores and relays only, as documented. |
+| The last store may refuse with `BadLog` | As strict: any version that it vouches for still fails the test. |
+| A joiner is left with version 2, not 1 | It now follows the head. The count of gifts, which is the point, is the same. |
+| `test_machines.py` | The same assertions on renamed figures, and three more tests. |
+| A rollback's files are compared by name | It corrects a wrong expectation, and is stricter than comparing them joined. |
+
+No recorded history holds these, which rest on other tests or on none:
+
+- A rollout that outlasts `stop_timeout_s`, a second signal, and that a draining store or relay finishes the very
+  transfer under way: with a spare, clients can't tell.
+- A member of etcd at a new address, a rolling upgrade and a rotation of keys. Each has a drill under load.
+- What `status` says in the middle of other faults, its 20 s for a late worker, and the alerts.
+- That `publish` gives up on a dead bucket within its timeout, a slow bucket, and anything about Amazon's S3.
+- That a joiner costs its relay no keyframe while a peer is current: `forwarded` ends at the first fault.
