@@ -41,3 +41,33 @@ The range of six runs, in GB/s:
 The aim was 5 times on 8 threads. Keyframes meet it, encoding a delta is on the line, and applying
 one misses. Without hashing, deltas are twice as fast on one thread and scale worse (3 to 4 times),
 so something shared is the limit, and not the cores. [planes.md](planes.md) has what was tried.
+
+## Beside 3ca3b02
+
+`python -m benchmarks.fleet --profile standin --versions 5`, and `--compare none` for the later commit. Each ran its own
+benchmark, in turn, on a 32-core EPYC that ran nothing else, with no warm-up. Every version was exact on every worker, no
+rollout was refused or wrong, and every limit was met.
+
+| Commit | Seed | Time-to-fleet of each delta, s | Median | `publish`, s |
+|---|---|---|---|---|
+| 9cd58aa | 175262533 | 5.77, 6.12, 7.22, 7.87 | 6.67 | 2.5 to 2.7 |
+| 3ca3b02 | 911317568 | 4.02, 3.94, 4.17, 4.12 | 4.07 | 3.7 to 3.9 |
+| 9cd58aa | 2491674313 | 6.14, 6.30, 6.17, 8.96 | 6.24 | 2.6 |
+| 3ca3b02 | 347837749 | 3.51, 3.28, 3.31, 3.75 | 3.41 | 3.0 to 3.4 |
+| 9cd58aa | 1401717691 | 9.03, 6.24, 6.22, 6.06 | 6.23 | 2.5 to 2.8 |
+| 3ca3b02 | 756184804 | 3.28, 3.52, 3.48, 3.91 | 3.50 | 3.0 to 3.7 |
+
+That is 1.8 times as fast by the middle runs, and the slowest delta after is quicker than the quickest before. It is
+less than the 8.2 s above would suggest, as the baseline too is quicker on this machine. What follows `publish` fell from
+3.3 to 6.3 s to under 0.5 s. **`publish` itself got slower**, by about 0.7 s: on its one core it now has a denser coding
+to make, and TLS.
+
+Both benchmarks time from the call of `publish` to the last worker's first right answer, with the same generator of
+weights, links, cores, rollouts and rests. They differ in three ways:
+
+- The baseline has no TLS, for its nodes or its rollouts.
+- The later one makes links and NICs ten times faster until the fleet has version 1. So the first keyframe's times
+  (108 to 126 s, and 27 to 33 s) can't be compared, and nor can the runs' lengths.
+- The later one sends rollouts from a process of their own, and not from a thread of the harness.
+
+Four deltas reach neither a fold nor a sent keyframe. [Long runs](streaming.md#after-the-news) had slower versions.
