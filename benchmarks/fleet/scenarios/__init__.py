@@ -27,6 +27,7 @@ SCENARIOS = {
     "curve": Scenario("from 0.5% to 80% changed", steady.curve),
     "soak": Scenario("500 quick versions of 50 MB: what grows?", steady.soak, steady.for_soak),
     "paused": Scenario("a worker sleeps through 15 versions", catch_up.paused),
+    "cut-off": Scenario("a region misses 7 versions", catch_up.cut_off, catch_up.for_cut_off),
     "join": Scenario("one new worker, then one and all in an empty region", catch_up.join),
     "crowd": Scenario("one region doubles at once", catch_up.crowd, catch_up.for_crowd),
     "relay-disks": Scenario("all of a region's relays lose their disks", catch_up.relay_disks),

@@ -8,8 +8,11 @@ from benchmarks.fleet.profiles import Profile
 from benchmarks.fleet.report import Figures, limit
 from benchmarks.fleet.run import Run
 from benchmarks.fleet.scenarios.steady import undisturbed, warm_up
+from weightrelay.errors import BadConfig
+from weightrelay.local.namespaces import Namespaces
 
 MISSED_VERSIONS = 15
+VERSIONS_CUT_OFF = 7
 VERSIONS_AFTER_A_LOSS = 3
 
 
@@ -25,6 +28,32 @@ def paused(run: Run) -> Figures:
     run.publish()
     figures = {"missed_versions": MISSED_VERSIONS} | report.returns(run, [absence]) | meanwhile
     return {"paused": figures, "limits": {"serving_again_s": limit(absence.return_s, 30)}}
+
+
+def for_cut_off(profile: Profile) -> Profile:
+    """A keyframe is folded, and sent, just as the link comes back."""
+    quiet = undisturbed(profile)
+    last = quiet.versions + VERSIONS_CUT_OFF
+    return quiet.with_settings(keyframe_every=last - 1, send_keyframe_every=last)
+
+
+def cut_off(run: Run) -> Figures:
+    network, region = run.cluster.network, run.cluster.regions[-1]
+    if not isinstance(network, Namespaces):
+        raise BadConfig("this scenario needs network namespaces: run it as root")
+    warm_up(run)
+    absences = [run.roll.send_away(name, "cut off") for name in _last_region(run)]
+    network.cut(region)
+    for _ in range(VERSIONS_CUT_OFF):
+        run.publish("missed", rest=False)
+    network.heal(region)
+    for name in _last_region(run):
+        run.roll.let_back(name)
+    meanwhile = _publish_until(run, "healing", lambda: not run.roll.returning())
+    run.publish("healed")
+    figures = report.returns(run, absences) | meanwhile
+    again_s = figures["until_serving_s"]["worst"]
+    return {"cut_off": figures, "limits": {"serving_again_s": limit(again_s, 30)}}
 
 
 def join(run: Run) -> Figures:

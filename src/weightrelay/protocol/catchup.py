@@ -79,6 +79,15 @@ def choose_keyframe(state: LogState, held: Entry | None) -> Keyframe | None:
     )
 
 
+def wanted_after(state: LogState, held: Entry | None) -> int:
+    """A relay that has had every delta up to `held` wants those after this version.
+
+    It skips to the newest keyframe only if its workers will. Until then they need the chain.
+    """
+    newest = state.keyframes[-1].version
+    return newest if held is None or choose_keyframe(state, held) else min(held.version, newest)
+
+
 def trace(route: Route, key: ChunkKey, held: Container[bytes]) -> tuple[bytes | None, list[Move]]:
     """How to make one chunk: the hash of the held bits to start from, if any, and what to decode.
 

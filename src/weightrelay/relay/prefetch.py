@@ -21,8 +21,9 @@ from weightrelay.io.process import metrics
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import each, together
 from weightrelay.io.process.threads import in_thread
-from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.catchup import Step, wanted_after
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.retention import is_sent
 from weightrelay.relay.drafts import Drafts
 from weightrelay.relay.heads import Heads
@@ -56,7 +57,9 @@ class Prefetcher:
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[tuple[Attempt, bool]] = set()
         self._streamed: Attempt | None = None
-        self._caught_up_version = 0  # the head when it last had all the deltas that it wants
+        self._caught_up: Entry | None = (
+            None  # the head when it last had all the deltas that it wants
+        )
 
     async def run(self) -> None:
         await together(
@@ -79,9 +82,9 @@ class Prefetcher:
         waiting = asyncio.Semaphore(_MOST_WAITING)
 
         def may_stream() -> bool:
-            draft, head = self._drafts.live, self._heads.state.version
+            draft, head = self._drafts.live, self._heads.state.head
             is_new = draft is not None and draft.attempt != self._streamed
-            return is_new and self._caught_up_version == head
+            return is_new and self._caught_up == head
 
         async def fetch(item: Item) -> None:
             async with waiting:
@@ -102,15 +105,15 @@ class Prefetcher:
                 await asyncio.sleep(_STREAM_AGAIN_S)
 
     async def _fetch_deltas(self, state: LogState) -> None:
-        """Only those after the newest keyframe, so a region that falls behind skips ahead."""
         assert state.head is not None
         self._fetched = {key for key in self._fetched if key[0].version >= state.floor}
         head = await named_manifest(self._depot, state.head)
-        for manifest in await manifests_after(self._depot, state.keyframes[-1].version, head):
-            if manifest.version > self._heads.state.keyframes[-1].version:
+        after = wanted_after(state, self._caught_up)
+        for manifest in await manifests_after(self._depot, after, head):
+            if manifest.version > wanted_after(self._heads.state, self._caught_up):
                 is_new = manifest.version > self._heads.first_version
                 await self._fetch(Step(manifest), _DELTA_WIDTH, may_cross=is_new)
-        self._caught_up_version = state.version
+        self._caught_up = state.head
         self._heads.changes.announce()
 
     async def _fetch_keyframe(self, state: LogState) -> None:
