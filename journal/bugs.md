@@ -334,3 +334,9 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
 - **A version could go uncounted.** A draining relay refused a question before it took the report in it. The
   worker takes a refusal to mean that it was heard, so the sibling didn't count that version either. The
   report is now taken first.
+
+## A caller at the moment of a stop
+
+- **A relay that was told to stop logged a traceback** (`make faults`, seed 1, four times in two runs). Python 3.11's
+  `sock_accept` takes the connection although it has just been cancelled, and then trips. Nothing was answered wrongly.
+  We now wait for the listener to be readable, and accept for ourselves.

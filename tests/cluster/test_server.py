@@ -16,7 +16,7 @@ from weightrelay.config import Cluster, Node, split_address
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.access import ANYONE
 from weightrelay.io.net.server import serving
-from weightrelay.io.net.transport import bind, report_loop_error
+from weightrelay.io.net.transport import bind, listening, report_loop_error
 
 
 class _Resuming(asyncio.Protocol):
@@ -123,3 +123,18 @@ def test_a_node_sends_with_bbr_whatever_its_hosts_default() -> None:
     )
     command = [*private, f'{with_reno} && exec "$0" -c "$1"', sys.executable, script]
     assert subprocess.check_output(command, text=True).strip() == "b'bbr'"
+
+
+def test_a_caller_that_comes_just_as_a_node_stops_is_no_crash() -> None:
+    crashes: list[object] = []
+
+    async def stop_as_one_calls() -> None:
+        asyncio.get_running_loop().set_exception_handler(lambda _, crash: crashes.append(crash))
+        with socket.socket() as caller:
+            async with listening("127.0.0.1:0", Mock(), asyncio.Protocol) as port:
+                await asyncio.sleep(0)
+                caller.connect(("127.0.0.1", port))
+                await asyncio.sleep(0)  # The loop sees the caller in the turn that this stops in.
+
+    asyncio.run(stop_as_one_calls())
+    assert not crashes

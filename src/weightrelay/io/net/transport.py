@@ -111,7 +111,7 @@ async def listening(
             await aiofastnet.connect_accepted_socket(loop, make_protocol, connection, **options)
 
     async def accept(listener: socket.socket) -> None:
-        connection, _ = await loop.sock_accept(listener)
+        connection = await _accept(listener)
         tasks.add(handshake := asyncio.create_task(shake_hands(connection)))
         handshake.add_done_callback(tasks.discard)
         await asyncio.sleep(0)  # A flood of callers mustn't stop everything else.
@@ -124,6 +124,22 @@ async def listening(
             yield listeners[0].getsockname()[1]
         finally:
             await cancel(tasks)
+
+
+async def _accept(listener: socket.socket) -> socket.socket:
+    """The loop's own `sock_accept` crashes if it is cancelled just as a caller comes."""
+    loop = asyncio.get_running_loop()
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            connection, _ = listener.accept()
+            connection.setblocking(False)
+            return connection
+        has_caller = asyncio.Event()
+        loop.add_reader(listener, has_caller.set)
+        try:
+            await has_caller.wait()
+        finally:
+            loop.remove_reader(listener)
 
 
 async def _create_connection(
