@@ -178,7 +178,8 @@ took 213. Relays stopped timing a version after eight more. They now go on for 6
 ## 900 workers
 
 At 049bf51, with seed 3653856074. [The figures](../docs/benchmarks.md#the-whole-fleet-on-separate-machines) are in the
-benchmarks. The healthy median was 3.8 s, against an aim of 5. **A region that had been cut off missed the 30 s.**
+benchmarks. The healthy median was 3.8 s, against an aim of 5. **A region that had been cut off missed the 30 s**, which we have
+since mended, but not shown at this size.
 
 **Set-up.** 911 virtual machines (AMD EPYC), which can differ in speed by a factor of two.
 
@@ -213,13 +214,25 @@ three behind again, and those took 20 s more. So they refused, on and off, for 5
 link's return took 48, 38 and 28 s. That is within the 90 s that [we promise](../docs/guarantees.md#6-within-30-seconds) a
 reconnected worker, but the backlog is only 110 MB, or 9 s of the link. The rehearsal, five behind, took 14 s.
 
-**Not yet mended.** The relays' counters and the code suggest two causes, and neither has been tested alone.
+The relays' counters and the code suggested two causes.
 
 1. The link ran at about 40% of its rate for the first 20 s, with no keyframe on it. A lane's window may start
    from where the outage left it, and `relay/prefetch.py` takes one version at a time.
 2. Version 51 was folded meanwhile. A relay prefetches only the deltas after the newest keyframe, so it turned to that
    keyframe, which no worker wanted. What was left of the chain crossed only as workers asked, a few pieces at a time,
    through five rows and 150 ms. The last piece of version 51 crossed 46 s after its `publish`.
+
+**We mended the second.** A relay now skips to a keyframe only when its workers would, which is when the chain is gone or
+outweighs it (`wanted_after`, in `protocol/catchup.py`). One run of each:
+
+| Seven versions missed, and a fold just after | Before | After |
+|---|---|---|
+| `make bench-fleet ARGS="--scenario cut-off --regions 1 --size 700MB --rest 3"`, Xeon, side by side: until all serve | 21.5 s | 16.0 s |
+| On separate machines, 300 workers before and **200** after (67ce259): refusing after the link's return | 54 s | 26 s |
+| The next three versions there | 48, 38, 28 s | 21.5, 11.5, 4.0 s |
+
+The second run had all its stores and only that region's workers, so it is not quite the same test. Its link carried the
+backlog at about 60% of its rate, so the first cause is still there, unexplained.
 
 At a version every 90 s the same outage is one version, and an outage of seven would meet a fold a third of the time.
 
