@@ -110,9 +110,10 @@ class Prefetcher:
         head = await named_manifest(self._depot, state.head)
         after = wanted_after(state, self._caught_up)
         for manifest in await manifests_after(self._depot, after, head):
-            if manifest.version > wanted_after(self._heads.state, self._caught_up):
-                is_new = manifest.version > self._heads.first_version
-                await self._fetch(Step(manifest), _DELTA_WIDTH, may_cross=is_new)
+            if manifest.version <= wanted_after(self._heads.state, self._caught_up):
+                return  # The log has moved on, so the next pass begins at once.
+            is_new = manifest.version > self._heads.first_version
+            await self._fetch(Step(manifest), _DELTA_WIDTH, may_cross=is_new)
         self._caught_up = state.head
         self._heads.changes.announce()
 
