@@ -340,3 +340,12 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
 - **A relay that was told to stop logged a traceback** (`make faults`, seed 1, four times in two runs). Python 3.11's
   `sock_accept` takes the connection although it has just been cancelled, and then trips. Nothing was answered wrongly.
   We now wait for the listener to be readable, and accept for ourselves.
+
+## Relays that come back
+
+- **Half a version crossed twice, just after a relay was started again** (`make faults`, seed 743203: 183,513 bytes for 117,449).
+  A relay probed a sibling that had been down only when it next wanted a piece of it. So for the first version it still took
+  the sibling for dead, and both crossed that one's share. It now probes while idle. The cause is read from the code and the
+  link's samples. A version that begins within a tenth of a second of the return can still do this.
+- **A pass over the deltas that skipped ahead counted as caught up**, so the next fetched a chain with a hole in it. Found by
+  reading the change that stopped relays from skipping too soon.

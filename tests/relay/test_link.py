@@ -4,7 +4,7 @@ import asyncio
 from contextlib import nullcontext
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
@@ -33,3 +33,10 @@ def test_it_crosses_only_if_the_sibling_goes_on_lacking_what_is_due(
     with nullcontext() if is_due else pytest.raises(Missing):
         asyncio.run(link.fetch(PIECE, 1000, lambda _: None))
     assert cross.await_count == crossings
+
+
+def test_a_sibling_that_was_down_is_probed_before_the_next_version() -> None:
+    cluster = Cluster(cluster="link", etcd=["etcd:1"], stores=STORES, relays=RELAYS)
+    client: Any = SimpleNamespace(cluster=cluster, is_suspect=Mock(return_value=True))
+    asyncio.run(Link(cluster, RELAYS[1], client, lambda _: True).watch_siblings())
+    client.is_suspect.assert_any_call("first:1")

@@ -57,9 +57,10 @@ class Link:
         await asyncio.sleep(TICK_S)
         is_crossing = self._open_crossings > 0
         self._siblings.tick(is_crossing=is_crossing, has_deltas=self._right_of_way.open_deltas > 0)
+        # Asking probes a suspect. If that waited for a version, both would cross its share.
+        living = sum(not self._client.is_suspect(relay) for relay in self._siblings.relays)
         if is_crossing:  # A sibling that is merely slow may still be using its share.
-            relays = self._siblings.relays
-            self._limit.relays = sum(not self._client.is_suspect(relay) for relay in relays)
+            self._limit.relays = living
 
     async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
         siblings = self._siblings
