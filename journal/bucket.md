@@ -83,3 +83,11 @@ every store's disk lost, with the log or without. On six cores of the shared 32-
 | 3 | all but the engines' | 73 | 37,083 | 0 |
 
 The six kinds were written with the code, by the same hand.
+
+## A publish that failed after the bucket was back
+
+`test_without_the_bucket_nothing_is_published_and_workers_serve_on` failed once, at 6da4343, beside two fault campaigns.
+SeaweedFS had been killed and started again, and had taken an upload, but the next `publish` raised `Unavailable` after
+its 9 s. Nothing was committed or lost. The stores logged that they could scrub the bucket again, but not that they could
+repair or collect, which both begin by reading the marks. We lost the error's full text, and five runs made to get it
+didn't fail. **The cause is not known**, and the test is unchanged.
