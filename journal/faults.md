@@ -418,3 +418,15 @@ No recorded history holds these, which rest on other tests or on none:
 - What `status` says in the middle of other faults, its 20 s for a late worker, and the alerts.
 - That `publish` gives up on a dead bucket within its timeout, a slow bucket, and anything about Amazon's S3.
 - That a joiner costs its relay no keyframe while a peer is current: `forwarded` ends at the first fault.
+
+## After the last fixes
+
+Each is `make faults ARGS="--size 10MB"` with 74 faults, unless it says otherwise, and was run once.
+
+| Commit | Seed | |
+|---|---|---|
+| before 67ce259, and at it | 1 | **Tracebacks** from relays as they stopped: [mended](bugs.md#a-caller-at-the-moment-of-a-stop) |
+| 67ce259 | 455541; 631301, with 72 faults of links, relays and the log | no violation |
+| 6da4343 | 1; 155820499 | no violation |
+| 6da4343 | 743203 | **Promise 7**, once: [narrowed, not closed](bugs.md#relays-that-come-back) |
+| 2a15815 | 743203; 377115 | no violation in any cluster, but their summaries were lost, so we can't say that every check had work |
