@@ -1,7 +1,6 @@
 """What a node has spent, by the kernel's count wherever the kernel has one."""
 
 import contextlib
-import os
 import re
 import socket
 import subprocess
@@ -12,6 +11,7 @@ from typing import NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
+from benchmarks.cpu import process_cpu_s
 from benchmarks.machines.records import Counted, append
 from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import Unavailable
@@ -60,10 +60,9 @@ def resolved(address: str) -> str:
 
 def process_totals(pid: int) -> dict[str, float]:
     """Memory is the peak so far, shared memory included."""
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
     peak = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
     return {
-        "cpu_s": (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK"),
+        "cpu_s": process_cpu_s(pid),
         "memory_bytes": int(peak[1]) * 1024 if peak else 0,
     }
 

@@ -57,9 +57,8 @@ class Prefetcher:
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[tuple[Attempt, bool]] = set()
         self._streamed: Attempt | None = None
-        self._caught_up: Entry | None = (
-            None  # the head when it last had all the deltas that it wants
-        )
+        # The head when it last had all the deltas that it wants.
+        self._caught_up: Entry | None = None
 
     async def run(self) -> None:
         await together(
