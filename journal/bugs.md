@@ -345,8 +345,9 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
 
 - **Half a version crossed twice, just after a relay was started again** (`make faults`, seed 743203: 183,513 bytes for 117,449).
   A relay probed a sibling that had been down only when it next wanted a piece of it. So for the first version it still took
-  the sibling for dead, and both crossed that one's share. It now probes while idle. The cause is read from the code and the
-  link's samples. A version that begins just after the return can still do this: within 0.1 s if the relay had been
-  refusing connections, and about 1.6 s if it had been silent.
+  the sibling for dead, and both crossed that one's share. Probing while idle only narrowed the window.
+  [An order of events closed it](once-over-the-link.md#a-relay-that-comes-back).
+- **A manifest could cross twice** where a piece would not: a relay that was fetching it told its sibling that it didn't hold
+  it, rather than letting that one wait. Found by reading, while mending the above.
 - **A pass over the deltas that skipped ahead counted as caught up**, so the next fetched a chain with a hole in it. Found by
   reading the change that stopped relays from skipping too soon.

@@ -428,5 +428,5 @@ Each is `make faults ARGS="--size 10MB"` with 74 faults, unless it says otherwis
 | before 67ce259, and at it | 1 | **Tracebacks** from relays as they stopped: [mended](bugs.md#a-caller-at-the-moment-of-a-stop) |
 | 67ce259 | 455541; 631301, with 72 faults of links, relays and the log | no violation |
 | 6da4343 | 1; 155820499 | no violation |
-| 6da4343 | 743203 | **Promise 7**, once: [narrowed, not closed](bugs.md#relays-that-come-back) |
+| 6da4343 | 743203 | **Promise 7**, once: [since mended](bugs.md#relays-that-come-back) |
 | 2a15815 | 743203; 377115 | no violation in any cluster, but their summaries were lost, so we can't say that every check had work |

@@ -21,3 +21,32 @@ checksum from the trainer; it is checked by decoding it against the manifest's c
 node's fold is as good as any other's, and they needn't agree byte for byte.
 
 The measured ratio of link bytes to version bytes is in [baseline.md](baseline.md).
+
+## A relay that comes back
+
+**Problem.** A relay is first in a piece's order and has just returned. It asks its sibling whether that holds the piece,
+hears no, and crosses. The sibling still takes it for dead, and crosses too. A fault campaign
+[caught this once](bugs.md#relays-that-come-back).
+
+| Option | Verdict |
+|---|---|
+| Probe a suspect every 0.1 s | Our first fix. We thought the window that it left too small to hit, and the table below says otherwise. |
+| The relay greets its siblings as it starts | A new message, and no help to one that was only frozen. |
+| Any question from a suspect clears its name | One that is cut off from the stores asks too, and would be waited for again and again. |
+| **The question names its asker, who is probed before the answer** | Chosen. By the time of the "no", the sibling either trusts it again or has found it unfit. If it began to cross meanwhile, the answer is the piece. |
+
+The probe is made twice if need be, since one that is under way may have been sent to a machine that was off.
+
+We brought a relay back 80 times for each kind of fault, within a second of a commit, in the simulation (four seeds, on the
+pattern of `test_a_relay_that_comes_back_crosses_for_nothing_that_its_sibling_does`). Returns after which something crossed twice:
+
+| It had been | Probing alone | Now |
+|---|---|---|
+| killed | 9 | 0 |
+| frozen | 4 | 0 |
+| cut off from everything | 3 | 1 |
+| cut off from its sibling alone | 43 | 29 |
+
+What is left is two relays that each take the other for dead, so that neither asks. Only a wait before each version
+could tell them that the cut has just healed, and a frozen sibling would then cost that wait every time. We left it, and
+guarantee 7 says so.

@@ -19,6 +19,7 @@ from weightrelay.publisher.leader import Leader
 T = TypeVar("T")
 
 _SHAPE = Shape(regions=1, workers=2, cutoff_s=15, second_cutoff_s=15, keyframe_every=20, step_s=0)
+_RETURNS = 24
 
 
 def play(scenario: Callable[[RealFleet], T]) -> T:
@@ -226,3 +227,27 @@ def _publishes_returned_with_the_stores_down(fleet: RealFleet) -> int:
 
 def test_publish_does_not_return_until_two_stores_have_seen_the_commit() -> None:
     assert play(_publishes_returned_with_the_stores_down) == 0
+
+
+def _crossed_twice_as_relays_return(fleet: RealFleet) -> list[str]:
+    """Each comes back in the moments around a commit, after which the next draft flows at once."""
+    world, ledger, twice = fleet.world, fleet.ledger, []
+    for turn in range(_RETURNS):
+        relay = fleet.relays[turn % 2]
+        fleet.kill(relay)
+        world.run(6)
+        head = ledger.head
+        while ledger.head == head and not world.violation:
+            world.run(0.01)
+        world.run(_SHAPE.cutoff_s / 3 + 0.6 * turn / _RETURNS)
+        before = set(fleet.crossings)
+        fleet.start(relay)
+        world.run(3)
+        twice += [
+            key[1] for key, count in fleet.crossings.items() if count > 1 and key not in before
+        ]
+    return twice
+
+
+def test_a_relay_that_comes_back_crosses_for_nothing_that_its_sibling_does() -> None:
+    assert play(_crossed_twice_as_relays_return) == []

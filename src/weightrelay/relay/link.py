@@ -7,7 +7,8 @@ form a ring, and nobody has to be elected.
 
 A sibling that looks healthy and doesn't deliver is given up on (`siblings.py`). That may be a
 mistake. So a relay that has given up on all before it, and thus waits for none of them, lets them
-wait for it instead, and the piece still crosses once.
+wait for it instead, and the piece still crosses once. For the same reason, a relay that was taken
+for dead is probed again before it is told that a piece isn't here.
 
 Deltas and sent keyframes have lanes of their own, and the keyframes' stops while a delta is about.
 """
@@ -57,7 +58,7 @@ class Link:
         await asyncio.sleep(TICK_S)
         is_crossing = self._open_crossings > 0
         self._siblings.tick(is_crossing=is_crossing, has_deltas=self._right_of_way.open_deltas > 0)
-        # Asking probes a suspect. If that waited for a version, both would cross its share.
+        # Asking probes a suspect, so two that were cut apart find each other between versions.
         living = sum(not self._client.is_suspect(relay) for relay in self._siblings.relays)
         if is_crossing:  # A sibling that is merely slow may still be using its share.
             self._limit.relays = living
@@ -81,6 +82,11 @@ class Link:
                         return
                     finally:
                         self._taken_on.discard(item)
+
+    async def take_back(self, sibling: str) -> None:
+        """It will cross for whatever it is told is not held, so it must be trusted before that."""
+        if sibling in self._siblings.relays:
+            await self._client.reconsider(sibling)
 
     def fetches_alone(self, item: Item) -> bool:
         return item in self._taken_on or self._siblings.has_given_up_on_earlier(item)

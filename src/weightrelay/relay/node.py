@@ -104,6 +104,8 @@ class Relay:
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
         if "wait" in request.query:
             await self._drafts.until_due(item_of(request))
+        if sibling := request.query.get("held"):
+            await self._link.take_back(sibling)
         response = await self._errands.counted(self._depot.get_item)(request)
         self._usher.note_sending()
         return response

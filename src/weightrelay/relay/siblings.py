@@ -137,9 +137,10 @@ class Siblings:
     ) -> bool:
         """A sibling that asked a store too early will cross later, so this relay must not. If the
         item is due by now the sibling is asked once more, and if not, Missing is passed on."""
+        query = {"held": self._node.address} if held else {}
         for _ in range(1 if held else 2):
             try:
-                request = get_item(self._client, sibling, item, take, held=held)
+                request = get_item(self._client, sibling, item, take, **query)
                 await self._account(sibling, item).await_delivery(request, size_bytes)
                 return True
             except Missing:

@@ -249,6 +249,9 @@ class Client:
     def is_suspect(self, address: str) -> bool:
         return self._liveness.is_suspect(address)
 
+    async def reconsider(self, address: str) -> None:
+        await self._liveness.reconsider(address)
+
     def is_quiet(self, address: str) -> bool:
         return self._liveness.is_quiet(address)
 

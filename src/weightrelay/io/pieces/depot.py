@@ -245,11 +245,10 @@ class Depot:
     # Routes.
 
     async def get_item(self, request: web.Request) -> web.StreamResponse:
-        item, only_if_held = item_of(request), "held" in request.query
-        if isinstance(item, Attempt):
-            if not only_if_held:
+        item = item_of(request)
+        if "held" not in request.query or self._upstream.fetches_alone(item):
+            if isinstance(item, Attempt):
                 return await send_bytes(request, (await self.manifest(item)).encoded)
-        elif not only_if_held or self._upstream.fetches_alone(item):
             await self.obtain(item)
         return await self._send(request, item)
 

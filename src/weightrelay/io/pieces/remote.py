@@ -3,6 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
+from urllib.parse import urlencode
 
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Attempt, Item, Piece, PieceName
 from weightrelay.errors import Corrupt
@@ -61,10 +62,10 @@ class Remote:
 
 
 async def get_item(
-    client: Client, address: str, item: Item, check: Callable[[bytearray], T], *, held: bool = False
+    client: Client, address: str, item: Item, check: Callable[[bytearray], T], **query: str
 ) -> T:
     """With `held`, the node answers with what it has or is getting anyway, and asks no peer."""
-    path = path_of(item) + ("?held" if held else "")
+    path = path_of(item) + (f"?{urlencode(query)}" if query else "")
     data = await client.transfer(address, "GET", path, limit_bytes=limit_of(item))
     try:
         return await in_thread(None, check, data)

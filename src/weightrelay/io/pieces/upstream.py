@@ -27,7 +27,7 @@ class Peers:
     async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
         client = self._sources.client
         async with self._memory.claim(size_bytes):
-            await self._sources.in_turn(lambda peer: get_item(client, peer, item, take, held=True))
+            await self._sources.in_turn(lambda peer: get_item(client, peer, item, take, held=""))
 
     def fetches_alone(self, item: Item) -> bool:
         return False
