@@ -351,3 +351,11 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
   it, rather than letting that one wait. Found by reading, while mending the above.
 - **A pass over the deltas that skipped ahead counted as caught up**, so the next fetched a chain with a hole in it. Found by
   reading the change that stopped relays from skipping too soon.
+
+## A store that was listed twice
+
+- **One store could count as two copies**, if two entries of `cluster.toml` led to it, say by name and by IP address. Then
+  `publish` could return with the version on one machine, a fold could release the old chain, and a store could be its
+  own second opinion. Found by reading. Stores share a certificate, so each now gives its name in its answers, and
+  those are counted. `restore` and `status` take an entry that another store answers for as out
+  (`tests/cluster/test_aliases.py`). A store of the release before gives no name, and is counted by its entry as it was.

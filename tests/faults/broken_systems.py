@@ -73,8 +73,8 @@ BROKEN = {
             before(
                 "io/pieces/stores.py",
                 "        async def write(address: str)",
-                "return await self._client.transfer([*self._machines][0], 'PUT', path_of(item),"
-                " data) and None",
+                "return await self._client.transfer(self._client.cluster.stores[0].address, 'PUT',"
+                " path_of(item), data) and None",
             ),
             before(
                 "io/pieces/upstream.py",

@@ -48,6 +48,9 @@ class Questions:
         status = await self.cache.get(node.address, lambda: self._get_status(node.address, kind))
         if isinstance(status, WeightRelayError):
             status = kind(name=node.name, state="unreachable", reason=str(status))
+        elif status.name != node.name:  # Or one that is listed twice would count twice.
+            reason = f"its address is that of {status.name}"
+            status = kind(name=node.name, state="unreachable", reason=reason)
         return replace(status, name=node.name, url=self._client.url(node.address))
 
     async def condition(

@@ -49,6 +49,7 @@ class SignedHead(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     root: Nonce
     signature: bytes
     ages_s: Ages = {}  # of the last few versions: unsigned, and only for reports
+    store: str = ""  # its name, for an asker that counts stores
 
 
 class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):

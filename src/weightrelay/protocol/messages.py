@@ -23,6 +23,7 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     """The answer to Secure."""
 
     missing_pieces: int
+    store: str = ""  # the name of the one that answers
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):
@@ -32,6 +33,7 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     attempts: list[Attempt]
     whole: list[Attempt]  # those of which it holds the manifest and all the trainer's pieces
     keyframes: list[Keyframe]
+    store: str = ""
 
 
 def encode(message: object) -> bytes:

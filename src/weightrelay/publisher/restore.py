@@ -66,7 +66,10 @@ async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
     for store in cluster.stores:
         try:
             reply = await client.request(store.address, "GET", "/inventory", timeout_s=20)
-            inventories.append(messages.decode(reply, Inventory))
+            inventory = messages.decode(reply, Inventory)
+            inventories.append(inventory)
+            if inventory.store not in ("", store.name):
+                raise Unavailable(f"{store.name}'s address is that of {inventory.store}")
         except WeightRelayError as error:
             silent[store.failure_domain] = str(error)
     if len(silent) > 1:

@@ -27,8 +27,9 @@ _MEMBER_TIMEOUT_S = 1.2
 
 class Heads:
     def __init__(
-        self, log: Log, reader: Reader, witness: Witness, sign: Sign, cutoff_s: float
+        self, name: str, log: Log, reader: Reader, witness: Witness, sign: Sign, cutoff_s: float
     ) -> None:
+        self._name = name
         self._log = log
         self._reader = reader
         self._witness = witness
@@ -42,16 +43,16 @@ class Heads:
         # This asker hears two stores itself. It gets one store's own read, once that is on disk,
         # under a root that no worker would accept.
         if "remember" in request.query:
-            state, root = await self._reader.read(), unvouched(root)
+            state, root, name = await self._reader.read(), unvouched(root), self._name
         else:
-            state = await self._reader.vouch()
+            state, name = await self._reader.vouch(), ""
         head = sign_head(state, root, self._sign)
         ages_s = self._reader.ages_s(1 + MAX_BEHIND)
         if request.query.get("known") == state_tag(head.state):
             # Recent ages are sent again, in case the first reply was held up on the link.
             ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._cutoff_s}
             head = replace(head, state=b"")
-        head = replace(head, ages_s=ages_s)
+        head = replace(head, ages_s=ages_s, store=name)
         return web.Response(body=messages.encode(head))
 
     async def get_news(self, request: web.Request) -> web.Response:

@@ -64,14 +64,16 @@ async def run_store(cluster: Cluster, name: str) -> None:
 class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
-        self._client, self._keys = client, client.keys
+        self._name, self._client, self._keys = node.name, client, client.keys
         log = Log(cluster, client, first=cluster.stores.index(node))
         self._witness = Witness(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
         self._reader = reader = Reader(
             cluster.settings, log, self._witness, Stores(cluster, client), self._tethers
         )
-        self._heads = Heads(log, reader, self._witness, client.keys.sign, self._settings.cutoff_s)
+        self._heads = Heads(
+            node.name, log, reader, self._witness, client.keys.sign, self._settings.cutoff_s
+        )
         peers = Peers(Sources(client, lambda now: addresses_of(now.stores, but=node)))
         bucket = AsyncBucket(cluster) if cluster.bucket else None
         self._depot = depot = Depot(
@@ -186,7 +188,7 @@ class Store:
 
     async def _put_publication(self, request: web.Request) -> web.Response:
         self._chronicle.put(messages.decode(await request.read(), Publication))
-        return web.Response()
+        return web.Response(text=self._name)
 
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
         if "held" not in request.query:
@@ -194,7 +196,7 @@ class Store:
         return await self._depot.get_item(request)
 
     async def _inventory(self, _: web.Request) -> web.Response:
-        inventory = messages.Inventory(self._witness.seen, [], [], [])
+        inventory = messages.Inventory(self._witness.seen, [], [], [], self._name)
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)
@@ -206,7 +208,7 @@ class Store:
         name = PieceName.parse(request.match_info["attempt"], request.match_info["leaf"])
         async with self._writing.claim(request.content_length or MAX_PIECE_BYTES):
             await self._keep_piece(name, await read_body(request, MAX_PIECE_BYTES, _STALLED_S))
-        return web.Response()
+        return web.Response(text=self._name)
 
     async def _keep_piece(self, name: PieceName, data: bytes) -> None:
         await in_thread(None, open_signed_piece, self._keys, name, data)
@@ -223,7 +225,7 @@ class Store:
         await in_thread(None, open_manifest, self._keys, attempt, data)
         await in_thread(None, self._depot.archive.put, attempt, data)
         self._note(attempt, 0)
-        return web.Response()
+        return web.Response(text=self._name)
 
     def _note(self, item: Item, size_bytes: int) -> None:
         self._drafts.note(item, size_bytes)
@@ -232,4 +234,5 @@ class Store:
 
     async def _secure(self, request: web.Request) -> web.Response:
         wish = messages.decode(await request.read(), messages.Secure)
-        return web.Response(body=messages.encode(await self._keeper.secure(wish)))
+        progress = replace(await self._keeper.secure(wish), store=self._name)
+        return web.Response(body=messages.encode(progress))

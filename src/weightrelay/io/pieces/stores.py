@@ -1,4 +1,8 @@
-"""The stores as one: ask them all, and go on when two different machines have agreed."""
+"""The stores as one: ask them all, and go on when two different machines have agreed.
+
+Two addresses may lead to one store, so an answer counts for the store that it names. One of the
+release before names none, and is taken to be the store that was asked.
+"""
 
 import asyncio
 import math
@@ -11,7 +15,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Item
-from weightrelay.config import Cluster, addresses_of
+from weightrelay.config import Cluster, addresses_of, find_node
 from weightrelay.errors import (
     BadLog,
     Declined,
@@ -52,13 +56,9 @@ class Stores:
         self._recording: asyncio.Future[None] | None = None
         self.supply = Remote(self._sources)
 
-    @property
-    def _machines(self) -> dict[str, str]:
-        return {store.address: store.failure_domain for store in self._client.cluster.stores}
-
     def announce(self, draft: Draft) -> None:
         """Only a hint, so nobody waits for it."""
-        for address in self._machines:
+        for address in addresses_of(self._client.cluster.stores):
             told = self._client.request(
                 address, "PUT", "/draft", messages.encode(draft), timeout_s=_READ_TIMEOUT_S
             )
@@ -68,15 +68,17 @@ class Stores:
         """For the history. Only `close` waits for it."""
         body = messages.encode(replace(publication, members_tag=self._client.cluster.members_tag))
 
-        async def tell(address: str) -> None:
-            await self._client.request(address, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
+        async def tell(at: str) -> str:
+            told = self._client.request(at, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
+            return (await told).decode(errors="replace")
 
         self._recording = asyncio.ensure_future(self._on_two(tell))
         self._let_straggle(self._recording, 0)
 
     async def put(self, item: Item, data: bytes) -> None:
-        async def write(address: str) -> None:
-            await self._client.transfer(address, "PUT", path_of(item), data)
+        async def write(address: str) -> str:
+            name = await self._client.transfer(address, "PUT", path_of(item), data)
+            return name.decode(errors="replace")
 
         await self._on_two(lambda at: retry(lambda: write(at), self._timeout_s), len(data))
 
@@ -102,10 +104,11 @@ class Stores:
     async def _read_on_two(self, timeout_s: float) -> list[LogState]:
         states: list[LogState] = []
 
-        async def read(address: str) -> None:
+        async def read(address: str) -> str:
             nonce = secrets.token_bytes(NONCE_BYTES)
-            _, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
+            head, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
             states.append(state)
+            return head.store
 
         await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
         return list(states)
@@ -124,35 +127,36 @@ class Stores:
             await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
         await cancel(task for task, _ in self._stragglers)
 
-    async def _secure_on(self, address: str, wish: Secure) -> None:
+    async def _secure_on(self, address: str, wish: Secure) -> str:
         """Waits as long as the store is making progress, however much it has to fetch."""
 
-        async def ask() -> int:
+        async def ask() -> Progress:
             reply = await self._client.transfer(address, "POST", "/secure", messages.encode(wish))
-            return messages.decode(reply, Progress).missing_pieces
+            return messages.decode(reply, Progress)
 
         fewest, deadline_s = math.inf, math.inf
-        while missing := await retry(ask, self._timeout_s):
+        while missing := (progress := await retry(ask, self._timeout_s)).missing_pieces:
             if missing < fewest:
                 fewest, deadline_s = missing, now_s() + self._timeout_s
             elif now_s() > deadline_s:
                 raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
+        return progress.store
 
-    async def _on_two(self, work: Callable[[str], Awaitable[None]], size_bytes: int = 0) -> None:
-        machines = self._machines  # The two are of one list, even if it changes meanwhile.
-        pending = {asyncio.ensure_future(work(address)): address for address in machines}
+    async def _on_two(self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0) -> None:
+        """`work` takes an address, and gives the name of the store that did it."""
+        stores = self._client.cluster.stores  # The two are of one list, even if it changes.
+        pending = {asyncio.ensure_future(work(store.address)): store for store in stores}
         agreed: set[str] = set()
         errors: list[WeightRelayError] = []
         try:
             while len(agreed) < COPIES:
-                if len(agreed | {machines[at] for at in pending.values()}) < COPIES:
+                if len(agreed | {store.failure_domain for store in pending.values()}) < COPIES:
                     raise _too_few(errors)
                 done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
-                    address = pending.pop(task)
+                    asked = pending.pop(task)
                     try:
-                        task.result()
-                        agreed.add(machines[address])
+                        agreed.add(find_node(stores, task.result() or asked.name).failure_domain)
                     except BadLog:
                         raise
                     except WeightRelayError as error:

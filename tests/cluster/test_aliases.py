@@ -1,0 +1,62 @@
+"""A store that two entries of `cluster.toml` lead to is one copy, wherever two are counted."""
+
+import asyncio
+import socket
+
+import pytest
+from msgspec.structs import replace
+
+from tests.cluster.kit import Train
+from tests.conftest import Launch
+from weightrelay.config import Settings, split_address
+from weightrelay.errors import Unavailable
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.chain import named_manifest
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.monitor.survey import survey
+from weightrelay.protocol.messages import Secure
+from weightrelay.publisher.restore import restore
+
+
+def test_a_store_that_is_listed_twice_counts_once(
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    local = launch()
+    train(local, size_bytes=1_000_000).publish()
+    first, second, third = local.cluster.stores
+    ip, port = split_address(first.address)
+    look_up, hosts = socket.getaddrinfo, {"alias.lab": ip}
+    monkeypatch.setattr(
+        socket, "getaddrinfo", lambda at, *a, **k: look_up(hosts.get(at, at), *a, **k)
+    )
+    cluster = replace(
+        local.cluster,
+        stores=[first, second, replace(third, address=f"alias.lab:{port}")],
+        settings=Settings(cutoff_s=3.0, publish_timeout_s=2.0),
+        source=None,
+    )
+
+    async def count_two() -> None:
+        async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+            stores = Stores(cluster, client)
+            head = (await stores.witness_log(60)).head  # The first and the second are enough.
+            assert head
+            manifest = await named_manifest(stores.supply, head)
+            local.kill(second.name)
+            outcomes = await asyncio.gather(
+                stores.put(head.attempt, manifest.encoded),
+                stores.secure(Secure(head.attempt)),
+                stores.witness_log(2.0),
+                stores.agree_on_log(2.0),
+                return_exceptions=True,
+            )
+            assert ["too few stores" in str(each) for each in outcomes] == [True] * 4
+            await stores.close()
+
+    asyncio.run(count_two())
+    found = asyncio.run(survey(cluster))
+    assert found.copies <= 1 and "safe" in {risk.promise for risk in found.risks}
+    assert first.name in str(found.stores[2].reason)
+    with pytest.raises(Unavailable, match="start all but one"):
+        asyncio.run(restore(cluster))
