@@ -359,3 +359,9 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
   own second opinion. Found by reading. Stores share a certificate, so each now gives its name in its answers, and
   those are counted. `restore` and `status` take an entry that another store answers for as out
   (`tests/cluster/test_aliases.py`). A store of the release before gives no name, and is counted by its entry as it was.
+
+## A hung mount
+
+- **A node froze if the mount with its `cluster.toml` or its keys hung**, since it looked at both every second on its
+  event loop. Found by reading, and shown with a pipe in the file's place (`tests/cluster/test_hung_mount.py`). Each look
+  now has a thread that no exit waits for, and the next begins only when it has ended.

@@ -128,6 +128,12 @@ def metric(local: LocalCluster, name: str, series: str) -> float:
     return sum(float(line.split()[-1]) for line in lines if line.startswith(series))
 
 
+def exit_code(local: LocalCluster, name: str) -> int:
+    ended = os.waitid(os.P_PID, local.pid(name), os.WEXITED | os.WNOWAIT)
+    assert ended is not None and ended.si_code == os.CLD_EXITED
+    return ended.si_status
+
+
 def versions_on_disk(local: LocalCluster, name: str) -> list[int]:
     folders = (local.data_dir(name) / "attempts").glob("*")
     return sorted(int(folder.name.split("-")[0]) for folder in folders)

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 import weightrelay
-from tests.cluster.kit import Reply, Train, http, metric, rollout
+from tests.cluster.kit import Reply, Train, exit_code, http, metric, rollout
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
@@ -23,12 +23,6 @@ WORKER = "us-worker-1"
 def tell_to_stop(local: LocalCluster, name: str) -> None:
     os.kill(local.pid(name), signal.SIGTERM)
     wait_until(lambda: "draining" in (local.status(name)["reason"] or ""), f"{name} to drain")
-
-
-def exit_code(local: LocalCluster, name: str) -> int:
-    ended = os.waitid(os.P_PID, local.pid(name), os.WEXITED | os.WNOWAIT)
-    assert ended is not None and ended.si_code == os.CLD_EXITED
-    return ended.si_status
 
 
 def generate(local: LocalCluster, token_count: int) -> Reply:

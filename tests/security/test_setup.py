@@ -76,8 +76,10 @@ def test_keys_that_could_not_be_read_at_first_are_read_later(
     authority.retire()
     with monkeypatch.context() as patch:
         patch.setattr(Path, "read_text", Mock(side_effect=OSError("Too many open files")))
-        wait_until(lambda: keys.knows_api_key(old) and "keeping the keys" in caplog.text)
-    wait_until(lambda: not keys.knows_api_key(old), timeout_s=10)
+        keys.renew()
+        assert keys.knows_api_key(old) and "keeping the keys" in caplog.text
+    keys.renew()
+    assert not keys.knows_api_key(old)
 
 
 @pytest.mark.parametrize("host", ["bücher.lab", "user@c.lab", "::1"])

@@ -151,6 +151,7 @@ class LocalCluster:
         if name == BUCKET:
             return Probe(self.address(name))
         peer = Role.ETCD if name in self._members else Role.WORKER  # Only etcd's differs.
+        self._keys.renew()
         return Probe(self.address(name), self._keys.client_context(peer))
 
     def rollout_credentials(self) -> tuple[ssl.SSLContext | None, dict[str, str]]:

@@ -1,10 +1,10 @@
 """One role's credentials, and whom it trusts. See docs/security.md for the files.
 
-They are read again whenever they change on disk, so keys are rotated without a restart.
+While a `Client` is open it follows their changes on disk, so keys are rotated without a restart.
 """
 
+import asyncio
 import hashlib
-import math
 import ssl
 from collections.abc import Iterable, Mapping
 from enum import StrEnum
@@ -17,8 +17,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from weightrelay.codec.envelope import unsigned
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.retries import Trouble
+from weightrelay.io.process.threads import in_daemon_thread
 
 _RECHECK_S = 1.0
 
@@ -76,9 +76,8 @@ class Keyring:
         self._folder = cluster.keys_dir
         self._loaded: _Loaded | None = None
         self._stamp: object = None
-        self._checked_at_s = -math.inf
         self._trouble = Trouble("renew the keys")
-        self._current()
+        self.renew()
 
     @classmethod
     def any_of(cls, cluster: Cluster, *roles: Role) -> "Keyring":
@@ -91,29 +90,46 @@ class Keyring:
     def is_secure(self) -> bool:
         return self._folder is not None
 
+    async def follow(self) -> None:
+        while True:
+            await asyncio.sleep(_RECHECK_S)
+            await in_daemon_thread(self.renew)
+
+    def renew(self) -> None:
+        if self._folder is None:
+            return
+        try:
+            self._reload(self._folder)
+            self._trouble.end()
+        except (OSError, ValueError) as error:
+            problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
+            if self._loaded is None:
+                raise BadConfig(f"{problem}: copy them from where `init` ran") from None
+            self._trouble.note(BadConfig(f"{problem}: keeping the keys that were loaded before"))
+
     def client_context(self, peer: Role) -> ssl.SSLContext | None:
-        if (loaded := self._current()) is None:
+        if (loaded := self._loaded) is None:
             return None
         return loaded.etcd if peer is Role.ETCD and loaded.etcd else loaded.client
 
     def server_context(self) -> ssl.SSLContext | None:
-        loaded = self._current()
+        loaded = self._loaded
         return loaded.server if loaded else None
 
     def role_of(self, certificate: Mapping[str, Any] | None) -> str | None:
         """Of a caller whose handshake succeeded. Its connection may outlast its authority."""
-        loaded = self._current()
+        loaded = self._loaded
         if not (loaded and certificate and certificate["issuer"] in loaded.authorities):
             return None
         subject = dict(pair for part in certificate["subject"] for pair in part)
         return str(subject.get("organizationalUnitName"))
 
     def knows_api_key(self, key: str) -> bool:
-        loaded = self._current()
+        loaded = self._loaded
         return loaded is not None and hash_api_key(key) in loaded.api_key_hashes
 
     def sign(self, message: bytes) -> bytes:
-        if (loaded := self._current()) is None:
+        if (loaded := self._loaded) is None:
             return unsigned(message)
         assert loaded.signing_key is not None
         return loaded.signing_key.sign(message)
@@ -125,24 +141,9 @@ class Keyring:
         self._verify(Role.STORE, message, signature)
 
     def _verify(self, signer: Role, message: bytes, signature: bytes) -> None:
-        loaded = self._current()
+        loaded = self._loaded
         if loaded and not is_signed_by(loaded.public_keys[signer], message, signature):
             raise Corrupt(f"it is not signed by a {signer} key that this node trusts")
-
-    def _current(self) -> _Loaded | None:
-        if self._folder is not None and now_s() - self._checked_at_s > _RECHECK_S:
-            self._checked_at_s = now_s()
-            try:
-                self._reload(self._folder)
-                self._trouble.end()
-            except (OSError, ValueError) as error:
-                problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
-                if self._loaded is None:
-                    raise BadConfig(f"{problem}: copy them from where `init` ran") from None
-                self._trouble.note(
-                    BadConfig(f"{problem}: keeping the keys that were loaded before")
-                )
-        return self._loaded
 
     def _reload(self, folder: Path) -> None:
         files = sorted([*(folder / "trust").glob("*"), *(folder / self.role).glob("*")])

@@ -36,7 +36,7 @@ _LEAST_WINDOW_BYTES = 1 << 20
 
 
 class Client:
-    """A process's connections. While it is open, `cluster` follows the file's list of members."""
+    """A process's connections. While it is open, its members and its keys follow their files."""
 
     def __init__(self, cluster: Cluster, keys: Keyring, node: Node | None = None) -> None:
         """`node` is the one that this process runs, if any."""
@@ -54,11 +54,13 @@ class Client:
 
     async def __aenter__(self) -> Self:
         take_over_connections(self.keys.role)
-        self._following = asyncio.create_task(self._follow_members())
+        self._following = [asyncio.create_task(self._follow_members())]
+        if self.keys.is_secure:
+            self._following.append(asyncio.create_task(self.keys.follow()))
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        await cancel([self._following, *self._liveness.watches, *self._lingering])
+        await cancel([*self._following, *self._liveness.watches, *self._lingering])
         for pipeline in self._pipelines:
             pipeline.close()
         for session in self._sessions:

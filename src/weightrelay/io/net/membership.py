@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from weightrelay.config import Cluster, ConfigFile, Node, RegionNode, parse_cluster, read_config
 from weightrelay.errors import BadConfig
 from weightrelay.io.process.logging import logger
+from weightrelay.io.process.threads import in_daemon_thread
 
 _LOOK_EVERY_S = 1.0
 
@@ -64,7 +65,7 @@ async def _edits(source: ConfigFile) -> AsyncIterator[str]:
     while True:
         await asyncio.sleep(_LOOK_EVERY_S)
         try:
-            text = read_config(path)
+            text = await in_daemon_thread(read_config, path)
         except BadConfig:  # It is being replaced, or descriptors have run out.
             continue
         before, seen = seen, ConfigFile.of(path, text)

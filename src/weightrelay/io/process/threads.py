@@ -5,7 +5,7 @@ import contextlib
 import os
 import threading
 from collections.abc import Callable
-from concurrent.futures import Executor, ThreadPoolExecutor
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import TypeVar
 
 from weightrelay.io.process.tasks import outlast
@@ -35,3 +35,19 @@ async def in_thread(pool: Executor | None, work: Callable[..., T], *args: object
     except asyncio.CancelledError:
         await outlast([future])
         raise
+
+
+async def in_daemon_thread(work: Callable[..., T], *args: object) -> T:
+    """For a read that may never return, as on a hung mount. Neither a cancelled caller nor the
+    process's exit waits for it, as they would for a pool's thread."""
+    outcome = Future[T]()
+    outcome.set_running_or_notify_cancel()
+
+    def run() -> None:
+        try:
+            outcome.set_result(work(*args))
+        except Exception as error:
+            outcome.set_exception(error)
+
+    threading.Thread(target=run, daemon=True).start()
+    return await asyncio.wrap_future(outcome)
