@@ -365,3 +365,8 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
 - **A node froze if the mount with its `cluster.toml` or its keys hung**, since it looked at both every second on its
   event loop. Found by reading, and shown with a pipe in the file's place (`tests/cluster/test_hung_mount.py`). Each look
   now has a thread that no exit waits for, and the next begins only when it has ended.
+
+## A region that can't be asked
+
+- **`status` and the page showed 0 workers for a region whose relays were unreachable**, since only the relays know of
+  workers that `cluster.toml` doesn't list. Both now say that its counts are unknown (`tests/cluster/test_status.py`).

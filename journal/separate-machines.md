@@ -242,6 +242,6 @@ At a version every 90 s the same outage is one version, and an outage of seven w
   machines whose tunnels had been silent.
 - The paused workers' 16 old deltas came down from the relays, since peers keep only the last few: 18.5 copies' worth in
   one step. It cost the others under a second.
-- With a region's relays out of reach, `status` shows 0 workers there, since it knows of them only through those relays.
+- With a region's relays out of reach, `status` showed 0 workers there, since it knows of them only through those relays. It now says `unknown`.
   It does say that the region is being cut off.
 - `weightrelay log` agreed with the clients to within 0.15 s, while all its relays were there.

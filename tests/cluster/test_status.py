@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 import pytest
+from msgspec.structs import replace
 
 import weightrelay
 from tests.cluster.kit import Train, assert_one_clear_line, cli
@@ -94,3 +95,17 @@ def test_status_tells_a_goodbye_from_a_crash_and_goes_on_without_etcd(
     assert [member.state for member in found.etcd] == ["unreachable", "unreachable", "unready"]
     result = cli("status", "--config", local.config_path)
     assert result.returncode == 1 and "version 1" in result.stdout
+
+
+def test_a_region_whose_relays_are_silent_is_not_said_to_have_no_workers(launch: Launch) -> None:
+    local = launch()
+    (config := local.dir / "unlisted.toml").write_text(replace(local.cluster, workers=[]).to_toml())
+
+    def counts() -> list[str]:
+        rows = map(str.split, cli("status", "--config", config).stdout.splitlines())
+        return next(row[1:4] for row in rows if row[:1] == ["us"])
+
+    wait_until(lambda: counts()[0] == "1", "a relay to speak for the worker")
+    for relay in local.cluster.relays:
+        local.kill(relay.name)
+    assert counts() == ["unknown"] * 3

@@ -160,3 +160,15 @@ def test_900_workers_fit_a_screen_and_what_they_say_is_only_text(
             "This is 42 s old: the monitor's surveys are late"
         )
         page.unroute_all(behavior="ignoreErrors")
+
+
+def test_a_region_that_no_relay_speaks_for_is_not_shown_as_empty(
+    browser: Browser, local: LocalCluster
+) -> None:
+    survey = fleet.Survey(regions=[fleet.RegionReport(name="eu", is_known=False)])
+    view = msgspec.json.encode({"cluster": "lab", "age_s": 0, "survey": survey, "history": []})
+    with new_page(browser, api_key(local)) as page:
+        page.route("**/fleet", lambda route: route.fulfill(body=view))
+        page.goto(local.url("monitor"))
+        expect(page.locator("#regions .reach")).to_have_text("unknown")
+        expect(page.locator("#reach")).to_contain_text("not counting eu")

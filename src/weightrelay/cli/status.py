@@ -111,12 +111,14 @@ def _head(found: Survey) -> str:
 def _regions(found: Survey) -> Table:
     rows = table("region", ">workers", ">serving", ">at head", "lag", ">link", ">head's cost")
     for region in found.regions:
+        if not region.is_known:
+            rows.add_row(region.name, *["unknown"] * 3, *[UNKNOWN] * 3)
+            continue
         counts = map(str, (region.workers, region.serving, region.at_head))
         link = f"{region.link_bytes_per_s * 8e-6:,.2f} Mbit/s", size(region.head_link_bytes)
-        is_dark = all(r.state == "unreachable" for r in found.relays if r.region == region.name)
         is_followed = any(w.is_following for w in found.workers if w.region == region.name)
         lag = _lag(region) if is_followed and found.head else UNKNOWN
-        rows.add_row(region.name, *counts, lag, *((UNKNOWN, UNKNOWN) if is_dark else link))
+        rows.add_row(region.name, *counts, lag, *link)
     return rows
 
 

@@ -77,6 +77,7 @@ class WorkerReport(NodeReport, kw_only=True):
 
 class RegionReport(msgspec.Struct, kw_only=True):
     name: str
+    is_known: bool = True  # False if no relay gives its roll: then the rest may miss any worker.
     workers: int = 0  # but for those that have stopped
     serving: int = 0
     at_head: int = 0

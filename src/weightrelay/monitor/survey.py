@@ -139,6 +139,7 @@ class Surveyor:
             rows = calls[relay].rows if relay in calls else []
             status.region, status.workers = region.name, sum(map(is_heard, rows))
         survey.relays += statuses
+        region.is_known = bool(calls)
         region.link_bytes_per_s = sum(call.link_bytes_per_s for call in calls.values())
         region.head_link_bytes = sum(call.head_link_bytes for call in calls.values())
         has_relay = any(status.state != "unreachable" for status in statuses)

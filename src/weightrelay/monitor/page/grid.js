@@ -73,8 +73,9 @@ export function showRegions({ regions, relays, workers }) {
     const isHere = (node) => node.region === region.name;
     write($("h2", card), region.name);
     write($(".lag", card), lagOf(region));
-    write($(".reach", card), `${count(region.at_head)} of ${count(region.workers)}`);
-    write($(".link", card), `link ${bytes(region.link_bytes_per_s)}/s`);
+    const reach = `${count(region.at_head)} of ${count(region.workers)}`;
+    write($(".reach", card), region.is_known ? reach : "unknown");
+    write($(".link", card), region.is_known ? `link ${bytes(region.link_bytes_per_s)}/s` : "");
     fill($(".grid", card), workers.filter(isHere), () => element("i", ""), showWorker);
     showNodes($(".nodes", card), relays.filter(isHere));
   });

@@ -12,13 +12,16 @@ let failure = null;
 
 function showHead({ head, head_age_s, log_error, regions }, history) {
   const story = history.find((story) => story.version === head?.version);
-  const total = (field) => regions.reduce((sum, region) => sum + region[field], 0);
+  const known = regions.filter((region) => region.is_known);
+  const total = (field) => known.reduce((sum, region) => sum + region[field], 0);
   const [atHead, workers] = [total("at_head"), total("workers")];
+  const others = regions.filter((region) => !region.is_known).map((region) => region.name);
+  const doubt = others.length ? `, not counting ${others.join(", ")}` : "";
   const committed = head_age_s != null && `committed ${duration(head_age_s)} ago`;
   write($("#head h2"), log_error ? "Head, as last seen" : "Head");
   write($("#version"), head?.version ? `Version ${head.version}` : head ? "None yet" : "Unknown");
   write($("#about"), join(head?.hash?.slice(0, 12), story && summary(story)));
-  write($("#reach"), join(`On ${count(atHead)} of ${plural(workers, "worker")}`, committed));
+  write($("#reach"), join(`On ${count(atHead)} of ${plural(workers, "worker")}${doubt}`, committed));
   $("#spread").value = workers && atHead / workers;
 }
 
