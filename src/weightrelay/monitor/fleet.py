@@ -9,12 +9,12 @@ from typing import Literal
 
 import msgspec
 
+from weightrelay.io.pieces.stores import COPIES
 from weightrelay.protocol.reports import printable
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
 JOINING_S = 90.0  # for one that has just started, or come back
 _SETTLING_S = 5.0  # Two machines vouch for a version before its commit, and say so a little after.
-COPIES = 2
 
 # `stopped` has said goodbye. `unknown` has not joined yet, or has no relay to speak for it.
 WORKER_STATES = ("serving", "starting", "stale", "draining", "stopped", "unreachable", "unknown")
