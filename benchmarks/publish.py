@@ -19,6 +19,7 @@ from typing import Any
 import numpy as np
 
 import weightrelay
+from benchmarks.process import memory_status
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
@@ -76,7 +77,7 @@ def main() -> None:
 def _start(config: Path, rank: int, count: int, cores: list[int], synth: Synth, shared: Any) -> Any:
     def serve(pipe: Connection) -> None:
         os.sched_setaffinity(0, cores[rank::count])
-        before_bytes, tensors = _memory_bytes("VmRSS"), {}
+        before_bytes, tensors = memory_status(os.getpid())["VmRSS"], {}
         for name, like in synth.tensors.items():
             data = shared[synth.layout.starts_bytes[name] :][: like.nbytes]
             start, stop = (len(like) * edge // count for edge in (rank, rank + 1))
@@ -89,17 +90,13 @@ def _start(config: Path, rank: int, count: int, cores: list[int], synth: Synth, 
                 future = publisher.submit(tensors)
                 blocked_s = time.monotonic() - began_s
                 pipe.send((future.result().hash, blocked_s, time.monotonic() - began_s))
-        pipe.send(_memory_bytes("VmHWM") - _memory_bytes("RssShmem") - before_bytes)
+        memory = memory_status(os.getpid())
+        pipe.send(memory["VmHWM"] - memory["RssShmem"] - before_bytes)
 
     ours, theirs = multiprocessing.Pipe()
     multiprocessing.get_context("fork").Process(target=serve, args=[theirs], daemon=True).start()
     theirs.close()
     return ours
-
-
-def _memory_bytes(kind: str) -> int:
-    fields = dict(line.split(":", 1) for line in Path("/proc/self/status").read_text().splitlines())
-    return 1024 * int(fields[kind].split()[0])
 
 
 def _publish(ranks: list[Connection]) -> list[tuple[str, float, float]]:

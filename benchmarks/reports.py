@@ -19,7 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 
-from benchmarks.cpu import loop_cpu_s
+from benchmarks.process import loop_cpu_s
 from weightrelay import Publisher
 from weightrelay.config import RegionNode
 from weightrelay.io.keys.keyring import Keyring, Role

@@ -10,7 +10,7 @@ from contextlib import closing
 import typer
 
 import weightrelay
-from benchmarks.cpu import process_cpu_s
+from benchmarks.process import process_cpu_s
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe

@@ -14,8 +14,8 @@ from pathlib import Path
 from unittest.mock import patch
 
 import weightrelay
-from benchmarks.cpu import loop_cpu_s
 from benchmarks.fanout.jobs import Cost, Costs
+from benchmarks.process import loop_cpu_s
 from weightrelay.codec import piece
 from weightrelay.config import Settings
 from weightrelay.io.keys.keyring import Keyring, Role

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
-from benchmarks.cpu import process_cpu_s
+from benchmarks.process import memory_status, process_cpu_s
 from weightrelay.local.network import Role
 
 
@@ -37,7 +37,7 @@ class Meter:
     _cpu_s_by_pid: dict[int, float] = field(default_factory=dict)
 
     def sample(self) -> None:
-        status = _memory_status(self.pid)
+        status = memory_status(self.pid)
         if "VmHWM" not in status:  # It has died, which the run reports.
             return
         # Files in shared memory count whole, whether or not the process has them mapped.
@@ -49,7 +49,7 @@ class Meter:
     def footprint(self) -> Footprint:
         process = Path(f"/proc/{self.pid}")
         return Footprint(
-            _memory_status(self.pid)["RssAnon"] + _folder_bytes(self.shm_dir),
+            memory_status(self.pid)["RssAnon"] + _folder_bytes(self.shm_dir),
             _folder_bytes(self.data_dir),
             len(list((process / "fd").iterdir())),
             len(list((process / "task").iterdir())),
@@ -90,14 +90,6 @@ class Usage:
             last = self._stopping.wait(self._every_s)
             for meter in self.meters.values():
                 meter.sample()
-
-
-def _memory_status(pid: int) -> dict[str, int]:
-    try:
-        rows = [line.split() for line in Path(f"/proc/{pid}/status").read_text().splitlines()]
-    except (FileNotFoundError, ProcessLookupError):
-        return {}
-    return {row[0].rstrip(":"): int(row[1]) * 1024 for row in rows if row[-1] == "kB"}
 
 
 def _folder_bytes(folder: Path | None) -> int:

@@ -11,8 +11,8 @@ from typing import NamedTuple
 
 from prometheus_client.parser import text_string_to_metric_families
 
-from benchmarks.cpu import process_cpu_s
 from benchmarks.machines.records import Counted, append
+from benchmarks.process import memory_status, process_cpu_s
 from weightrelay.config import Cluster, Node, split_address
 from weightrelay.errors import Unavailable
 from weightrelay.io.keys.keyring import Keyring, Role
@@ -60,11 +60,7 @@ def resolved(address: str) -> str:
 
 def process_totals(pid: int) -> dict[str, float]:
     """Memory is the peak so far, shared memory included."""
-    peak = re.search(r"VmHWM:\s+(\d+) kB", Path(f"/proc/{pid}/status").read_text())
-    return {
-        "cpu_s": process_cpu_s(pid),
-        "memory_bytes": int(peak[1]) * 1024 if peak else 0,
-    }
+    return {"cpu_s": process_cpu_s(pid), "memory_bytes": memory_status(pid).get("VmHWM", 0)}
 
 
 def count_forever(cluster: Cluster, name: str, pid: int, record: Path) -> None:
