@@ -91,3 +91,11 @@ By someone who wrote none of them. Was the old test wrong, and is the new one as
 No commit changed the campaign's cutoff, load or excuses. `damage.py` doesn't know that a store needs
 a second after a break, so there it asks for more than guarantee 5 does. The campaign's figures
 come from before the two tightenings.
+
+## A broken system that was not always wrong
+
+"Ignores a minimum version" once passed the checker, with no violation in 77 requests that named a minimum. The system
+was only wrong if a worker was asked while it lagged the other, and the lag was a random fraction of a second. In twelve more
+runs the checker found 1 to 12 violations, and 1 or 2 in half of them. A steady lag of 2 s gave 2 to 18, since that worker
+was mostly too far behind to serve at all. Now one worker holds the last version back for 15 s: 19 to 27 in six runs, and none in
+two with the lag alone.

@@ -50,6 +50,7 @@ def pause(duration_s: str) -> str:
 
 
 REVOKES_IN_SILENCE = before("worker/buffers.py", "            pin.revoked.set()", "continue")
+IS_FIRST_WORKER = f"{stage.WORKERS[0]!r} in __import__('sys').argv"
 
 BROKEN = {
     "is 35 s late": Broken(
@@ -249,7 +250,8 @@ BROKEN = {
         "when asked for",
         [
             Patch("worker/serving/gateway.py", "admit(_min_version(http, asked))", "admit(0)"),
-            before_swap(pause("__import__('random').random()")),
+            # It shows only while one worker is behind the other.
+            before_swap(pause(f"15 * (target.version == 15 and {IS_FIRST_WORKER})")),
         ],
     ),
     "gives up on a failed engine": Broken(
