@@ -370,3 +370,8 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
 
 - **`status` and the page showed 0 workers for a region whose relays were unreachable**, since only the relays know of
   workers that `cluster.toml` doesn't list. Both now say that its counts are unknown (`tests/cluster/test_status.py`).
+
+## A keyframe's bytes, charged to a delta
+
+- **The fleet benchmark gave link ratios of 1.54 and 1.82** for versions that shared the link with unfinished pieces of a sent
+  keyframe. Those are now [counted apart](soak.md#counting-unfinished-pieces) (`tests/benchmarks/test_fleet.py`).

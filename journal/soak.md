@@ -62,13 +62,32 @@ reading of the counters (seeds 510706490 and 412545299). Both faults are the har
 - **Bytes fell between rounds.** Reading the counters left 0.1 to 0.3 s between one round and the next, just when no
   delta was wanted and the keyframe had the link. In the second soak those gaps carried 10.7 MB of its 33.3. A sent
   keyframe's count now includes them, and came to 1.057.
-- **Unfinished pieces are charged to a plain version: not mended.** A relay counts a keyframe's piece once it is whole,
+- **Unfinished pieces are charged to a plain version.** A relay counts a keyframe's piece once it is whole,
   and the harness allows for one round before that. In both soaks the ratio went from 1.09 or less to 1.56 in the round
   after the log first showed the keyframe, two or three rounds before a piece was counted. In the long run above, all
   five plain versions that passed 1.1 lie between a keyframe's falling due and its last piece. Leaving such versions
-  out would loosen the check. The cure is for relays to count bytes as they arrive.
+  out would loosen the check. See [below](#counting-unfinished-pieces).
 
 The second doesn't explain the other two long runs' misses, most of which were far from any keyframe.
 
 A keyframe also starts slowly when versions come about a second apart, since it gives way to each. In the first soak
 under 4 of its 33 MB had crossed after 18 versions.
+
+## Counting unfinished pieces
+
+Counting what a relay reads would not do, since a lane that gives way leaves its bytes in the kernel. So a relay shows the
+kernel's count for its keyframe lane's connections. The harness takes that off the round's link bytes, at the least that it can
+have cost, and gives it to the keyframe. The same versions are judged as before, by the same 1.1. A new limit, `link_copies`,
+holds the relays' own count of a version to 1.1 in every healthy round, also beside a keyframe.
+
+Four short runs on four cores of the Xeon, with three workers in one region and a keyframe sent early:
+
+| Seed | Deltas | Worst ratio before | After | |
+|---|---|---|---|---|
+| 2893424788 | 0.59 MB | 1.56 | 1.09 | worked out from its counters |
+| 1562746822 | 0.14 MB | 2.36 | **1.18** | about 1.1 even with no keyframe |
+| 3158890617 | 1.2 MB | 1.07 | 1.07 | versions 5.6 s apart |
+| 3501022711 | 0.58 MB | 2.69 | 2.19 | relays made to ignore each other; no version was under 2.06 |
+
+**It is not exact.** What is on the link as a round ends has been sent and has not arrived. That moved a judged version's
+count by up to 33 kB either way, which is more than so small a delta has to spare.

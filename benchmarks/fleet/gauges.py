@@ -31,6 +31,9 @@ class Counters:
     # The nodes' own, since TLS hides what the bytes are.
     served_bytes: dict[str, float]  # by relay: pieces and manifests
     keyframe_bytes: dict[str, float]  # by relay: folded keyframes that it brought over the link
+    delta_bytes: dict[str, float]  # by relay: all else that it brought over the link
+    # By relay: what has come on its connections for those keyframes, in whole pieces or not.
+    keyframe_lane_bytes: dict[str, float]
     link_requests: dict[str, float]  # by store, from all regions
 
     def __sub__(self, before: "Counters") -> "Counters":
@@ -40,6 +43,10 @@ class Counters:
             return {key: n - old[key] if n >= old[key] else n for key, n in new.items()}
 
         tables = {field.name: spent(field.name) for field in fields(self)[1:]}
+        tables["keyframe_lane_bytes"] = {  # It also falls when one of those connections closes.
+            relay: max(0, n - before.keyframe_lane_bytes[relay])
+            for relay, n in self.keyframe_lane_bytes.items()
+        }
         return Counters(self.time_s - before.time_s, **tables)
 
     def link_bytes(self, region: str) -> float:
@@ -61,6 +68,8 @@ def read_counters(cluster: LocalCluster, usage: Usage) -> Counters:
         usage.cpu_s(),
         {name: metrics.total("sent_bytes") for name, metrics in relays.items()},
         {name: metrics.total("link_bytes", "keyframe") for name, metrics in relays.items()},
+        {name: metrics.total("link_bytes", "version") for name, metrics in relays.items()},
+        {name: metrics.total("keyframe_lane_bytes") for name, metrics in relays.items()},
         {name: metrics.total("requests", "relay", "worker") for name, metrics in stores.items()},
     )
 
@@ -75,7 +84,7 @@ class _Metrics:
         return sum(
             sample.value
             for sample in self._samples
-            if sample.name == f"weightrelay_{counter}_total"
+            if sample.name.removesuffix("_total") == f"weightrelay_{counter}"
             and (not labels or set(labels) & set(sample.labels.values()))
         )
 

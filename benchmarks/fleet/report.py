@@ -11,6 +11,7 @@ import statistics
 import subprocess
 from collections import Counter
 from collections.abc import Iterable
+from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -19,12 +20,14 @@ from benchmarks.fleet.gauges import Counters
 from benchmarks.fleet.load import Rollout
 from benchmarks.fleet.roll import Absence
 from benchmarks.fleet.run import Round, Run
+from weightrelay.local.namespaces import FRAME_BYTES, Namespaces
 from weightrelay.protocol.retention import is_sent
 
 Figures = dict[str, Any]
 
 MB = 1_000_000
 MOST_WORKERS_LISTED = 30
+MOST_PAYLOAD_BYTES = 1460  # of a frame
 
 
 def figures(run: Run, of_scenario: Figures) -> Figures:
@@ -40,6 +43,7 @@ def figures(run: Run, of_scenario: Figures) -> Figures:
             s for each in run.rounds if not each.event for s in _times_to_worker_s(each).values()
         ),
         "link_bytes_ratio": max(version["link_bytes_ratio"] for version in deltas_alone),
+        "link_copies": max(version["link_copies"] for version in healthy),
         "all_exact": all(version["exact"] for version in versions) and not rollouts["wrong"],
         "publish_blocking_s": spread(version["publish_blocking_s"] for version in healthy),
         "serving_pause_s": {
@@ -159,10 +163,7 @@ def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
         "inexact": each.inexact,
         "swap_pause_s": each.swap_pause_s,
         "slowest_short_rollout_s": max(shorts, default=0),
-        # Up to the next publish, in the worst region.
-        "link_bytes_ratio": max(busy_link_bytes(run, spent).values()) / size_bytes,
-        "link_bytes_ratio_down": max(_busy_down_bytes(run, spent, r) for r in regions) / size_bytes,
-        "link_bytes_ratio_with_idle": max(map(spent.link_bytes, regions)) / size_bytes,
+        **link_ratios(run, spent, size_bytes),
         "link_bytes": {"down": spent.down_bytes, "up": spent.up_bytes},
         "link_requests": requests - _idle_requests_per_s(run) * spent.time_s,  # for each region
         "relay_copies": _relay_copies(run, each),
@@ -175,6 +176,28 @@ def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
         },
         "load": each.load,
     }
+
+
+def link_ratios(run: Run, spent: Counters, size_bytes: int) -> dict[str, float]:
+    """Up to the next publish, in the worst region, and less what came of a sent keyframe."""
+    regions = run.cluster.regions
+    down_bytes = {r: spent.down_bytes[r] - _keyframe_lane_bytes(run, spent, r) for r in regions}
+    own = replace(spent, down_bytes=down_bytes)
+    counts = {
+        "link_bytes_ratio": busy_link_bytes(run, own).values(),
+        "link_bytes_ratio_down": [_busy_down_bytes(run, own, region) for region in regions],
+        "link_bytes_ratio_with_idle": [own.link_bytes(region) for region in regions],
+        # The relays' own count, which no keyframe blurs.
+        "link_copies": [_of_region(run, spent.delta_bytes, region) for region in regions],
+    }
+    return {name: max(by_region) / size_bytes for name, by_region in counts.items()}
+
+
+def _keyframe_lane_bytes(run: Run, spent: Counters, region: str) -> float:
+    """The least that they can have cost the link: in full frames, and never acknowledged."""
+    has_headers = isinstance(run.cluster.network, Namespaces)
+    framing = FRAME_BYTES / MOST_PAYLOAD_BYTES if has_headers else 1
+    return framing * _of_region(run, spent.keyframe_lane_bytes, region)
 
 
 def _busy_down_bytes(run: Run, spent: Counters, region: str) -> float:
@@ -231,7 +254,9 @@ def _sent_keyframes(run: Run) -> Figures | None:
     keyframe_bytes = sum(sizes.values())
     delta_bytes = sum(each.published.size_bytes for each in rounds)
     busy = [busy_link_bytes(run, _spent_until_next(run, each)) for each in rounds]
+    busy += [_unfinished_bytes(run, each) for each in run.rounds if each not in rounds]
     link_bytes = {region: sum(spent[region] for spent in busy) for region in run.cluster.regions}
+    fetched_bytes = [_of_region(run, run.totals.keyframe_bytes, region) for region in link_bytes]
     during = [each for each in rounds if _carries_a_keyframe(each)]
     return {
         "of_versions": list(sizes),
@@ -241,7 +266,16 @@ def _sent_keyframes(run: Run) -> Figures | None:
         "link_bytes_beyond_deltas": {region: n - delta_bytes for region, n in link_bytes.items()},
         "link_bytes_ratio": max(link_bytes.values()) / (keyframe_bytes + delta_bytes),
         "crossed": min(link_bytes.values()) >= keyframe_bytes + delta_bytes
-        and all(_fetched_bytes(run, region) >= keyframe_bytes for region in link_bytes),
+        and min(fetched_bytes) >= keyframe_bytes,
+    }
+
+
+def _unfinished_bytes(run: Run, each: Round) -> dict[str, float]:
+    """Of a keyframe, in a round far from any whole piece, as far as the link's count agrees."""
+    spent = _spent_until_next(run, each)
+    return {
+        region: min(_keyframe_lane_bytes(run, spent, region), max(0, n - each.published.size_bytes))
+        for region, n in busy_link_bytes(run, spent).items()
     }
 
 
@@ -251,9 +285,8 @@ def _spent_until_next(run: Run, each: Round) -> Counters:
     return following[0].before - each.before if following else each.spent
 
 
-def _fetched_bytes(run: Run, region: str) -> float:
-    relays = run.cluster.cluster.relays_of(region)
-    return sum(run.totals.keyframe_bytes[relay.name] for relay in relays)
+def _of_region(run: Run, by_relay: dict[str, float], region: str) -> float:
+    return sum(by_relay[relay.name] for relay in run.cluster.cluster.relays_of(region))
 
 
 def _idle_bytes_per_s(run: Run) -> dict[str, float]:
@@ -311,6 +344,7 @@ def _limits(run: Run, result: Figures) -> Figures:
     rows = {
         "time_to_fleet_s": (time_s["worst"], 30),
         "link_bytes_ratio": (result["link_bytes_ratio"], 1.1),
+        "link_copies": (result["link_copies"], 1.1),
         "relay_copies": (result["relay_copies"]["served"]["worst"], 4),
         "worker_memory_bytes": (memory["worker"], round(2.1 * model_bytes) + 200 * MB),
         "publisher_extra_memory_bytes": (memory["trainer"], round(1.1 * model_bytes) + 200 * MB),

@@ -133,6 +133,10 @@ class Lane:
                 raise summarize(errors)
             reserved = Reservation(self._window, others[0], self._usual_bytes)
 
+    def arrived_bytes(self) -> int:
+        """On the connections that are open, whole pieces or not."""
+        return sum(each.pipeline.arrived_bytes for each in self._connections if each.pipeline)
+
     def _best_first(self) -> list[_Connection]:
         """Of those that have shown no rate, an open one comes first, to save a handshake."""
         suspect = {store: self._client.is_suspect(store) for store in self._stores.addresses}

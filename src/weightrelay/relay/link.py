@@ -53,6 +53,7 @@ class Link:
         self._open_crossings = 0
         self._metered_at_s = 0.0
         self.traffic = Traffic()
+        metrics.KEYFRAME_LANE_BYTES.set_function(self._keyframe_lane.arrived_bytes)
 
     async def watch_siblings(self) -> None:
         await asyncio.sleep(TICK_S)

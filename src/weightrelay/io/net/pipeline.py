@@ -58,6 +58,10 @@ class Pipeline:
     def is_idle(self) -> bool:
         return not self._open_requests
 
+    @property
+    def arrived_bytes(self) -> int:
+        return self._stream.arrived_bytes if self._stream else 0
+
     async def get(self, path: str, limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
         """Returns the status and the body, or raises OSError."""
         return await self._exchange(f"GET {path} HTTP/1.1", b"", limit_bytes, pace)

@@ -24,6 +24,7 @@ T = TypeVar("T")
 _BULK_BYTES, _GATHER_S = 128 << 10, 0.002
 # Or the kernel would go on sending an upload that was given up, to a node that is already behind.
 _RESET_ON_CLOSE = struct.pack("ii", True, 0)
+_BYTES_RECEIVED = struct.Struct("128xQ")  # in Linux's `tcp_info`
 
 
 class Stream:
@@ -59,6 +60,12 @@ class Stream:
     @property
     def has_sent_all(self) -> bool:
         return not self._unsent
+
+    @property
+    def arrived_bytes(self) -> int:
+        """By the kernel's count, so whether or not they have been read."""
+        info = self._socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTES_RECEIVED.size)
+        return int(_BYTES_RECEIVED.unpack(info)[0])
 
     def has_hung_up(self) -> bool:
         poll = select.poll()
