@@ -375,3 +375,11 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
 
 - **The fleet benchmark gave link ratios of 1.54 and 1.82** for versions that shared the link with unfinished pieces of a sent
   keyframe. Those are now [counted apart](soak.md#counting-unfinished-pieces) (`tests/benchmarks/test_fleet.py`).
+
+## A goodbye in another's name
+
+- **Not mended: a hostile worker can unseat the others.** All workers have one certificate, so a relay can't check whose
+  goodbye it is, and a question for the head that says `draining` does the same. We said goodbye for all 24 workers of a
+  region, several times a second (40 MB, loopback, four cores of the Xeon, five versions each way). The relays then sent 23 to 25
+  copies of a version between them, and not 5, and it took 0.7 to 1.3 s from its commit, and not 0.3 to 0.9. The copies grow with
+  the region. [security.md](../docs/security.md#how) now says so. The cure is an identity for each worker.
