@@ -17,17 +17,27 @@ VERSIONS_AFTER_A_LOSS = 3
 
 
 def paused(run: Run) -> Figures:
-    sleeper = run.roll.workers[-1]
-    absence = run.roll.send_away(sleeper, "paused")
-    run.cluster.pause(sleeper)
+    return _pause(run, run.roll.workers[-1:])
+
+
+def many_paused(run: Run) -> Figures:
+    warm_up(run)
+    return _pause(run, run.random.sample(run.roll.workers, max(1, len(run.roll.workers) // 6)))
+
+
+def _pause(run: Run, sleepers: list[str]) -> Figures:
+    absences = [run.roll.send_away(name, "paused") for name in sleepers]
+    run.each(sleepers, run.cluster.pause)
     run.publish()
     for _ in range(MISSED_VERSIONS - 1):
         run.publish("missed", rest=False)
-    run.resume(sleeper)
+    run.each(sleepers, run.resume)
     meanwhile = _publish_until(run, "waking", lambda: not run.roll.returning())
     run.publish()
-    figures = {"missed_versions": MISSED_VERSIONS} | report.returns(run, [absence]) | meanwhile
-    return {"paused": figures, "limits": {"serving_again_s": limit(absence.return_s, 30)}}
+    figures: Figures = {"missed_versions": MISSED_VERSIONS}
+    figures |= report.returns(run, absences) | meanwhile
+    again_s = figures["until_serving_s"]["worst"]
+    return {"paused": figures, "limits": {"serving_again_s": limit(again_s, 30)}}
 
 
 def for_cut_off(profile: Profile) -> Profile:
