@@ -47,7 +47,7 @@ class Joiner:
             return None
         await self._heads.find_donors()
         self._gained_at_s = now_s()
-        while self._heads.guide.has_donors:
+        while await self._has_donors():
             assert self._heads.state and self._heads.state.head
             target = await named_manifest(self._supply, self._heads.state.head)
             claimed_at_s = now_s()
@@ -73,6 +73,12 @@ class Joiner:
 
     def forget(self) -> None:
         self._standby, self._oldest, self._gathered = None, None, set()
+
+    async def _has_donors(self) -> bool:
+        """Those of its relay may have died or moved to another, or it may have moved itself."""
+        if not self._heads.guide.has_donors:
+            await self._heads.find_donors()
+        return self._heads.guide.has_donors
 
     async def _gives_up(self, target: Manifest) -> bool:
         """Not at the first refusal: a keyframe costs the relay as much as fifty deltas."""
