@@ -17,7 +17,7 @@ from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.io.pieces.paths import path_of
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.fanout import STRIPES, Guide
+from weightrelay.protocol.fanout import STRIPES, Guide, is_of_keyframe
 from weightrelay.protocol.heads import HeadAnswer
 from weightrelay.worker.node import Worker
 
@@ -42,6 +42,7 @@ class Crowd(RealFleet):
         self.has_rollouts = True
         self.pieces_to_live: int | None = None  # A trainer dies once stores have taken this many.
         self.sent = Counter[tuple[str, Attempt]]()  # the trainer's pieces, by sender
+        self.keyframe_pieces = Counter[str]()  # likewise, gifts included
 
     def busiest_worker(self) -> str:
         def sent_by(worker: str) -> int:
@@ -154,6 +155,7 @@ class Crowd(RealFleet):
         if kind == "pieces" and reply.status == 200 and request.sender in self.workers:
             name = PieceName.parse(*names)
             self.sent[request.receiver, name.attempt] += not name.folded
+            self.keyframe_pieces[request.receiver] += is_of_keyframe(name, self.ledger.state)
         return reply
 
 

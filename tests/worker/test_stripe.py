@@ -45,7 +45,14 @@ def test_it_insists_before_it_gives_up_and_does_not_wait_again_for_the_next_piec
         return feeder
 
     async def fetch(each: Stripe[str], item: Item) -> str:
-        want = Want(item, ask, is_of_keyframe=False, is_gift=False, is_expired=lambda: False)
+        want = Want(
+            item,
+            ask,
+            False,
+            is_gift=lambda: False,
+            is_awaited=lambda: True,
+            is_expired=lambda: False,
+        )
         return await first_of(each.fetch(want), forever("watch", each.watch))
 
     async def scenario() -> list[str]:

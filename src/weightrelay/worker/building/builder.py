@@ -167,7 +167,8 @@ class Builder:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
         assert self._heads.state is not None
         if choose_keyframe(self._heads.state, held.entry if held else None):
-            gathered = await self._joiner.gather(_GATHER_WIDTH)
+            with self._swarm.taking_gifts():
+                gathered = await self._joiner.gather(_GATHER_WIDTH)
         state = self._heads.state
         assert state.head is not None
         target = await named_manifest(self._swarm, state.head)

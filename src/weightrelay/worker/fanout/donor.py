@@ -24,12 +24,14 @@ class Donor:
         self._pool = background_pool(_THREADS)
         self._free_threads = asyncio.Semaphore(_THREADS)
 
-    async def give(self, manifest: Manifest, index: int, *, patient: bool) -> bytes | None:
-        """If `patient`, it waits a while for this worker to build that version."""
+    async def give(
+        self, manifest: Manifest, index: int, is_patient: Callable[[], bool]
+    ) -> bytes | None:
+        """While it `is_patient`, it waits some seconds for this worker to build that version."""
         span, began_s = manifest.spans[index], now_s()
         while not self._buffers.holding(manifest, span):
             is_past = self._buffers.version >= manifest.version
-            if not patient or is_past or now_s() - began_s > _PATIENCE_S:
+            if is_past or not is_patient() or now_s() - began_s > _PATIENCE_S:
                 return None
             await asyncio.sleep(_TICK_S)
         while now_s() - self._delta_at_s() < _LULL_S and now_s() - began_s < _YIELD_S:

@@ -16,7 +16,7 @@ from functools import partial
 from typing import Generic, NamedTuple, TypeVar
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
-from weightrelay.errors import Declined, Missing, WeightRelayError
+from weightrelay.errors import Declined, Missing, Unavailable, WeightRelayError
 from weightrelay.io.net.sources import Sources, summarize
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.tasks import cancel, mark_seen
@@ -29,6 +29,7 @@ T = TypeVar("T")
 
 _KEYFRAME_PATIENCE_S = 20.0  # while bytes are flowing: a second copy of a large piece is dear
 _GIFT_PATIENCE_S = 4.0  # A donor lets deltas go first.
+_GIFT_TIMEOUT_S = 60.0  # It has no relay to fall back on, however often its feeders are changed.
 _LOST_S = 20.0  # of a race that nobody wins: a feeder may have lost the request
 _LAST_CHANCE_S = 2.5  # for a spare to show that a refusal was a lie
 
@@ -118,11 +119,13 @@ class Stripe(Generic[T]):
     # Whom to ask.
 
     def _relays_for(self, want: Want[T]) -> list[str]:
-        return [] if want.is_gift else self._relays.addresses
+        return [] if want.is_gift() else self._relays.addresses
 
     def _feeders(self, want: Want[T]) -> list[str]:
         """Those that may be asked without an offer. Relays are among them only for a stripe that
-        has no spare."""
+        has no spare. What nobody awaits any more may still arrive, but is not asked for anew."""
+        if not want.is_awaited():
+            return []
         peers, relays, winner = self._peers(want), self._relays_for(want), self._winner
         # A relay lends its help for one version. Otherwise a few slow moments would add up.
         is_lent = winner.feeder in relays and attempt_of(want.item) <= winner.attempt
@@ -159,6 +162,9 @@ class Stripe(Generic[T]):
         return any(isinstance(want.errors[peer], Missing | Declined) for peer in peers)
 
     def _give_up_if_hopeless(self, want: Want[T]) -> None:
+        if want.is_gift() and want.age_s > _GIFT_TIMEOUT_S:
+            want.outcome.set_exception(Unavailable(f"no peer gave {want.item} in time"))
+            return
         if self._is_arriving(want) or (want.asks and not want.is_expired()):
             want.hopeful_at_s = now_s()
             return
@@ -204,7 +210,7 @@ class Stripe(Generic[T]):
     # Finding a spare to join the race.
 
     async def _look_elsewhere(self, want: Want[T]) -> None:
-        donor_may_be_busy = want.is_gift and want.asks and want.age_s < _GIFT_PATIENCE_S
+        donor_may_be_busy = want.is_gift() and want.asks and want.age_s < _GIFT_PATIENCE_S
         if donor_may_be_busy or self._is_arriving(want):
             return
         spare = await self._find_spare(want)

@@ -5,13 +5,23 @@ or whose standby buffer is pinned, keeps nobody beneath it waiting.
 """
 
 import asyncio
+import contextlib
 import math
 from collections import Counter
+from collections.abc import Iterator
 from functools import partial
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of, decode_piece
+from weightrelay.codec.piece import (
+    Attempt,
+    Item,
+    Piece,
+    PieceName,
+    attempt_of,
+    decode_piece,
+    is_folded,
+)
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.io.net.bodies import send_bytes
 from weightrelay.io.net.sources import Sources
@@ -22,7 +32,7 @@ from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import SingleFlight, together
 from weightrelay.io.process.threads import in_thread
-from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.catchup import Step, choose_keyframe
 from weightrelay.protocol.fanout import RESTED_S, STRIPES, is_of_keyframe, stripe_of
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Buffers
@@ -35,7 +45,6 @@ from weightrelay.worker.heads import Heads
 
 _KEYFRAME_KEPT_S = 5.0  # after the swap, for peers that are a little behind or have been let down
 _MOST_FLIGHTS = 256
-_GIFT_TIMEOUT_S = 60.0
 _INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
 
 
@@ -46,6 +55,8 @@ class Swarm:
         self._buffers = buffers
         self._donor = Donor(buffers, lambda: self._delta_at_s)
         self._own = Counter[Item]()  # what the worker's builds are waiting for
+        self._awaited = Counter[Item]()  # by them or by peers
+        self._takes_gifts = False
         self._stripes: list[Stripe[Held]] = []
         self._stripes += [
             Stripe(relays, self._peers, self._own, self._stripes) for _ in range(STRIPES)
@@ -102,6 +113,15 @@ class Swarm:
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         await self._remote.chunk(manifest, index, out)
 
+    @contextlib.contextmanager
+    def taking_gifts(self) -> Iterator[None]:
+        """Meanwhile its own folded pieces come from donors, even of a version that relays have."""
+        self._takes_gifts = True
+        try:
+            yield
+        finally:
+            self._takes_gifts = False
+
     def forget(self, *, up_to_version: int) -> None:
         """A keyframe's pieces go too, whatever their version, a little later."""
         cache = self._cache
@@ -114,18 +134,18 @@ class Swarm:
     async def _obtain_own(self, item: Item) -> Held:
         if attempt_of(item).version > self._heads.version:  # A relay may invent drafts without end.
             self._check_room(item)
-        self._own[item] += 1
-        try:
+        with _counted(item, self._own):
             return await self._obtain(item)
-        finally:
-            self._own -= Counter([item])
 
     def _check_room(self, item: Item) -> None:
         if len(self._flights) >= _MOST_FLIGHTS and not self._at_hand(item):
             raise Unavailable("too many pieces are being fetched")
 
     async def _obtain(self, item: Item) -> Held:
-        return self._at_hand(item) or await self._flights.join(item, lambda: self._acquire(item))
+        if held := self._at_hand(item):
+            return held
+        with _counted(item, self._awaited):
+            return await self._flights.join(item, lambda: self._acquire(item))
 
     def _at_hand(self, item: Item) -> Held | None:
         held, active = self._cache.get(item), self._buffers.manifest
@@ -139,13 +159,15 @@ class Swarm:
             step = Step(await self.manifest(item.attempt), folded=True)
             if made := await self._make(item, step.manifest):
                 return made
-        ask, is_expired = partial(self._ask, item, step), partial(self._is_expired, item)
-        want = Want(item, ask, self._is_of_keyframe(item), self._is_gift(item), is_expired)
-        try:  # A gift has no relay to fall back on, however often its feeders are changed.
-            async with asyncio.timeout(_GIFT_TIMEOUT_S if want.is_gift else None):
-                return await self._stripes[stripe_of(item)].fetch(want)
-        except TimeoutError:
-            raise Unavailable(f"no peer gave {item} in time") from None
+        want = Want(
+            item,
+            ask=partial(self._ask, item, step),
+            is_of_keyframe=self._is_of_keyframe(item),
+            is_gift=partial(self._is_gift, item),
+            is_awaited=lambda: item in self._awaited,
+            is_expired=partial(self._is_expired, item),
+        )
+        return await self._stripes[stripe_of(item)].fetch(want)
 
     async def _make(self, name: PieceName, manifest: Manifest) -> Held | None:
         """A keyframe's piece out of this worker's buffers, or None if it should be fetched."""
@@ -153,16 +175,24 @@ class Swarm:
             raise Missing(f"there is no piece {name}")
         # A current worker has that version, or is about to. A joiner has to ask its own donors.
         is_only_source = self._is_gift(name) and not self._heads.guide.has_donors
-        if data := await self._donor.give(manifest, name.index, patient=is_only_source):
+        is_patient = (lambda: True) if is_only_source else self._follows_by_deltas
+        if data := await self._donor.give(manifest, name.index, is_patient):
             return Held(data, await in_thread(None, decode_piece, data), now_s())  # not cached
         if is_only_source:
             raise Missing(f"{name} can't be made from this worker's buffers")
         return None
 
+    def _follows_by_deltas(self) -> bool:
+        """If not it may need the keyframe itself, and would be waiting for its own request."""
+        state, active = self._heads.state, self._buffers.manifest
+        if not (state and active and self._heads.is_current) or any(map(is_folded, self._own)):
+            return False
+        return choose_keyframe(state, active.entry) is None
+
     def _peers(self, want: Want[Held]) -> list[str]:
         """Anyone can give any gift, so for those the other stripes' feeders are spares too."""
         guide = self._heads.guide
-        others = [feeders[0] for feeders in guide.feeders if feeders and want.is_gift]
+        others = [feeders[0] for feeders in guide.feeders if feeders and want.is_gift()]
         return list(dict.fromkeys([*guide.feeders_of(stripe_of(want.item)), *others]))
 
     async def _ask(self, item: Item, step: Step | None, feeder: str) -> Held:
@@ -186,10 +216,12 @@ class Swarm:
         return is_of_keyframe(item, self._heads.state)
 
     def _is_gift(self, item: Item) -> bool:
-        """A keyframe's piece that no relay has, but that peers can make from their buffers."""
+        """A folded piece that is to come from peers' buffers. Relays have few versions folded."""
+        if not (isinstance(item, PieceName) and item.folded):
+            return False
         keyframes = self._heads.state.keyframes if self._heads.state else ()
         folded = [keyframe.entry.attempt for keyframe in keyframes if keyframe.folded]
-        return isinstance(item, PieceName) and item.folded and item.attempt not in folded
+        return item.attempt not in folded or (self._takes_gifts and item in self._own)
 
     def _is_expired(self, item: Item) -> bool:
         """A gift is made from a buffer, and a worker has only two."""
@@ -221,3 +253,14 @@ class Swarm:
         assert isinstance(manifest, Manifest)
         spans = manifest.spans[item.index : item.index + 1]
         return any(self._buffers.holding(manifest, span) for span in spans)
+
+
+@contextlib.contextmanager
+def _counted(item: Item, counts: Counter[Item]) -> Iterator[None]:
+    counts[item] += 1
+    try:
+        yield
+    finally:
+        counts[item] -= 1
+        if not counts[item]:
+            del counts[item]

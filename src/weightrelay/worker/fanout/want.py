@@ -17,7 +17,8 @@ class Want(Generic[T]):
     item: Item
     ask: Callable[[str], Coroutine[Any, Any, T]]  # gets the item from one feeder, and checks it
     is_of_keyframe: bool
-    is_gift: bool  # Only donors can make it, so no relay is asked.
+    is_gift: Callable[[], bool]  # It is for donors to make, so no relay is asked.
+    is_awaited: Callable[[], bool]  # still, by this worker or by a peer
     is_expired: Callable[[], bool]  # whether those who had it may have let it go
 
     outcome: asyncio.Future[T] = field(default_factory=asyncio.Future)

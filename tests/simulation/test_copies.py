@@ -1,0 +1,143 @@
+"""Ways in which a relay once came to send a keyframe's pieces that peers had, or nobody wanted."""
+
+import asyncio
+import contextlib
+import multiprocessing
+from collections.abc import Callable
+from unittest.mock import patch
+
+from tests.simulation.crowd import Crowd
+from tests.simulation.fleet import TRAINERS, Shape
+from tests.simulation.runs import ignore_abandoned_coroutines
+from tests.simulation.schedule import Schedule
+from tests.simulation.world import World
+from weightrelay.codec.piece import PieceName
+from weightrelay.errors import WrongBase
+from weightrelay.io.pieces.chain import Supply, find_route
+from weightrelay.io.pieces.paths import path_of
+from weightrelay.protocol.catchup import Route
+from weightrelay.protocol.fanout import STRIPES
+from weightrelay.protocol.log import Keyframe
+from weightrelay.protocol.manifest import Manifest
+
+Scenario = Callable[[Crowd], None]
+
+_SHAPE = Shape(regions=1, workers=19, cutoff_s=15, second_cutoff_s=15, keyframe_every=5, step_s=0)
+
+
+def keyframe_pieces_from_relays(scenario: Scenario) -> int:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        violation, count = pool.apply(_play, [scenario, 1])
+    assert violation is None
+    return count
+
+
+def _play(scenario: Scenario, seed: int) -> tuple[str | None, int]:
+    with Crowd.running(World(seed), _SHAPE) as fleet:
+        Schedule(fleet).settle()
+        scenario(fleet)
+        return fleet.world.violation, sum(fleet.keyframe_pieces[relay] for relay in fleet.relays)
+
+
+def _stop_trainer(fleet: Crowd, past_fold: int) -> None:
+    """At that many versions after a folded keyframe. Pieces are counted from then."""
+
+    def is_there() -> bool:
+        newest = fleet.ledger.state.keyframes[-1]
+        return newest.folded and fleet.ledger.head == newest.version + past_fold
+
+    fleet.world.require(fleet.world.run_until(is_there, 300), "no keyframe was folded")
+    fleet.processes[TRAINERS[0]].freezes += 1
+    fleet.keyframe_pieces.clear()
+
+
+def _join(fleet: Crowd, joiners: list[str]) -> None:
+    for joiner in joiners:
+        fleet.kill(joiner)
+        fleet.start(joiner)
+        fleet.ledger.active[joiner] = 0
+    joined = fleet.world.run_until(lambda: all(map(fleet.ledger.active.get, joiners)), 90)
+    fleet.world.require(joined, "6: a worker can't join")
+
+
+def _ask_for_a_keyframe_and_leave(fleet: Crowd) -> None:
+    """The worker that is asked has a silent feeder, and finds that out at the next delta."""
+    fleet.has_rollouts = False
+    _stop_trainer(fleet, past_fold=2)
+    fleet.world.run(15)
+    guides = {name: worker._heads.guide for name, worker in fleet._workers.items()}
+    asked = next(name for name, guide in guides.items() if len(guide.feeders_of(0)) > 1)
+    fleet.peer_lies[guides[asked].feeders_of(0)[0].split(":")[0]] = "withholds"
+    asker = next(name for name in fleet.workers if name != asked)
+
+    async def ask(index: int) -> None:
+        name = PieceName(fleet.ledger.state.keyframes[-1].entry.attempt, index, folded=True)
+        with contextlib.suppress(TimeoutError):
+            url = f"http://{asked}:1{path_of(name)}"
+            async with asyncio.timeout(3), fleet._wire.request("GET", url, None):
+                pass
+
+    for index in (0, STRIPES):
+        fleet.world.after(0, fleet.processes[asker], fleet._spawn, ask(index))
+    fleet.world.run(30)
+    fleet.world.thaw(fleet.processes[TRAINERS[0]])
+    fleet.world.run(8)
+
+
+def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:
+    assert keyframe_pieces_from_relays(_ask_for_a_keyframe_and_leave) == 0
+
+
+def _join_at_a_fold(fleet: Crowd) -> None:
+    """Long rollouts keep many donors from that version for some seconds yet."""
+    _stop_trainer(fleet, past_fold=0)
+    _join(fleet, fleet.workers[:3])
+
+
+def test_joiners_take_a_version_that_has_just_been_folded_from_their_peers() -> None:
+    assert keyframe_pieces_from_relays(_join_at_a_fold) == 0
+
+
+def _join_at_a_fold_among_liars(fleet: Crowd) -> None:
+    _stop_trainer(fleet, past_fold=0)
+    fleet.world.run(15)
+    fleet.peer_lies = dict.fromkeys(fleet.workers, "withholds")
+    _join(fleet, fleet.workers[:1])
+
+
+def test_a_joiner_whose_donors_all_withhold_that_version_takes_it_from_a_relay() -> None:
+    assert keyframe_pieces_from_relays(_join_at_a_fold_among_liars) > 0
+
+
+def _join_as_donors_leave(fleet: Crowd) -> None:
+    """Their relay still names them when the joiner first asks."""
+    _stop_trainer(fleet, past_fold=2)
+    fleet.world.run(15)
+    joiner, *others = fleet.workers
+    relays = {name: worker._heads._relays.addresses[0] for name, worker in fleet._workers.items()}
+    for name in others:
+        if relays[name] == relays[joiner]:
+            fleet.kill(name)
+    _join(fleet, [joiner])
+
+
+def test_a_joiner_whose_relay_loses_its_donors_finds_those_of_the_other() -> None:
+    assert keyframe_pieces_from_relays(_join_as_donors_leave) == 0
+
+
+def _find_the_chain_broken(fleet: Crowd) -> None:
+    """As after a restore, workers that seem to be one delta away need the keyframe after all."""
+
+    async def from_a_keyframe(supply: Supply, start: Keyframe | Manifest, to: Manifest) -> Route:
+        if isinstance(start, Manifest):
+            raise WrongBase("it does not descend from that")
+        return await find_route(supply, start, to)
+
+    _stop_trainer(fleet, past_fold=0)
+    with patch("weightrelay.worker.building.builder.find_route", from_a_keyframe):
+        fleet.world.run(_SHAPE.cutoff_s * 2 / 3 + 3)  # A pin may take all but the 3 s.
+    fleet.world.require(min(fleet.ledger.active.values()) == fleet.ledger.head, "a worker is late")
+
+
+def test_a_donor_that_needs_the_keyframe_itself_does_not_wait_to_have_built_it() -> None:
+    assert keyframe_pieces_from_relays(_find_the_chain_broken) > 0
