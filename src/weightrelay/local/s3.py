@@ -58,7 +58,8 @@ class Server:
         for index, part in enumerate(_PARTS):
             flags[f"{part}.port"] = self.port + 2 * index
             flags[f"{part}.port.grpc"] = self.port + 2 * index + 1
-        return [find_weed(), "server", *(f"-{flag}={value}" for flag, value in flags.items())]
+        server = ["server", *(f"-{flag}={value}" for flag, value in flags.items())]
+        return [find_weed(), "-logtostderr", *server]  # Or it copies its log to files in /tmp.
 
     def has_bucket(self) -> bool:
         """Whether it takes an upload, for which it makes the bucket if need be."""
