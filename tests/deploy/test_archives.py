@@ -1,6 +1,7 @@
 """One contract for every archive: a disk, and a bucket on a real S3 server."""
 
 import secrets
+import socket
 import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -41,9 +42,9 @@ def sealed(size_bytes: int = 1000) -> bytes:
 
 
 @contextmanager
-def running(server: s3.Server, folder: Path) -> Iterator[None]:
+def running(server: s3.Server, folder: Path, **env: str) -> Iterator[None]:
     with (folder / "log").open("wb") as log:
-        process = subprocess.Popen(server.command(folder), stderr=log, env=s3.CREDENTIALS)
+        process = subprocess.Popen(server.command(folder), stderr=log, env=s3.CREDENTIALS | env)
     try:
         wait_until(server.has_bucket, "the S3 server")
         yield
@@ -228,3 +229,24 @@ def test_a_trial_tells_a_good_bucket_from_wrong_keys_and_a_dead_server(
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(Forbidden, match="SignatureDoesNotMatch"):
         try_bucket(cluster)
+
+
+def test_an_error_names_the_request_and_tells_a_silent_server_from_a_dead_one(
+    cluster: Cluster,
+) -> None:
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        where = s3.Server(*silent.getsockname()).bucket
+        bucket = Bucket(replace(cluster, bucket=where, settings=Settings(publish_timeout_s=3.0)))
+        with pytest.raises(Unavailable, match=r"fails: no answer in time, on a PUT$"):
+            bucket.put("key", b"data")
+    with pytest.raises(Unavailable, match=r"fails: no connection, on a GET$"):
+        bucket.get("key")
+
+
+def test_the_server_leaves_no_log_files_outside_its_folder(tmp_path: Path) -> None:
+    program("weed")
+    name, elsewhere = secrets.token_hex(8), tmp_path / "tmp"
+    elsewhere.mkdir()
+    with running(s3.Server.plan(name, loopback_ip(name)), tmp_path, TMPDIR=str(elsewhere)):
+        assert not list(elsewhere.glob("weed.*"))
+    assert "Start Seaweed" in (tmp_path / "log").read_text()

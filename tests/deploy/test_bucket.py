@@ -10,6 +10,7 @@ import pytest
 
 import weightrelay
 from tests.cluster.kit import Trainer, cli, metric, rollout
+from tests.deploy.gate import Gate
 from tests.deploy.programs import program
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
@@ -147,6 +148,32 @@ def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) 
         heal("bucket")
         lab.wait_for_stores("bucket_trouble", None)
     lab.trainer.assert_served(lab.trainer.publish().number)
+
+
+def test_a_bucket_that_answers_reads_but_takes_no_upload_is_not_called_well(lab: Lab) -> None:
+    """SeaweedFS is so for 15 s after some restarts."""
+    local, right = lab.local, lab.local.config_path.read_text()
+    with Gate(local.address("bucket")) as gate:
+        local.config_path.write_text(right.replace(local.address("bucket"), gate.address))
+        lab.lose(*STORES)
+        lab.start(*STORES)
+        lab.wait_for_stores("state", "up")
+        lab.trainer.restart()
+        lab.wait_for_stores("bucket_version", lab.trainer.publish().number)
+
+        gate.refused = {"GET", "HEAD", "PUT", "POST"}
+        lab.wait_for_stores("bucket_trouble", "fails")
+        gate.refused, gate.passed = {"PUT"}, 0
+
+        def has_been_read_much() -> bool:
+            assert all(local.status(name)["bucket_trouble"] for name in STORES)
+            return gate.passed > 300
+
+        wait_until(has_been_read_much, "reads of the bucket")
+        lab.wait_for_stores("bucket_trouble", "503 Service Unavailable, on a PUT")
+        gate.refused = set()
+        lab.wait_for_stores("bucket_trouble", None)
+        lab.trainer.assert_served(lab.trainer.publish().number)
 
 
 def test_one_store_that_uploads_to_the_wrong_place_stops_nothing(lab: Lab) -> None:

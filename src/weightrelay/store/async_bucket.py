@@ -19,26 +19,34 @@ T = TypeVar("T")
 
 BUCKET_WIDTH = 32  # items that one job works on at once
 _IN_FLIGHT_BYTES = 6 * MAX_SPAN_BYTES  # each way
+_PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and costs few requests.
 
 
 class AsyncBucket:
     def __init__(self, cluster: Cluster) -> None:
-        bucket = Bucket(cluster)
+        self._bucket = bucket = Bucket(cluster)
         self.archive, self.marks = BucketArchive(bucket), Marks(bucket)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveBudget(bucket.timeout_s)
         self.reading = _AdaptiveBudget(bucket.timeout_s)
-        self.trouble: str | None = None  # with the last request
+        self.trouble: str | None = None  # the last failure, until a probe has passed
+        self._changes = Changes()
 
     async def ask(self, work: Callable[..., T], *args: object) -> T:
         """`work` uses `archive` or `marks`."""
         try:
-            answer = await in_thread(self.pool, work, *args)
+            return await in_thread(self.pool, work, *args)
         except (Unavailable, Forbidden) as error:
             self.trouble = str(error)
+            self._changes.announce()
             raise
+
+    async def end_trouble(self) -> None:
+        """Only a probe does: a server that is starting, or full, answers reads but no upload."""
+        await self._changes.until(lambda: self.trouble)
+        await asyncio.sleep(_PROBE_PAUSE_S)
+        await self.ask(self._bucket.probe)
         self.trouble = None
-        return answer
 
 
 class PeersThenBucket:

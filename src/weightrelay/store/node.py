@@ -118,6 +118,7 @@ class Store:
             self._on_change("collect the bucket's garbage", bucket, self._keeper.collect, rest_s),
             self._on_change("repair the bucket", bucket, self._keeper.repair, rest_s),
             forever("scrub the bucket", lambda: bucket.scrub(rest_s)),
+            forever("use the bucket", bucket.end_trouble),
         )
 
     async def drain(self) -> None:

@@ -91,6 +91,9 @@ class BucketVault(Vault):
     def status(self) -> dict[str, object]:
         return {"bucket_version": self.whole_version, "bucket_trouble": self._bucket.trouble}
 
+    async def end_trouble(self) -> None:
+        await self._bucket.end_trouble()
+
     async def read_mark(self) -> LogState:
         """How far any store has seen the log go."""
         mark = await self._bucket.ask(self._bucket.marks.newest)

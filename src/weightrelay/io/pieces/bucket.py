@@ -2,6 +2,7 @@
 
     PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
     PREFIX/CLUSTER/seen/EPOCH-REVISION
+    PREFIX/CLUSTER/trials/NAME
 
 An object appears whole, by one PUT, and no answer is remembered. Every method blocks, and may be
 called from any thread.
@@ -27,6 +28,7 @@ from weightrelay.protocol.log import LogState
 
 # A request that hangs must leave `publish` the time to try it again.
 _TIMEOUT_SHARE = 1 / 3
+_SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _MARKS_KEPT = 8
 _MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})")
 
@@ -81,6 +83,12 @@ class Bucket:
             paths = self._store.list_with_delimiter(folder)["common_prefixes"]
         return [path.rpartition("/")[2] for path in paths]
 
+    def probe(self) -> None:
+        """Raises unless it can be written, listed and read. A server may manage only some."""
+        self.put("trials/probe", bytes(1))
+        self.sizes_in("trials")
+        self.get("trials/probe")
+
     @contextlib.contextmanager
     def _asking(self, if_not_found: type[Exception] = Unavailable) -> Iterator[None]:
         from obstore.exceptions import BaseError
@@ -88,14 +96,25 @@ class Bucket:
         try:
             yield
         except (BaseError, OSError, ValueError) as error:
-            text = str(error).partition("Debug source")[0]
-            said = re.search(r"<Code>(\w{1,60})<|HTTP error: (.+)|status code: ([^:]+)$", text)
-            reason = said[said.lastindex or 0] if said else " ".join(text.split())[:200]
+            text, _, details = str(error).partition("Debug source")
+            reason = _reason(text, details)
             if re.search(r"status code: 40[13]", text):
                 advice = "check the stores' AWS credentials and clocks"
                 raise Forbidden(f"the bucket {self.url} refuses ({reason}): {advice}") from None
             kind = if_not_found if isinstance(error, FileNotFoundError) else Unavailable
             raise kind(f"the bucket {self.url} fails: {reason}") from None
+
+
+def _reason(text: str, details: str) -> str:
+    """obstore's error in a few words. Only its details tell a silent server from a dead one."""
+    said = re.search(r"<Code>(\w{1,60})<", text)
+    said = said or re.search(r"(?:HTTP error|status code): ([^:\n]{1,60})", text)
+    if not said:
+        return " ".join(text.split())[:200]
+    kind = re.search(r"kind: (Timeout|Connect),", details)
+    reason = _SILENCES[kind[1]] if kind else said[1].strip()
+    method = re.search(r"performing ([A-Z]+) ", text)
+    return f"{reason}, on a {method[1]}" if method else reason
 
 
 class BucketArchive(Archive):
