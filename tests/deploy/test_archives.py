@@ -219,6 +219,24 @@ def test_marks_that_are_all_damaged_still_refuse_a_lost_log(cluster: Cluster) ->
         check_follows(LogState(cluster.cluster), mark)
 
 
+def test_a_mark_that_gets_no_answer_is_replaced_only_by_one_who_has_seen_as_much(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def hang(key: str) -> bytes:
+        raise Unavailable("no answer in time")
+
+    marks, seen = Marks(bucket := Bucket(cluster)), LogState(cluster.cluster, 1, 12)
+    marks.add(seen)
+    with monkeypatch.context() as patch:
+        patch.setattr(bucket, "get", hang)
+        for behind in (None, LogState("c"), LogState("c", 1, 11), LogState("c", 0, 13)):
+            with pytest.raises(Unavailable):
+                marks.newest(behind)
+        assert marks.newest(seen) == seen
+        assert marks.newest(later := replace(seen, revision=13)) == later
+    assert marks.newest() == later
+
+
 def test_a_trial_tells_a_good_bucket_from_wrong_keys_and_a_dead_server(
     cluster: Cluster, server: s3.Server, monkeypatch: pytest.MonkeyPatch
 ) -> None:

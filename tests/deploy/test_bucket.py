@@ -176,6 +176,21 @@ def test_a_bucket_that_answers_reads_but_takes_no_upload_is_not_called_well(lab:
         lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+def test_a_mark_that_rots_on_the_servers_own_disk_does_not_stop_publishing(lab: Lab) -> None:
+    local, head, marks = lab.local, lab.trainer.publish(2), Marks(lab.bucket)
+    wait_until(lambda: (mark := marks.newest()) and mark.version == head.number, "its mark")
+    good = lab.bucket.get(f"seen/{max(lab.bucket.sizes_in('seen'))}")
+    local.kill("bucket")
+    volumes = [path for path in local.data_dir("bucket").glob("*.dat") if good in path.read_bytes()]
+    assert volumes
+    for path in volumes:
+        path.write_bytes(path.read_bytes().replace(good, good[::-1]))
+    lab.wait_for_stores("bucket_trouble", "fails")
+    local.start("bucket")
+    lab.wait_for_stores("bucket_trouble", None)
+    lab.trainer.assert_served(lab.trainer.publish().number)
+
+
 def test_one_store_that_uploads_to_the_wrong_place_stops_nothing(lab: Lab) -> None:
     local, right = lab.local, lab.local.config_path.read_text()
     bucket = local.cluster.bucket

@@ -96,7 +96,7 @@ class BucketVault(Vault):
 
     async def read_mark(self) -> LogState:
         """How far any store has seen the log go."""
-        mark = await self._bucket.ask(self._bucket.marks.newest)
+        mark = await self._bucket.ask(self._bucket.marks.newest, self._witness.seen)
         return mark or LogState(self._witness.seen.cluster)
 
     async def read_log(self) -> LogState:

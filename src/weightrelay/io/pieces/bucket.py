@@ -185,23 +185,39 @@ class Marks:
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
 
-    def newest(self) -> LogState | None:
+    def newest(self, seen: LogState | None = None) -> LogState | None:
+        """A caller that has `seen` the log go as far as any mark replaces one that can't be read.
+
+        Some servers hang on an object that they find damaged. Any other caller has to fail, since
+        that can't be told from a timeout, and the mark may be the only word of a lost commit.
+        """
         for key in (keys := self._keys()):
-            with contextlib.suppress(Missing, Corrupt):
+            try:
                 return messages.unseal(self._bucket.get(key), LogState, key)
+            except (Missing, Corrupt):
+                continue
+            except Unavailable:
+                if seen is None or _mark_key(seen) < keys[0]:
+                    raise
+                self.add(seen)
+                return seen
         # With none intact, a name still says enough that a lost log is not taken for a new one.
         for name in filter(None, map(_MARK_KEY.fullmatch, keys)):
             return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
         return None
 
     def add(self, state: LogState) -> None:
-        self._bucket.put(f"seen/{state.epoch:019}-{state.revision:019}", messages.seal(state))
+        self._bucket.put(_mark_key(state), messages.seal(state))
 
     def prune(self) -> None:
         self._bucket.delete(self._keys()[_MARKS_KEPT:])
 
     def _keys(self) -> list[str]:
         return sorted((f"seen/{name}" for name in self._bucket.sizes_in("seen")), reverse=True)
+
+
+def _mark_key(state: LogState) -> str:
+    return f"seen/{state.epoch:019}-{state.revision:019}"
 
 
 def try_bucket(cluster: Cluster) -> None:
