@@ -42,24 +42,22 @@ def sealed(size_bytes: int = 1000) -> bytes:
 
 
 @contextmanager
-def running(server: s3.Server, folder: Path, **env: str) -> Iterator[None]:
-    with (folder / "log").open("wb") as log:
+def running(folder: Path, **env: str) -> Iterator[s3.Server]:
+    program("weed")
+    name = secrets.token_hex(8)
+    with s3.reserved(name, loopback_ip(name)) as server, (folder / "log").open("wb") as log:
         process = subprocess.Popen(server.command(folder), stderr=log, env=s3.CREDENTIALS | env)
-    try:
-        wait_until(server.has_bucket, "the S3 server")
-        yield
-    finally:
-        process.kill()
-        process.wait()
-        server.remove_sockets()
+        try:
+            wait_until(server.has_bucket, "the S3 server")
+            yield server
+        finally:
+            process.kill()
+            process.wait()
 
 
 @pytest.fixture(scope="module")
 def server(tmp_path_factory: pytest.TempPathFactory) -> Iterator[s3.Server]:
-    program("weed")
-    name = secrets.token_hex(8)
-    server = s3.Server.plan(name, loopback_ip(name))
-    with running(server, tmp_path_factory.mktemp("s3")):
+    with running(tmp_path_factory.mktemp("s3")) as server:
         yield server
 
 
@@ -261,10 +259,14 @@ def test_an_error_names_the_request_and_tells_a_silent_server_from_a_dead_one(
         bucket.get("key")
 
 
+def test_a_server_that_is_not_running_keeps_its_ports() -> None:
+    name = secrets.token_hex(8)
+    with s3.reserved(name, "127.0.0.2") as dead, s3.reserved(name, "127.0.0.3") as other:
+        assert other.port != dead.port
+
+
 def test_the_server_leaves_no_log_files_outside_its_folder(tmp_path: Path) -> None:
-    program("weed")
-    name, elsewhere = secrets.token_hex(8), tmp_path / "tmp"
-    elsewhere.mkdir()
-    with running(s3.Server.plan(name, loopback_ip(name)), tmp_path, TMPDIR=str(elsewhere)):
+    (elsewhere := tmp_path / "tmp").mkdir()
+    with running(tmp_path, TMPDIR=str(elsewhere)):
         assert not list(elsewhere.glob("weed.*"))
     assert "Start Seaweed" in (tmp_path / "log").read_text()

@@ -84,9 +84,9 @@ class LocalCluster:
             lock_fd = stack.enter_context(folder.locked(self.dir))
             name = folder.cluster_name(self.config_path)
             self.placements = stack.enter_context(self.network.open(name, [*self.hosts.values()]))
+            if self._bucket == "local":
+                self._s3 = stack.enter_context(s3.reserved(name, self.placements[BUCKET].ip))
             self._configure(name)
-            if self._s3:
-                stack.callback(self._s3.remove_sockets)
             shared = [self.cluster.shm_dir(worker.name) for worker in self.cluster.workers]
             self._processes = stack.enter_context(Processes(self.dir / "logs", shared, lock_fd))
             # etcd and S3 are left to be killed: asked nicely, they take their time.
@@ -222,7 +222,7 @@ class LocalCluster:
         cluster, members = plan_cluster(
             name, hosts, self.placements, self._settings, self.dir, self._tls
         )
-        cluster = replace(cluster, engine=self._engine, bucket=self._plan_bucket(name))
+        cluster = replace(cluster, engine=self._engine, bucket=self._bucket_settings())
         folder.write_config(self.config_path, cluster)
         self.cluster = load_cluster(self.config_path)
         self._make_keys()
@@ -249,10 +249,10 @@ class LocalCluster:
                 folder.write_config(path, replace(cluster, stores=stores))
                 self._config_of |= {relay.name: path for relay in cluster.relays_of(region)}
 
-    def _plan_bucket(self, name: str) -> BucketSettings | None:
+    def _bucket_settings(self) -> BucketSettings | None:
         if self._bucket != "local":
             return self._bucket
-        self._s3 = s3.Server.plan(name, self.placements[BUCKET].ip)
+        assert self._s3
         return self._s3.bucket
 
     def _make_keys(self) -> None:
