@@ -84,10 +84,42 @@ every store's disk lost, with the log or without. On six cores of the shared 32-
 
 The six kinds were written with the code, by the same hand.
 
-## A publish that failed after the bucket was back
+## A bucket that was only half back
 
-`test_without_the_bucket_nothing_is_published_and_workers_serve_on` failed once, at 6da4343, beside two fault campaigns.
-SeaweedFS had been killed and started again, and had taken an upload, but the next `publish` raised `Unavailable` after
-its 9 s. Nothing was committed or lost. The stores logged that they could scrub the bucket again, but not that they could
-repair or collect, which both begin by reading the marks. We lost the error's full text, and five runs made to get it
-didn't fail. **The cause is not known**, and the test is unchanged.
+`test_without_the_bucket_nothing_is_published_and_workers_serve_on` failed once, at 6da4343. SeaweedFS had been killed
+and started again, every store said that the bucket was well, and the next `publish` raised `Unavailable` after its 9 s.
+Five plain reruns passed. So we ran the test's body in a loop, twelve copies at once on eight cores of the shared Xeon.
+
+| | Runs | Restarts that held uploads | Failed |
+|---|---|---|---|
+| As it was | 94 | at least 4 | those 4 |
+| With the probe | 204 | 8 | none of those 8, and one for the ports, below |
+| With all three fixes | 129 | 3 | 0 |
+
+**Cause.** After some restarts SeaweedFS 4.48 answers reads at once and holds every PUT for 15 s. Alone, with none of our
+nodes, it did so in one restart of 80: a GET, a HEAD and a listing took 0.01 s, and a PUT 13.2 s. Its master has a warm-up
+of that length, and whether it is applied seems to depend on a race at its start. Its log says `I am the leader!` on
+each restart that we saw hold uploads, the first failure's too. A store called the bucket well after any request that was answered,
+so one read wiped out the failure. The test believed that, as an operator would have.
+
+**Fix.** A failure is now shown until the store has written, listed and read a small object. Waiting for an ordinary upload
+wouldn't do, since an idle cluster may make none. We could have had the launcher wait for an upload after a restart, but
+`status` would still have been wrong, as it would be of a full bucket. The test is unchanged. A new one, behind a proxy
+that refuses PUTs, fails every time without the fix.
+
+**Wrong guesses.** We had written that the server took an upload before the `publish`. Nothing had checked that. And we
+blamed the reading of the marks, since repair and collection stayed down: it was the writing of one. The error said only
+`error sending request`. It now names the request, and tells no answer from no connection.
+
+Two more bugs were found on the way.
+
+- **A mark that rotted on the server's own disk stopped publishing for good.** SeaweedFS hangs on a GET of such an object,
+  and no newer mark was written until the newest had been read. Our faults had only put wrong bytes through S3, which
+  it returns. A store that has itself seen the log go as far as the mark's name now writes the mark again. Any other still
+  fails, as it can't tell rot from a timeout.
+- **Two local clusters could share one SeaweedFS.** Its sockets in `/tmp` are named by port, and ports counted as taken only
+  while it ran. A new cluster took those of a server that had been killed, which joined the newcomer's when it was started
+  again. The launcher now holds them for the cluster's life.
+
+Afterwards, `python -m tests.faults --seed 880417 --bucket --jobs 3 --faults 28` with `--kinds` naming the bucket's seven
+checked 15,015 rollouts, with no violation.

@@ -383,3 +383,11 @@ Both were found by reading, and shown by `tests/relay/test_node.py`.
   region, several times a second (40 MB, loopback, four cores of the Xeon, five versions each way). The relays then sent 23 to 25
   copies of a version between them, and not 5, and it took 0.7 to 1.3 s from its commit, and not 0.3 to 0.9. The copies grow with
   the region. [security.md](../docs/security.md#how) now says so. The cure is an identity for each worker.
+
+## A bucket that comes back
+
+Found while hunting one failure of a deploy test. [The bucket's journal](bucket.md#a-bucket-that-was-only-half-back) has the figures.
+
+- **Stores called a bucket well while it took no upload**, because any answered read cleared the failure. Only a probe that writes does now.
+- **One mark that the server couldn't give stopped publishing for good.** A store that has seen as much now replaces it.
+- **A killed local S3 server could lose its ports to another cluster's**, and then join it. The launcher now holds them.
