@@ -1,9 +1,9 @@
 """The cheapest way from the bits at hand to a version."""
 
 from bisect import bisect_right
-from collections.abc import Container
+from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 from typing import NamedTuple
 
 from weightrelay.codec.piece import PieceName
@@ -86,6 +86,17 @@ def wanted_after(state: LogState, held: Entry | None) -> int:
     """
     newest = state.keyframes[-1].version
     return newest if held is None or choose_keyframe(state, held) else min(held.version, newest)
+
+
+def in_building_order(pieces: Mapping[Step, Iterable[PieceName]]) -> list[PieceName]:
+    """A worker takes each span through the whole chain before it begins the next. Given pieces in
+    that order it builds as they come, where version by version it would wait for the last one."""
+    placed = [
+        (step.piece_chunks[name.index].start, step.manifest.version, name)
+        for step, names in pieces.items()
+        for name in names
+    ]
+    return [name for *_, name in sorted(placed, key=itemgetter(0, 1))]
 
 
 def trace(route: Route, key: ChunkKey, held: Container[bytes]) -> tuple[bytes | None, list[Move]]:

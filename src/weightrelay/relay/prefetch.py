@@ -8,6 +8,7 @@ worker asks for it.
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
+from functools import partial
 
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, RegionNode, addresses_of
@@ -19,9 +20,9 @@ from weightrelay.io.pieces.depot import Depot
 from weightrelay.io.pieces.upstream import Peers
 from weightrelay.io.process import metrics
 from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import each, together
+from weightrelay.io.process.tasks import each, first_of, together
 from weightrelay.io.process.threads import in_thread
-from weightrelay.protocol.catchup import Step, wanted_after
+from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.retention import is_sent
@@ -107,14 +108,24 @@ class Prefetcher:
         assert state.head is not None
         self._fetched = {key for key in self._fetched if key[0].version >= state.floor}
         head = await named_manifest(self._depot, state.head)
-        after = wanted_after(state, self._caught_up)
-        for manifest in await manifests_after(self._depot, after, head):
-            if manifest.version <= wanted_after(self._heads.state, self._caught_up):
-                return  # The log has moved on, so the next pass begins at once.
-            is_new = manifest.version > self._heads.first_version
-            await self._fetch(Step(manifest), _DELTA_WIDTH, may_cross=is_new)
-        self._caught_up = state.head
-        self._heads.changes.announce()
+        chain = await manifests_after(self._depot, wanted_after(state, self._caught_up), head)
+        new: list[Step] = []
+        for step in filter(self._is_unfetched, map(Step, chain)):
+            if step.manifest.version > self._heads.first_version:
+                new.append(step)
+            else:
+                await self._fetch([step], _DELTA_WIDTH, may_cross=False)
+
+        def is_overtaken() -> bool:
+            """By a keyframe that workers will skip to. If so the next pass begins at once."""
+            after = wanted_after(self._heads.state, self._caught_up)
+            return any(step.manifest.version <= after for step in new)
+
+        fetching = self._fetch(new, _DELTA_WIDTH, may_cross=True)
+        await first_of(fetching, self._heads.changes.until(is_overtaken))
+        if not is_overtaken():
+            self._caught_up = state.head
+            self._heads.changes.announce()
 
     async def _fetch_keyframe(self, state: LogState) -> None:
         keyframe = state.keyframes[-1]
@@ -123,16 +134,22 @@ class Prefetcher:
         may_cross = is_sent_whole and keyframe.version > self._heads.first_version
         folded_width = _SENT_KEYFRAME_WIDTH if may_cross else _KEYFRAME_WIDTH
         width = folded_width if keyframe.folded else _DELTA_WIDTH
-        await self._fetch(step, width, may_cross=may_cross)
+        if self._is_unfetched(step):
+            await self._fetch([step], width, may_cross=may_cross)
 
-    async def _fetch(self, step: Step, width: int, *, may_cross: bool) -> None:
-        key = (step.manifest.attempt, step.folded)
-        if key in self._fetched:
-            return
-        missing = await in_thread(None, self._depot.archive.missing_pieces, step)
-        upstream, width = None if may_cross else self._siblings, min(width, len(missing))
+    def _is_unfetched(self, step: Step) -> bool:
+        return (step.manifest.attempt, step.folded) not in self._fetched
+
+    async def _fetch(self, steps: list[Step], width: int, *, may_cross: bool) -> None:
+        """As one queue, so that the link never runs dry between two of them."""
+        archive = self._depot.archive
+        missing = {step: await in_thread(None, archive.missing_pieces, step) for step in steps}
+        # What has been asked for can't be called back, so that is never more than one step's worth.
+        width = min(width, max(map(len, missing.values()), default=0))
+        obtain = partial(self._depot.obtain, upstream=None if may_cross else self._siblings)
         with contextlib.suppress(*(() if may_cross else (Missing, Unavailable))):
-            await each(missing, lambda item: self._depot.obtain(item, upstream), width=width)
-            self._fetched.add(key)
-            if may_cross and not step.folded:
-                metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))
+            await each(in_building_order(missing), obtain, width=width)
+            for step in steps:
+                self._fetched.add((step.manifest.attempt, step.folded))
+                if may_cross and not step.folded:
+                    metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))

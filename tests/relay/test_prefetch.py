@@ -1,0 +1,185 @@
+"""A relay that has fallen behind the log, on a link that each test holds up as it likes."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Callable
+from types import SimpleNamespace
+from typing import Any
+
+from msgspec.structs import replace
+
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.relay.prefetch import Prefetcher
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
+
+PIECES = 4
+LAYOUT = Layout([Tensor("w", DTYPES["U8"], (PIECES * CHUNK_BYTES,))])
+HEAVY_BYTES, LIGHT_BYTES = 1000, 1  # a keyframe's, beside a chain of a few deltas
+DRAFT = (99, 0)  # what every draft's one piece is noted as
+
+
+class Region:
+    """Stands in for the relay's view of the head and the draft, and for its depot."""
+
+    first_version = 1
+
+    def __init__(self) -> None:
+        self.state = LogState("test")
+        self.changes = Changes()
+        self.live: Any = None
+        self.archive = self
+        self.asked: list[tuple[int, int]] = []  # the version and index of each delta's piece
+        self.keyframe_asked = 0
+        self.is_stuck: Callable[[PieceName], bool] = lambda _: False
+        self._held: set[PieceName] = set()
+        self._manifests: list[Manifest] = []
+        self.commit()
+        self.fold(1, HEAVY_BYTES)
+
+    def commit(self, count: int = 1) -> None:
+        hashes, pieces = bytes(HASH_BYTES * PIECES), [PieceInfo(1, 1, b"")] * PIECES
+        for _ in range(count):
+            base = self._manifests[-1].entry if self._manifests else None
+            attempt = Attempt(len(self._manifests) + 1, 1, 1)
+            self._manifests.append(Manifest.make(attempt, base, LAYOUT, hashes, pieces, {}))
+        if self.state.keyframes:
+            self._change(self.state.keyframes)
+
+    def fold(self, version: int, size_bytes: int) -> None:
+        keyframe = Keyframe(self._manifests[version - 1].entry, size_bytes, folded=True)
+        self._change((*self.state.keyframes[-1:], keyframe))
+
+    def _change(self, keyframes: tuple[Keyframe, ...]) -> None:
+        head, revision = self._manifests[-1].entry, self.state.revision + 1
+        self.state = replace(self.state, revision=revision, head=head, keyframes=keyframes)
+        self.changes.announce()
+
+    def begin_draft(self) -> None:
+        """Its piece is asked for only once the relay takes itself for caught up."""
+        piece = PieceName(Attempt(DRAFT[0], 1, 1), DRAFT[1])
+        self.live = SimpleNamespace(attempt=Attempt(self.state.version + 1, 1, 0), items=[piece])
+        self.changes.announce()
+
+    def unstick(self) -> None:
+        self.is_stuck = lambda _: False
+        self.changes.announce()
+
+    async def until_asked(self, version: int, index: int) -> None:
+        await self.changes.until(lambda: (version, index) in self.asked)
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        return self._manifests[attempt.version - 1]
+
+    def missing_pieces(self, step: Step) -> list[PieceName]:
+        return [name for name in step.pieces() if name not in self._held]
+
+    async def obtain(self, item: PieceName, upstream: object = None) -> None:
+        if item.folded:
+            self.keyframe_asked = item.attempt.version
+        else:
+            self.asked.append((item.attempt.version, item.index))
+        self.changes.announce()
+        await self.changes.until(lambda: item.folded or not self.is_stuck(item))
+        self._held.add(item)
+
+    async def collect(self, state: LogState) -> None: ...
+
+    async def until_expected(self, item: PieceName) -> None: ...
+
+    def note_fetched(self, item: PieceName) -> None: ...
+
+
+@contextlib.asynccontextmanager
+async def level_at_version_2() -> AsyncIterator[Region]:
+    node = RegionNode(name="relay", address="relay:1", region="eu")
+    stores = [StoreNode(name="store", address="store:1")]
+    cluster = Cluster(cluster="test", etcd=["etcd:1"], stores=stores, relays=[node])
+    region: Any = Region()
+    client: Any = SimpleNamespace(cluster=cluster)
+    running = asyncio.create_task(Prefetcher(cluster, node, client, region, region, region).run())
+    try:
+        async with asyncio.timeout(20):
+            region.commit()
+            region.begin_draft()
+            await region.until_asked(*DRAFT)
+            region.asked.clear()
+            yield region
+    finally:
+        await cancel([running])
+
+
+def test_missed_versions_cross_in_the_order_in_which_workers_build() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.commit(3)
+            await region.until_asked(5, PIECES - 1)
+            assert region.asked == [(v, index) for index in range(PIECES) for v in (3, 4, 5)]
+
+    asyncio.run(scenario())
+
+
+def test_one_slow_piece_holds_up_no_other_version() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.is_stuck = lambda name: (name.attempt.version, name.index) == (3, 0)
+            region.commit(3)
+            await region.until_asked(5, PIECES - 1)
+
+    asyncio.run(scenario())
+
+
+def test_a_chain_is_dropped_at_once_for_a_keyframe_that_workers_will_skip_to() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.is_stuck = lambda _: True
+            region.commit(4)
+            await region.until_asked(6, 0)
+            region.begin_draft()
+            region.fold(5, LIGHT_BYTES)
+            await region.until_asked(6, PIECES - 1)
+            region.unstick()
+            await region.until_asked(*DRAFT)
+            assert [(v, index) for v, index in region.asked if v <= 5] == [(3, 0), (4, 0), (5, 0)]
+
+    asyncio.run(scenario())
+
+
+def test_a_pass_that_was_dropped_does_not_count_as_catching_up() -> None:
+    """Or it would go back for the chain, as if its workers stood just short of the keyframe."""
+
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.is_stuck = lambda _: True
+            region.commit(4)
+            await region.until_asked(6, 0)
+            region.commit(2)
+            region.fold(7, 3 * PIECES)  # Less than the chain from 2, and more than that from 6.
+            await region.until_asked(8, 0)
+            assert (7, 0) not in region.asked
+
+    asyncio.run(scenario())
+
+
+def test_a_chain_that_workers_still_want_goes_on_ahead_of_newer_versions() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.is_stuck = lambda _: True
+            region.commit(4)
+            await region.until_asked(6, 0)
+            region.commit()
+            region.fold(6, HEAVY_BYTES)
+            await region.changes.until(lambda: region.keyframe_asked == 6)
+            region.unstick()
+            await region.until_asked(7, PIECES - 1)
+            chain = [(v, index) for index in range(PIECES) for v in (3, 4, 5, 6)]
+            assert region.asked == [*chain, *((7, index) for index in range(PIECES))]
+
+    asyncio.run(scenario())
