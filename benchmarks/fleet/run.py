@@ -147,7 +147,8 @@ class Run:
             self.load_next(number + 1)
         # A publish that came sooner after the last would only wait for its turn to commit.
         turn_at = published.returned_at + self.profile.settings.spacing_s * DRIFT_MARGIN
-        rested_at = max(serving_since.values(), default=0) + (self.profile.rest_s if rest else 0)
+        served_at = max(serving_since.values(), default=published.called_at)
+        rested_at = served_at + (self.profile.rest_s if rest else 0)
         time.sleep(max(rested_at - time.monotonic(), turn_at - time.monotonic(), 0))
         spent, log = self.read_counters() - before, read_log(self.cluster)
         load = os.getloadavg()[0]

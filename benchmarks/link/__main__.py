@@ -18,7 +18,8 @@ def main(
     size: str = "7GB",
     output: Path = Path("results/link.json"),
 ) -> None:
-    """Runs these, or all: intake standin fleet900 rate_limit stuck_regions keyframe failover.
+    """Runs these, or all:
+    intake standin fleet900 rate_limit stuck_regions keyframe backlog failover.
 
     `intake` sends a model of SIZE, and needs about five times that on disk.
     """
@@ -29,6 +30,7 @@ def main(
         "rate_limit": sharing.rate_limit,
         "stuck_regions": sharing.stuck_regions,
         "keyframe": sharing.keyframe,
+        "backlog": sharing.backlog,
         "failover": sharing.failover,
     }
     if unknown := set(names or ()) - set(scenarios):

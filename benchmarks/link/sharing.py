@@ -10,7 +10,7 @@ from benchmarks.shaping import WARM_UP_S, connect, drain, flood
 from weightrelay.config import Settings
 from weightrelay.local.synth import Synth
 
-STANDIN_BITS_PER_S = 200e6
+STANDIN_BITS_PER_S, BACKLOG_BITS_PER_S = 200e6, 100e6
 # With so much changed, a model of this size has `standin`'s deltas of 45 MB.
 MODEL_BYTES, CHANGED = 400 * MB, 0.42
 DELTAS = 5
@@ -84,6 +84,35 @@ def keyframe() -> Figures:
             "keyframe_bytes": _keyframe_bytes(rig),
             "keyframe_ended_after_the_last_delta_s": time.time() - rested_at,
         }
+
+
+def backlog() -> Figures:
+    """The link is cut for seven deltas of the whole fleet's size, and healed."""
+    synth = make_synth(300 * MB, 0.18)
+    with open_rig(10 * BACKLOG_BITS_PER_S, settings=Settings(cutoff_s=6.0)) as rig:
+        rig.await_version(rig.publisher.publish(synth.tensors).number)
+        rig.network.shape_link("us", BACKLOG_BITS_PER_S, 0.15)
+        for _ in range(3):
+            synth.step()
+            rig.await_version(rig.publisher.publish(synth.tensors).number)
+        rig.network.cut("us")
+        missed = []
+        for _ in range(7):
+            synth.step()
+            missed.append(rig.publisher.publish(synth.tensors))
+        before, healed_at = rig.network.link_bytes("us").down, time.time()
+        rig.network.heal("us")
+        ended_at = max(rig.await_version(version.number) for version in missed)
+        link_bytes = rig.network.link_bytes("us").down - before
+        began_at = min(rig.arrivals(n, v.number)[0][0] for n, v in product(rig.relays(), missed))
+        for version in missed:
+            rig.assert_exact(version.number)
+    return {
+        "first_piece_s": began_at - healed_at,
+        "last_piece_s": ended_at - healed_at,
+        "share_of_the_link_between": link_bytes * 8 / BACKLOG_BITS_PER_S / (ended_at - began_at),
+        "link_bytes_ratio": link_bytes / sum(version.size_bytes for version in missed),
+    }
 
 
 def failover() -> Figures:

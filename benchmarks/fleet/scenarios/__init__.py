@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
 from benchmarks.fleet.profiles import Profile
 from benchmarks.fleet.report import Figures
@@ -30,6 +31,11 @@ SCENARIOS = {
     "paused": Scenario("a worker sleeps through 15 versions", catch_up.paused),
     "many-paused": Scenario("a sixth of the workers do", catch_up.many_paused),
     "cut-off": Scenario("a region misses 7 versions", catch_up.cut_off, catch_up.for_cut_off),
+    "long-cut-off": Scenario(
+        "the same, at the trainer's usual pace",
+        partial(catch_up.cut_off, rest=True),
+        catch_up.for_cut_off,
+    ),
     "join": Scenario("one new worker, then one and all in an empty region", catch_up.join),
     "crowd": Scenario("one region doubles at once", catch_up.crowd, catch_up.for_crowd),
     "relay-disks": Scenario("all of a region's relays lose their disks", catch_up.relay_disks),

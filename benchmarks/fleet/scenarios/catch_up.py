@@ -47,7 +47,8 @@ def for_cut_off(profile: Profile) -> Profile:
     return quiet.with_settings(keyframe_every=last - 1, send_keyframe_every=last)
 
 
-def cut_off(run: Run) -> Figures:
+def cut_off(run: Run, *, rest: bool = False) -> Figures:
+    """With `rest`, the trainer keeps its usual pace. Without, it hurries through the outage."""
     network, region = run.cluster.network, run.cluster.regions[-1]
     if not isinstance(network, Namespaces):
         raise BadConfig("this scenario needs network namespaces: run it as root")
@@ -55,7 +56,7 @@ def cut_off(run: Run) -> Figures:
     absences = [run.roll.send_away(name, "cut off") for name in _last_region(run)]
     network.cut(region)
     for _ in range(VERSIONS_CUT_OFF):
-        run.publish("missed", rest=False)
+        run.publish("missed", rest=rest)
     network.heal(region)
     for name in _last_region(run):
         run.roll.let_back(name)
