@@ -116,7 +116,7 @@ Two more bugs were found on the way.
 - **A mark that rotted on the server's own disk stopped publishing for good.** SeaweedFS hangs on a GET of such an object,
   and no newer mark was written until the newest had been read. Our faults had only put wrong bytes through S3, which
   it returns. A store that has itself seen the log go as far as the mark's name now writes the mark again. Any other still
-  fails, as it can't tell rot from a timeout.
+  fails, as it can't tell rot from a timeout. At first we compared only revisions, and [that reused a number](bugs.md#a-mark-that-was-replaced-too-readily).
 - **Two local clusters could share one SeaweedFS.** Its sockets in `/tmp` are named by port, and ports counted as taken only
   while it ran. A new cluster took those of a server that had been killed, which joined the newcomer's when it was started
   again. The launcher now holds them for the cluster's life.

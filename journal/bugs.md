@@ -391,3 +391,11 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **Stores called a bucket well while it took no upload**, because any answered read cleared the failure. Only a probe that writes does now.
 - **One mark that the server couldn't give stopped publishing for good.** A store that has seen as much now replaces it.
 - **A killed local S3 server could lose its ports to another cluster's**, and then join it. The launcher now holds them.
+
+## A mark that was replaced too readily
+
+- **A version's number could be reused, if the bucket failed to give its newest mark** while it still listed and took uploads.
+  Found in review. With etcd and the stores' disks put back by one commit, and 503 for every GET under `seen/`, a publisher's new
+  fence made up the lost revision, a store overwrote the mark, and there were two versions 3. A log that has gone back can gain
+  revisions but no commit, so a mark's name now has its version, and a store must have seen that too
+  (`tests/deploy/test_archives.py`). A mark of the release before has no version in its name, and is never replaced.

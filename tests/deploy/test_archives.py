@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
@@ -23,8 +24,8 @@ from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks, try_bucke
 from weightrelay.local import s3
 from weightrelay.local.network import loopback_ip
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import LogState, check_follows
-from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.protocol.log import Keyframe, LogState, check_follows
+from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 
@@ -233,6 +234,25 @@ def test_a_mark_that_gets_no_answer_is_replaced_only_by_one_who_has_seen_as_much
         assert marks.newest(seen) == seen
         assert marks.newest(later := replace(seen, revision=13)) == later
     assert marks.newest() == later
+
+
+def test_a_log_that_lost_a_commit_and_made_up_its_revisions_replaces_no_mark(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def log(revision: int, version: int) -> LogState:
+        head = Entry(Attempt(version, 1, 1), "0" * 64, bytes(32), 1)
+        keyframes = (Keyframe(head, 1, folded=False),)
+        return LogState(cluster.cluster, 0, revision, head=head, keyframes=keyframes)
+
+    marks = Marks(bucket := Bucket(cluster))
+    marks.add(lost := log(12, version=3))
+    with monkeypatch.context() as patch:
+        patch.setattr(bucket, "get", Mock(side_effect=Unavailable("no answer in time")))
+        for revision in (12, 13):
+            with pytest.raises(Unavailable):
+                marks.newest(log(revision, version=2))
+        assert marks.newest(lost) == lost
+    assert marks.newest() == lost
 
 
 def test_a_trial_tells_a_good_bucket_from_wrong_keys_and_a_dead_server(

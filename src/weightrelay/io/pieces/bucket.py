@@ -1,7 +1,7 @@
 """Pieces, manifests and word of the log in an S3 bucket, which all of a cluster's stores share.
 
     PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
-    PREFIX/CLUSTER/seen/EPOCH-REVISION
+    PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION
     PREFIX/CLUSTER/trials/NAME
 
 An object appears whole, by one PUT, and no answer is remembered. Every method blocks, and may be
@@ -30,7 +30,8 @@ from weightrelay.protocol.log import LogState
 _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _MARKS_KEPT = 8
-_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})")
+# The release before left out the version.
+_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})(?:-([0-9]{19}))?")
 
 
 class Bucket:
@@ -197,7 +198,7 @@ class Marks:
             except (Missing, Corrupt):
                 continue
             except Unavailable:
-                if seen is None or _mark_key(seen) < keys[0]:
+                if seen is None or not _has_reached(seen, keys[0]):
                     raise
                 self.add(seen)
                 return seen
@@ -217,7 +218,13 @@ class Marks:
 
 
 def _mark_key(state: LogState) -> str:
-    return f"seen/{state.epoch:019}-{state.revision:019}"
+    return f"seen/{state.epoch:019}-{state.revision:019}-{state.version:019}"
+
+
+def _has_reached(seen: LogState, key: str) -> bool:
+    """A log that has gone back makes up its revisions with new fences, but can't commit."""
+    name = _MARK_KEY.fullmatch(key)
+    return bool(name and name[3] and seen.version >= int(name[3]) and _mark_key(seen) >= key)
 
 
 def try_bucket(cluster: Cluster) -> None:
