@@ -87,6 +87,11 @@ By someone who wrote none of them. Was the old test wrong, and is the new one as
 | `--minutes`; a disk is shrunk before it is filled | Sound. Only faults that were struck are counted |
 | Rotten answers are judged by their end, plus 2 s | Stricter on long rollouts, but it excused one *begun* up to 2 s after the scrub was due. **Tightened**: both conditions must hold |
 | `once` drew on the whole run's sent keyframes | Not a change, but it hid real breaches ([faults.md](faults.md)). **Tightened** to the bytes of the one that is due |
+| "ignores a minimum version" holds one worker back | Sound. The old system could go a whole run without a wrong answer. The check and its words are the same, and one violation is still what it takes. Run again: 35 violations, and none with the lag alone |
+| "keeps one copy" names its store another way | Sound. It is the same store, and is still caught |
+| The fleet benchmark takes a keyframe lane's bytes off a version's | Sound. No delta goes in that lane. With relays made to ignore each other it gave 2.16, and the new `link_copies` 2.0, which nothing is taken off. But that lane's bytes now meet no limit even before they make a piece, and [the ratio is not exact](soak.md#counting-unfinished-pieces) beside them |
+| Keys that could not be read are renewed by hand, and not waited for | Sound, since a keyring no longer renews itself. With a client's renewing taken out, `test_rotation.py` fails |
+| `paused` is judged by its worst sleeper; a round rests even if nobody serves; one reader of memory | Sound. No limit moves |
 
 No commit changed the campaign's cutoff, load or excuses. `damage.py` doesn't know that a store needs
 a second after a break, so there it asks for more than guarantee 5 does. The campaign's figures
