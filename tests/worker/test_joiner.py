@@ -6,6 +6,8 @@ from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any, cast
 
+import pytest
+
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
 from weightrelay.errors import Missing
@@ -46,6 +48,8 @@ class Region:
         self.state = LogState("test", head=made.entry, keyframes=tuple(kept))
 
     async def find_donors(self) -> None: ...
+
+    async def change_relay(self) -> None: ...
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt.version < self.state.floor:
@@ -112,3 +116,18 @@ def test_what_is_gathered_follows_the_head_so_that_no_old_delta_is_needed(tmp_pa
             region.commit()
 
     assert region.join(tmp_path, give_in_a_whole_step, width=1) == region.version
+
+
+def test_donors_that_give_one_span_between_refusals_are_left_within_90_s(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    region, step_s = Region(), 15
+    monkeypatch.setattr("weightrelay.worker.building.joiner.now_s", lambda: region.version * step_s)
+
+    async def give(_: int) -> None:
+        if region.gifts.total() % 2 == 0:
+            region.commit()
+            raise Missing("it has wasted a whole step")
+
+    assert region.join(tmp_path, give, width=1) is None
+    assert region.version * step_s < 90

@@ -25,6 +25,7 @@ Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 _FRUITLESS_S = 58.0  # just short of the time that one gift is given
 _REFUSED_S = 25.0  # with nothing gained. A donor that is late may take 10 s to refuse.
 _AGAIN_S = 0.5
+_FEW_SPANS = 6  # twice as many as are ever asked for at once
 
 
 class Joiner:
@@ -96,7 +97,7 @@ class Joiner:
     async def _fail_if_fruitless(self) -> None:
         while (left_s := self._patience_left_s()) > 0:
             await asyncio.sleep(left_s)
-        raise Unavailable(f"nothing has come for {_FRUITLESS_S:g} s")
+        raise Unavailable(f"next to nothing has come for {_FRUITLESS_S:g} s")
 
     def _lacks(self, standby: Buffer, span: range) -> bool:
         return not (self._gathered.issuperset(span) and all(standby.holds[span.start : span.stop]))
@@ -116,8 +117,12 @@ class Joiner:
     async def _round(
         self, standby: Buffer, target: Manifest, spans: list[range], width: int
     ) -> None:
-        """Gathers until the head moves or a span fails. Those on their way by then are kept."""
+        """Gathers until the head moves or a span fails. Those on their way by then are kept.
+
+        A few spans and then a failure count as no gain, or liars could string it along for ever.
+        """
         route, errors = Route(None, (Step(target, folded=True),)), list[WeightRelayError]()
+        taken: list[range] = []
 
         async def take(span: range) -> None:
             # The first is taken even if the head has moved, so that every round gains something.
@@ -129,8 +134,11 @@ class Joiner:
                 errors.append(error)
             else:
                 self._gathered.update(span)
-                self._gained_at_s = now_s()
+                taken.append(span)
+                if len(taken) > _FEW_SPANS:
+                    self._gained_at_s = now_s()
 
         await each(spans, take, width=width)
         if errors:
             raise errors[0]
+        self._gained_at_s = now_s()
