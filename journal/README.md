@@ -29,6 +29,7 @@ is true now.
 - [streaming](streaming.md): from the sum of the stages to the slowest
 - [once-over-the-link](once-over-the-link.md): two relays, one crossing
 - [link](link.md): filling a long link, and sharing it
+- [backlog](backlog.md): what a region has missed, in the order in which its workers build
 - [intake](intake.md): TLS on more than one core
 - [folding](folding.md): making keyframes in the region, or sending them
 - [fanout](fanout.md): how a version spreads among workers

@@ -232,7 +232,7 @@ outweighs it (`wanted_after`, in `protocol/catchup.py`). One run of each:
 | The next three versions there | 48, 38, 28 s | 21.5, 11.5, 4.0 s |
 
 The second run had all its stores and only that region's workers, so it is not quite the same test. Its link carried the
-backlog at about 60% of its rate, so the first cause is still there, unexplained.
+backlog at about 60% of its rate, so the first cause was still there. [backlog.md](backlog.md) carries on from here.
 
 At a version every 90 s the same outage is one version, and an outage of seven would meet a fold a third of the time.
 
