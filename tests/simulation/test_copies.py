@@ -4,7 +4,10 @@ import asyncio
 import contextlib
 import multiprocessing
 from collections.abc import Callable
+from functools import partial
 from unittest.mock import patch
+
+import pytest
 
 from tests.simulation.crowd import Crowd
 from tests.simulation.fleet import TRAINERS, Shape
@@ -88,14 +91,15 @@ def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:
     assert keyframe_pieces_from_relays(_ask_for_a_keyframe_and_leave) == 0
 
 
-def _join_at_a_fold(fleet: Crowd) -> None:
+def _join_at_a_fold(fleet: Crowd, joiners: int = 3) -> None:
     """Long rollouts keep many donors from that version for some seconds yet."""
     _stop_trainer(fleet, past_fold=0)
-    _join(fleet, fleet.workers[:3])
+    _join(fleet, fleet.workers[:joiners])
 
 
-def test_joiners_take_a_version_that_has_just_been_folded_from_their_peers() -> None:
-    assert keyframe_pieces_from_relays(_join_at_a_fold) == 0
+@pytest.mark.parametrize("joiners", [3, 13])  # So many have to feed each other.
+def test_joiners_take_a_version_that_has_just_been_folded_from_their_peers(joiners: int) -> None:
+    assert keyframe_pieces_from_relays(partial(_join_at_a_fold, joiners=joiners)) == 0
 
 
 def _join_at_a_fold_among_liars(fleet: Crowd) -> None:

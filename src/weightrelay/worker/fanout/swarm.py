@@ -115,7 +115,7 @@ class Swarm:
 
     @contextlib.contextmanager
     def taking_gifts(self) -> Iterator[None]:
-        """Meanwhile its own folded pieces come from donors, even of a version that relays have."""
+        """Meanwhile folded pieces come from donors, even of a version that relays have."""
         self._takes_gifts = True
         try:
             yield
@@ -221,7 +221,10 @@ class Swarm:
             return False
         keyframes = self._heads.state.keyframes if self._heads.state else ()
         folded = [keyframe.entry.attempt for keyframe in keyframes if keyframe.folded]
-        return item.attempt not in folded or (self._takes_gifts and item in self._own)
+        # What a joiner beneath asks for is a gift too, unless donors have moved on from it.
+        is_passed_on = self._heads.guide.has_donors and item.attempt.version >= self._heads.version
+        is_taken = self._takes_gifts and (item in self._own or is_passed_on)
+        return is_taken or item.attempt not in folded
 
     def _is_expired(self, item: Item) -> bool:
         """A gift is made from a buffer, and a worker has only two."""
