@@ -399,3 +399,9 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   fence made up the lost revision, a store overwrote the mark, and there were two versions 3. A log that has gone back can gain
   revisions but no commit, so a mark's name now has its version, and a store must have seen that too
   (`tests/deploy/test_archives.py`). A mark of the release before has no version in its name, and is never replaced.
+
+## By the campaign of seed 302528503
+
+- **A store's `history` stayed rotten while nothing was published** (cluster 1: disk rot while the trainer was dead), as
+  `seen` once did. A restart meanwhile would have lost that store's accounts for `weightrelay log`. The scrub now replaces it.
+  The disks were not kept, so the file was found by elimination; `test_an_idle_store_mends_its_history` fails without the fix.

@@ -181,6 +181,16 @@ def test_an_idle_store_mends_its_memory_of_the_log(launch: Launch, train: Train)
     wait_until(lambda: remembered() == 1)
 
 
+def test_an_idle_store_mends_its_history(launch: Launch, train: Train) -> None:
+    local = launch(settings=replace(QUICK, scrub_pause_s=0.2))
+    train(local).publish()
+    wait_until(lambda: list(local.data_dir("store-1").parent.glob("store-*/history")))
+    path = next(local.data_dir("store-1").parent.glob("store-*/history"))
+    intact = path.read_bytes()
+    flip_byte(path, 5)
+    wait_until(lambda: path.read_bytes() == intact)
+
+
 def test_too_few_stores_fail_the_publish_and_lose_nothing(launch: Launch, train: Train) -> None:
     local = launch(settings=IMPATIENT)
     trainer = train(local)

@@ -127,6 +127,7 @@ class Store:
 
     async def _scrub(self) -> None:
         await self._witness.scrub()
+        await self._chronicle.scrub()
         await self._depot.scrub(self._settings.scrub_pause_s)
 
     async def _on_change(

@@ -7,7 +7,7 @@ from typing import Generic, TypeVar
 
 from aiohttp import web
 
-from weightrelay.codec import packing
+from weightrelay.codec import envelope, packing
 from weightrelay.errors import Corrupt
 from weightrelay.io.files.writing import replace_file
 from weightrelay.io.keys.keyring import Role
@@ -53,6 +53,16 @@ class Chronicle(Generic[T]):
         finally:  # also when the node is told to stop
             self._is_saved = True
             await in_thread(None, self._write, messages.seal(self._accounts))
+
+    async def scrub(self) -> None:
+        """While nothing is published, nothing else would replace a file that has rotted."""
+        try:
+            envelope.unseal(await in_thread(None, self._path.read_bytes), str(self._path))
+        except FileNotFoundError:
+            pass
+        except (Corrupt, OSError):
+            self._is_saved = False
+            self._changes.announce()
 
     def _write(self, data: bytes) -> None:
         """It is not worth an fsync, nor a complaint about a disk that others complain of."""
