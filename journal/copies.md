@@ -44,6 +44,9 @@ rollouts it showed nothing: 3.6 copies at worst.
 | Before | **10.8, 9.2, 7.4** | 13 of 55 | 54, 65, 51 s | 10.2 s |
 | After | 3.0, 3.3, 3.1 | 0 of 54 | 57, 58, 53 s | 10.3 s |
 
+- **That was not all.** With `--workers 80`, one version still had **7.3** copies, from a relay that seemed to have few current
+  workers. Joiners that outnumber their donors feed each other, and what one only passed on it didn't call a gift.
+  Simulated with 13 joiners of 19, a relay sent pieces with 4 seeds of 15, and now with none. Two more runs with 80 had at most 3.2 and 2.9.
 - A donor waits for 10 s at most, and then passes the request up as before. So does one that has moved two versions on.
 - **A first try could stall a donor.** After a restore, a worker that seems to be one delta away needs the keyframe itself,
   and waited 10 s for each of its own pieces. It now stops waiting as soon as it wants a folded piece.
