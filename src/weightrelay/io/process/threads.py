@@ -49,5 +49,8 @@ async def in_daemon_thread(work: Callable[..., T], *args: object) -> T:
         except Exception as error:
             outcome.set_exception(error)
 
-    threading.Thread(target=run, daemon=True).start()
+    try:
+        threading.Thread(target=run, daemon=True).start()
+    except RuntimeError:  # No thread is to be had just now, which must not end the caller's loop.
+        run()
     return await asyncio.wrap_future(outcome)
