@@ -430,3 +430,23 @@ Each is `make faults ARGS="--size 10MB"` with 74 faults, unless it says otherwis
 | 6da4343 | 1; 155820499 | no violation |
 | 6da4343 | 743203 | **Promise 7**, once: [since mended](bugs.md#relays-that-come-back) |
 | 2a15815 | 743203; 377115 | no violation in any cluster, but their summaries were lost, so we can't say that every check had work |
+| before 453cafc | 302528503, `--jobs 4` | **A store kept a rotten file** while the trainer was dead: [since mended](bugs.md#by-the-campaign-of-seed-302528503) |
+| 7490d4e | 743203; 302528503, `--jobs 4` | Those two again: 34,389 and 28,225 rollouts, no violation |
+| 7490d4e | 541851185 | 33,513 rollouts, no violation |
+| 7490d4e | 14768884, `--gateway` | 77 faults, 30,241 rollouts, no violation |
+| 7490d4e | 394273053, `--bucket` | 81 faults, 41,353 rollouts, no violation |
+| 7490d4e | 651880098: relays that go and return, and regions cut off | 192 faults, 49,649 rollouts, no violation |
+| 7490d4e | 550931433, `--crowds`: joiners, and lost donors, feeders and relays | 80 faults, 47,056 rollouts, no violation |
+| 7490d4e | 570416682, `--crowds --size 50MB --jobs 4`: joiners | 30 faults, 23,080 rollouts, no violation |
+| 7490d4e | 576713910: stores moved, lost and rotten, dead trainers and lost logs | 98 faults, 46,339 rollouts, no violation |
+| 7490d4e | 569477479, `--bucket`: its own faults, lost stores and lost logs | 96 faults, 57,345 rollouts, no violation |
+
+Those at 7490d4e were run by a reader who wrote none of the code, with `--jobs 8` on nine cores, or for 302528503 on six:
+876 faults and 391,190 rollouts. In each run of all kinds, every kind struck and every promise's check had work.
+`make simulate` found nothing in 11,720 schedules: `--seed 89014905 roles:300 service:80 crowd:120 hostile:80 peer:40`, and
+`--seed 952792504 protocol:10000 ambush:100 service:200 crowd:200 roles:600`.
+
+453cafc's diagnosis was checked apart. With the trainer killed in mid-publish, a bit was flipped in each of a store's 75 or so
+files. Before that commit, `history` alone was still rotten after 25 s, on each of the three stores. At 7490d4e, every committed
+file was back, byte for byte, within 11 s, also when all were cut short or emptied. A store that is restarted before
+its scrub still loses its `history`.
