@@ -405,3 +405,10 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A store's `history` stayed rotten while nothing was published** (cluster 1: disk rot while the trainer was dead), as
   `seen` once did. A restart meanwhile would have lost that store's accounts for `weightrelay log`. The scrub now replaces it.
   The disks were not kept, so the file was found by elimination; `test_an_idle_store_mends_its_history` fails without the fix.
+
+## A damaged mark
+
+- **A store with an empty disk accepted a log that had lost a commit, if the newest mark was damaged.** It fell back on the mark
+  before, so with every store's disk lost and etcd rolled back, that number could have been reused. The check of the promises
+  showed it on a bucket in memory. The version in a mark's name now counts whatever the object holds
+  (`test_a_damaged_mark_still_refuses_a_log_that_lost_its_commit`).

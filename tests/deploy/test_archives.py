@@ -6,6 +6,7 @@ import subprocess
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 from unittest.mock import Mock
@@ -19,6 +20,7 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, Settings
 from weightrelay.errors import BadLog, Forbidden, Missing, Unavailable
+from weightrelay.io.log.witness import Witness
 from weightrelay.io.pieces.archive import Archive, DiskArchive, key_of
 from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks, try_bucket
 from weightrelay.local import s3
@@ -236,14 +238,33 @@ def test_a_mark_that_gets_no_answer_is_replaced_only_by_one_who_has_seen_as_much
     assert marks.newest() == later
 
 
+def log_of(cluster: Cluster, revision: int, version: int) -> LogState:
+    head = Entry(Attempt(version, 1, 1), "0" * 64, bytes(32), 1)
+    keyframes = (Keyframe(head, 1, folded=False),)
+    return LogState(cluster.cluster, 0, revision, head=head, keyframes=keyframes)
+
+
+@pytest.mark.parametrize("damaged", [1, 2])
+def test_a_damaged_mark_still_refuses_a_log_that_lost_its_commit(
+    cluster: Cluster, tmp_path: Path, damaged: int
+) -> None:
+    marks, log = Marks(bucket := Bucket(cluster)), partial(log_of, cluster)
+    marks.add(log(11, version=2))
+    marks.add(log(12, version=3))
+    for name in sorted(bucket.sizes_in("seen"))[-damaged:]:
+        bucket.put(f"seen/{name}", b"rot")
+    witness, mark = Witness(cluster.cluster, tmp_path, has_bucket=True), marks.newest()
+    assert mark
+    witness.note_mark(mark, marks.highest_version)
+    with pytest.raises(BadLog, match="backwards"):
+        witness.expect()(log(13, version=2))
+    witness.expect()(log(12, version=3))
+
+
 def test_a_log_that_lost_a_commit_and_made_up_its_revisions_replaces_no_mark(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    def log(revision: int, version: int) -> LogState:
-        head = Entry(Attempt(version, 1, 1), "0" * 64, bytes(32), 1)
-        keyframes = (Keyframe(head, 1, folded=False),)
-        return LogState(cluster.cluster, 0, revision, head=head, keyframes=keyframes)
-
+    log = partial(log_of, cluster)
     marks = Marks(bucket := Bucket(cluster))
     marks.add(lost := log(12, version=3))
     with monkeypatch.context() as patch:

@@ -159,10 +159,14 @@ def check_follows(state: LogState, seen: LogState) -> None:
     # A publisher whose fence has come back can commit, and so make up the lost revisions.
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
     if seen.is_after(state) or state.version < seen.version or forked or unfenced:
-        raise BadLog(
-            f"the log has gone backwards (its head is {state.version}, and {seen.version} has"
-            f" been seen): {RESTORE_ADVICE}"
-        )
+        raise gone_backwards(state, seen.version)
+
+
+def gone_backwards(state: LogState, seen_version: int) -> BadLog:
+    return BadLog(
+        f"the log has gone backwards (its head is {state.version}, and {seen_version} has"
+        f" been seen): {RESTORE_ADVICE}"
+    )
 
 
 def _changed(state: LogState, **fields: object) -> LogState:

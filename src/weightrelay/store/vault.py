@@ -100,7 +100,8 @@ class BucketVault(Vault):
         return mark or LogState(self._witness.seen.cluster)
 
     async def read_log(self) -> LogState:
-        self._witness.note_mark(mark := await self.read_mark())
+        mark = await self.read_mark()
+        self._witness.note_mark(mark, self._bucket.marks.highest_version)
         if (state := await self._reader.read()).is_after(mark):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state

@@ -11,7 +11,7 @@ from weightrelay.io.process.retries import Trouble
 from weightrelay.io.process.threads import in_thread
 from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
-from weightrelay.protocol.log import LogState, check_follows
+from weightrelay.protocol.log import LogState, check_follows, gone_backwards
 
 _MARK_WAIT_S = 2.0
 
@@ -27,13 +27,15 @@ class Witness:
         # How far the bucket says that the log went. A store with an empty disk has only that to
         # go by, so until it has been read this is None, and no read of the log is believed.
         self._mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
+        self._marked_version = 0
         if self.seen.cluster != cluster_name:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
             )
 
-    def note_mark(self, mark: LogState) -> None:
-        self._mark = mark
+    def note_mark(self, mark: LogState, version: int) -> None:
+        """`version` is above the mark's own if a later mark is damaged."""
+        self._mark, self._marked_version = mark, version
         self.changes.announce()
 
     async def until_mark_is_known(self) -> None:
@@ -45,11 +47,13 @@ class Witness:
 
         Reads overtake each other, so each must follow only from what had been seen by its start.
         """
-        before, mark = self.seen, self._mark
+        before, mark, marked_version = self.seen, self._mark, self._marked_version
 
         def accept(state: LogState) -> LogState:
             check_follows(state, before)
             check_follows(state, mark or before)
+            if state.version < marked_version:
+                raise gone_backwards(state, marked_version)
             if state.is_after(self.seen):
                 self.seen = state
                 self.changes.announce()

@@ -185,6 +185,8 @@ class Marks:
 
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
+        # By their names, as of the last `newest`. It is all that a damaged mark still tells.
+        self.highest_version = 0
 
     def newest(self, seen: LogState | None = None) -> LogState | None:
         """A caller that has `seen` the log go as far as any mark replaces one that can't be read.
@@ -192,7 +194,10 @@ class Marks:
         Some servers hang on an object that they find damaged. Any other caller has to fail, since
         that can't be told from a timeout, and the mark may be the only word of a lost commit.
         """
-        for key in (keys := self._keys()):
+        keys = self._keys()
+        names = list(filter(None, map(_MARK_KEY.fullmatch, keys)))
+        self.highest_version = max((int(name[3] or 0) for name in names), default=0)
+        for key in keys:
             try:
                 return messages.unseal(self._bucket.get(key), LogState, key)
             except (Missing, Corrupt):
@@ -203,7 +208,7 @@ class Marks:
                 self.add(seen)
                 return seen
         # With none intact, a name still says enough that a lost log is not taken for a new one.
-        for name in filter(None, map(_MARK_KEY.fullmatch, keys)):
+        for name in names:
             return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
         return None
 
