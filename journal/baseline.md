@@ -71,3 +71,18 @@ weights, links, cores, rollouts and rests. They differ in three ways:
 - The later one sends rollouts from a process of their own, and not from a thread of the harness.
 
 Four deltas reach neither a fold nor a sent keyframe. [Long runs](streaming.md#after-the-news) had slower versions.
+
+## Beside 7490d4e
+
+The same again, with `--versions 8`. Every version was exact, no rollout was refused or wrong, and every limit was met.
+
+| Commit | Seed | Time-to-fleet: median; worst | `publish`: median; worst | Its cores waited for the host |
+|---|---|---|---|---|
+| 9cd58aa | 2601331819 | 6.49; 9.46 s | 2.6; 3.0 s | 175 s |
+| 7490d4e | 264171324 | 3.99; 4.11 s | 3.8; 4.0 s | 16 s |
+| 9cd58aa | 2372771831 | 6.95; 8.69 s | 2.8; 3.4 s | 109 s |
+| 7490d4e | 1634315118 | 3.83; 4.47 s | 3.6; 4.3 s | 27 s |
+| 9cd58aa | 2445549611 | 6.42; 7.98 s | 2.7; 3.2 s | 64 s |
+| 7490d4e | 1603984016 | 3.40; 3.76 s | 3.3; 3.6 s | 13 s |
+
+That is 1.7 times. The waits are sums over 32 cores and a whole run, of about 310 s for the baseline and 194 s after.

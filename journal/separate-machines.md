@@ -179,7 +179,7 @@ took 213. Relays stopped timing a version after eight more. They now go on for 6
 
 At 049bf51, with seed 3653856074. [The figures](../docs/benchmarks.md#the-whole-fleet-on-separate-machines) are in the
 benchmarks. The healthy median was 3.8 s, against an aim of 5. **A region that had been cut off missed the 30 s**, which we have
-since mended, but not shown at this size.
+since mended, and shown with [one region of 300](#one-region-again).
 
 **Set-up.** 911 virtual machines (AMD EPYC), which can differ in speed by a factor of two.
 
@@ -235,6 +235,23 @@ The second run had all its stores and only that region's workers, so it is not q
 backlog at about 60% of its rate, so the first cause was still there. [backlog.md](backlog.md) carries on from here.
 
 At a version every 90 s the same outage is one version, and an outage of seven would meet a fold a third of the time.
+
+### One region, again
+
+At 7490d4e, with seed 3595798584, after [the order of the backlog](backlog.md) was changed. The same machines, limits and load,
+but only the farthest region had workers: 300. It was cut off for 67 s, and a store was destroyed meanwhile. One run.
+
+| Version | 2, 3 | 11, 12, 13: just after the heal | 14 to 17, beside a keyframe |
+|---|---|---|---|
+| Time-to-fleet | 4.7, 4.9 s | 23.4, 13.4, 6.0 s | 3.2 to 4.9 s |
+
+All 300 had the head of the moment of the heal within 27 s of it. None of 636,564 answers or 3,000 buffers was wrong, and none was more
+than 3 behind. A relay sent 2.5 copies of the first delta.
+
+That is within the 30 s, but **no quicker than the run of 200**, so the new order gained nothing that we can show here. The relays'
+counters say why. The link now carried the backlog at about its full rate, from 4 s after the heal to 13. But no worker asked for any
+of it until 12 s, and then the relays' NICs were full for 11 s more, sending about 3.2 copies.
+[The simulation found a cause](bugs.md#a-ring-across-two-relays) for the idle part.
 
 ### Also seen
 
