@@ -77,7 +77,8 @@ We don't know why one run took 24.2 s. In two of the runs before, and none after
 
 ## What is left
 
-- **It has not been run on separate machines, or with hundreds of workers.** With 24 workers and 175 MB on the same four
+- [With 300 workers on separate machines](separate-machines.md#one-region-again) it filled the link, and **gained no time**.
+  With 24 workers and 175 MB on the same four
   cores, the relays were starved of CPU and used a third of the link. That took 73 s before and 56 s after.
 - Beside workers, the link carried the backlog at 70 to 80% of its rate. By `ss`, when one relay stumbles the other seems
   to take that for a faster link, and overflows the queue.
