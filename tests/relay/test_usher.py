@@ -39,3 +39,14 @@ def test_a_worker_that_drains_is_named_as_nobody_s_feeder() -> None:
     assert "w0:1" in set().union(*map(feeders_of, range(40)))
     feeders_of(0, "draining")
     assert "w0:1" not in set().union(*map(feeders_of, range(1, 40)))
+
+
+def test_a_newcomer_keeps_its_seat_only_if_it_asks_again(monkeypatch: pytest.MonkeyPatch) -> None:
+    usher, clock_s = Usher(Settings()), 0.0
+    monkeypatch.setattr("weightrelay.relay.usher.now_s", lambda: clock_s)
+    stays, strays, last = (HeadQuery(bytes(NONCE_BYTES), 9, False, f"w{n}:1", 9) for n in range(3))
+    usher.seat(stays, 9)
+    usher.seat(strays, 9)
+    usher.note_question(stays)
+    clock_s += 2
+    assert {feeder for stripe in usher.seat(last, 9).feeders for feeder in stripe} == {"w0:1"}

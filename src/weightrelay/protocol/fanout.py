@@ -119,6 +119,9 @@ class Seating:
         self._current, self._joiners = _Bench(), _Bench()
         self._seen_at_s: dict[str, float] = {}  # longest ago first
 
+    def __contains__(self, worker: str) -> bool:
+        return worker in self._seen_at_s
+
     @property
     def has_current(self) -> bool:
         return bool(self._current.seats)

@@ -125,6 +125,7 @@ class Relay:
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
+        self._usher.note_question(query)
         draft = self._drafts.for_workers
         lacks_draft = draft is not None and draft.attempt != query.known_draft
         # The report is taken first: the worker counts it as told even if it is then refused.
