@@ -412,3 +412,13 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   before, so with every store's disk lost and etcd rolled back, that number could have been reused. The check of the promises
   showed it on a bucket in memory. The version in a mark's name now counts whatever the object holds
   (`test_a_damaged_mark_still_refuses_a_log_that_lost_its_commit`).
+
+## A ring across two relays
+
+- **After a cut of 67 s, 300 workers asked their relays for no piece for 10 s.** Found on real machines. A worker that is cut off
+  has a question waiting at both relays. At the heal both answer and seat it, it follows one guide, and the other seat was kept for
+  10 s. If the top of each tree is such a seat, it waits for a worker lower in the other tree, and nobody asks a relay. A relay now
+  unseats a newcomer that hasn't asked again within a second (`tests/simulation/test_heal.py`). In the simulation, with 60 workers,
+  5 heals of 12 took 10 to 12 s from the head to the last swap, and a sixth 4.7 s. Now none of the 12 takes 2 s.
+- **Not mended:** a cut that is too short to unseat anyone. Workers that change relays then leave seats that are no newcomer's.
+  In 2 of 12 cuts of 4 to 9 s a ring stood for 11 s, and held a version up for 4 and 8 s.
