@@ -420,5 +420,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   10 s. If the top of each tree is such a seat, it waits for a worker lower in the other tree, and nobody asks a relay. A relay now
   unseats a newcomer that hasn't asked again within a second (`tests/simulation/test_heal.py`). In the simulation, with 60 workers,
   5 heals of 12 took 10 to 12 s from the head to the last swap, and a sixth 4.7 s. Now none of the 12 takes 2 s.
+  That the real run had such a ring is inferred from its timing: its records hold no guides.
+- **One seed of six with 300 workers got worse**, from 10.7 s to 14.4. Its ring went, but the trainer sent a keyframe just then, and
+  about 20 joiners waited 10 s for a gift with no request out. We don't know why.
 - **Not mended:** a cut that is too short to unseat anyone. Workers that change relays then leave seats that are no newcomer's.
   In 2 of 12 cuts of 4 to 9 s a ring stood for 11 s, and held a version up for 4 and 8 s.

@@ -214,3 +214,13 @@ churn. The monitor, a Chromium that showed its page, and other light work shared
 Joins now meet their limit. The 10.8 copies were in version 21, which had just been folded: the case that is left
 above. The four slowest versions, of 19 to 26 s, came straight after it. We don't know whether the fold or the
 other work made them so.
+
+## The fourth whole run
+
+Seed 3509903405, with the [fixes to a relay's copies](copies.md) and fb0c72b's rule that unseats a silent newcomer. We feared that
+rule most here, where a starved worker may well take a second to ask again. It seems to have cost nothing: time-to-fleet had a
+median of 9.8 s and a worst of 18.7, and the slowest join took 63 s. The machine ran little else this time, so not all of that
+gain is the code's. No relay sent more than 3.5 copies, and none of 605,546 rollouts was refused or wrong.
+
+The link's ratio, at **1.114**, is the one limit still missed. Towards the region it is 1.067. The rest goes the other way, and
+counts for much beside a delta of 0.33 MB.
