@@ -109,7 +109,7 @@ bench-link: setup
 
 # From here on: installing what the targets above need.
 
-setup: $(VENV)/.installed-dev etcd
+setup: $(VENV)/.installed-dev etcd $(if $(filter --bucket,$(ARGS)),$(VENV)/.installed-deploy-test)
 
 engines: $(ENGINES)/.installed $(ENGINES)/sglang/.installed etcd
 
