@@ -65,6 +65,18 @@ def test_a_question_that_a_goodbye_overtakes_does_not_seat_the_worker_again(rela
     asyncio.run(scenario())
 
 
+def test_a_worker_that_moves_away_loses_its_seat_and_is_not_taken_for_stopped(relay: Relay) -> None:
+    async def scenario() -> bytes:
+        await ask_for_feeders(relay, "mover")
+        assert await ask_for_feeders(relay, "stayer") == {"mover:1"}
+        await call(relay, "/goodbye", condition("mover"))
+        assert not await ask_for_feeders(relay, "stayer")
+        return await call(relay, "/report")
+
+    roll = messages.decode(packing.unpack(asyncio.run(scenario()), 1 << 20, "the roll"), RollCall)
+    assert [row.condition.state for row in roll.rows] == ["serving", "serving"]
+
+
 def test_a_relay_that_drains_takes_the_report_of_a_worker_that_it_sends_away(relay: Relay) -> None:
     """The worker takes a refusal to mean that it was heard, and no other relay will count it."""
 

@@ -1,6 +1,8 @@
 """A region that has been cut off from the stores, so that each worker is asking both relays."""
 
 import multiprocessing
+from collections.abc import Callable
+from itertools import product
 
 import pytest
 
@@ -13,21 +15,49 @@ from tests.simulation.world import Trouble, World
 _SHAPE = Shape(1, workers=26, cutoff_s=15, second_cutoff_s=15, keyframe_every=50, step_s=0)
 
 
-def _heal(seed: int) -> str | None:
+def _start(fleet: Crowd) -> None:
+    fleet.has_rollouts = False
+    Schedule(fleet).settle()
+
+
+def _cut_off(fleet: Crowd, duration_s: float) -> None:
+    fleet.network.troubles += [Trouble(fleet.relays, STORES), Trouble(STORES, fleet.relays)]
+    fleet.world.run(duration_s)
+    fleet.network.troubles.clear()
+
+
+def _expect(fleet: Crowd, version: int) -> None:
+    world, workers = fleet.world, fleet._workers.values()
+    heard = world.run_until(lambda: all(each._heads.version >= version for each in workers), 15)
+    built = world.run_until(lambda: min(fleet.ledger.active.values()) >= version, 4)
+    world.require(heard and built, "a worker is late")
+
+
+def _long_cut(seed: int) -> str | None:
     with Crowd.running(world := World(seed), _SHAPE) as fleet:
-        fleet.has_rollouts = False
-        Schedule(fleet).settle()
-        fleet.network.troubles += [Trouble(fleet.relays, STORES), Trouble(STORES, fleet.relays)]
-        world.run(30)
-        fleet.network.troubles.clear()
-        head, workers = fleet.ledger.head, fleet._workers.values()
-        heard = world.run_until(lambda: all(each._heads.version >= head for each in workers), 15)
-        built = world.run_until(lambda: min(fleet.ledger.active.values()) >= head, 4)
-        world.require(heard and built, "a worker is late")
+        _start(fleet)
+        _cut_off(fleet, 30)
+        _expect(fleet, fleet.ledger.head)
         return world.violation
 
 
-@pytest.mark.parametrize("seed", [1, 2, 3])  # It matters which relay answers whom first.
-def test_workers_that_both_relays_have_seated_do_not_wait_for_each_other(seed: int) -> None:
+def _brief_cut(seed: int) -> str | None:
+    """Too brief to unseat anyone, so those that change relays have a seat at each."""
+    with Crowd.running(world := World(seed), _SHAPE) as fleet:
+        _start(fleet)
+        world.run(12)
+        _cut_off(fleet, world.rng.uniform(4, 9))
+        for version in range(fleet.ledger.head, fleet.ledger.head + 3):
+            _expect(fleet, version)
+        return world.violation
+
+
+# It matters which relay answers whom first.
+@pytest.mark.parametrize(
+    ("cut", "seed"), [*product([_long_cut], [1, 2, 3]), *product([_brief_cut], [4, 13, 19])]
+)
+def test_workers_that_both_relays_have_seated_do_not_wait_for_each_other(
+    cut: Callable[[int], str | None], seed: int
+) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
-        assert pool.apply(_heal, [seed]) is None
+        assert pool.apply(cut, [seed]) is None

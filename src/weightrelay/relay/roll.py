@@ -103,7 +103,8 @@ class Roll:
         question puts the roll right."""
         for (name, address), entry in reversed(self._entries.items()):
             if name == condition.name:
-                entry.condition, entry.heard_at_s = condition, now_s()
+                if condition.state == "stopped":  # Otherwise it has moved to another relay.
+                    entry.condition, entry.heard_at_s = condition, now_s()
                 return address
         return None
 

@@ -64,6 +64,7 @@ class Heads:
         # The latest advice from a relay.
         self.guide = Guide()
         self._draft: Draft | None = None
+        self._seated_at: set[str] = set()  # relays whose answers it has taken
         self.timeline = Timeline()
 
     @property
@@ -127,15 +128,28 @@ class Heads:
         with contextlib.suppress(WeightRelayError):
             await self._read(urgent=True)
 
+    async def give_up_old_seats(self) -> None:
+        """A relay that it has left would go on naming it as a feeder, and then the top of each
+        relay's tree could be waiting for the other's foot."""
+        await self.changes.until(self._former_relays)
+        former = self._former_relays()
+        self._seated_at.difference_update(former)
+        await self._leave(former, self._condition())
+
     async def say_goodbye(self, condition: Condition) -> None:
         """Or the relays would take its silence for a failure."""
+        await self._leave(self._relays.addresses, condition)
 
+    def _former_relays(self) -> list[str]:
+        return [relay for relay in self._relays.addresses[1:] if relay in self._seated_at]
+
+    async def _leave(self, relays: list[str], condition: Condition) -> None:
         async def tell(relay: str) -> None:
             ask, body = self._relays.client.ask, messages.encode(condition)
             with contextlib.suppress(WeightRelayError):
                 await ask(relay, "POST", "/goodbye", body, timeout_s=_GOODBYE_TIMEOUT_S)
 
-        await together(*map(tell, self._relays.addresses))
+        await together(*map(tell, relays))
 
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
@@ -156,6 +170,7 @@ class Heads:
         self.read = self.read.merged(read) if self.read else read
         if self.state is None or state.is_after(self.state):
             self.state = state
+        self._seated_at.add(relay)
         if relay == self._relays.addresses[0]:
             self.guide, self._draft = answer.guide, answer.draft
         self.trouble = "no relay is answering"

@@ -114,6 +114,7 @@ class Worker:
         await together(
             forever("read the head", self._heads.read_in_turn),
             forever("confirm the head", self._heads.read_when_wanted),
+            forever("give up old seats", self._heads.give_up_old_seats),
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
