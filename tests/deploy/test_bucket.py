@@ -134,6 +134,34 @@ def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
     lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -> None:
+    older = lab.trainer.publish(2)
+    lab.trainer.assert_served(lab.trainer.publish().number)
+    marks, archive = Marks(lab.bucket), BucketArchive(lab.bucket)
+    wait_until(lambda: (mark := marks.newest()) and mark.version == 3, "its mark")
+    lab.lose(*STORES, *MEMBERS)
+    for name in lab.bucket.sizes_in("seen"):
+        if name.endswith(f"-{3:019}"):
+            lab.bucket.put(f"seen/{name}", b"rot")
+    archive.remove(max(archive.attempts()))
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["4", older.hash], restored.stderr
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
+
+
+def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
+    head = lab.trainer.publish(2)
+    lab.bucket.put(f"seen/{0:019}-{0:019}-{1000:019}", b"rot")
+    lab.wait_for_stores("reason", "gone backwards")
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["1001", head.hash], restored.stderr
+    lab.trainer.restart()
+    lab.trainer.assert_served(lab.trainer.publish().number)
+
+
 def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) -> None:
     local = lab.local
     for fail, heal in ((local.kill, local.start), (local.pause, local.resume)):

@@ -8,6 +8,7 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Natural
 
 T = TypeVar("T")
 
@@ -34,6 +35,7 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     whole: list[Attempt]  # those of which it holds the manifest and all the trainer's pieces
     keyframes: list[Keyframe]
     store: str = ""
+    marked_version: Natural = 0  # by the names of the bucket's marks, damaged ones too
 
 
 def encode(message: object) -> bytes:

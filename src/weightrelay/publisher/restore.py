@@ -80,7 +80,9 @@ async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
 def _highest(inventory: Inventory) -> Attempt:
     """The highest version and the highest fence that a store knows of."""
     seen, attempts = inventory.seen, inventory.attempts
-    version = max([seen.version, *(attempt.version for attempt in attempts)])
+    version = max(
+        [seen.version, inventory.marked_version, *(attempt.version for attempt in attempts)]
+    )
     return Attempt(version, max([seen.fence, *(attempt.fence for attempt in attempts)]), 0)
 
 

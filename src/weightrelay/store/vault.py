@@ -88,6 +88,11 @@ class BucketVault(Vault):
         self._reader = reader
         self._witness = witness
 
+    @property
+    def marked_version(self) -> int:
+        """As of the last `read_mark`. It is above that mark's own if a later one is damaged."""
+        return self._bucket.marks.highest_version
+
     def status(self) -> dict[str, object]:
         return {"bucket_version": self.whole_version, "bucket_trouble": self._bucket.trouble}
 
@@ -101,7 +106,7 @@ class BucketVault(Vault):
 
     async def read_log(self) -> LogState:
         mark = await self.read_mark()
-        self._witness.note_mark(mark, self._bucket.marks.highest_version)
+        self._witness.note_mark(mark, self.marked_version)
         if (state := await self._reader.read()).is_after(mark):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state
