@@ -38,6 +38,7 @@ class Damage:
     severed: frozenset[Names] = frozenset()  # pairs; TCP needs both directions
     starved: Names = frozenset()  # workers whose link can't carry the versions
     rotted: Names = frozenset()  # workers with bad bits in memory
+    skewed: Names = frozenset()  # stores whose wall clocks the bucket refuses
 
     def __or__(self, other: "Damage") -> "Damage":
         return Damage(*(getattr(self, f.name) | getattr(other, f.name) for f in fields(self)))
@@ -74,7 +75,8 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
         )
     }
     sound = [store for store in stores if store not in damage.erased]
-    writable = [store for store in damage.reaching(sound, ["trainer"]) if store not in damage.full]
+    unfit = damage.full | damage.skewed
+    writable = [store for store in damage.reaching(sound, ["trainer"]) if store not in unfit]
     can_publish = damage.reaching(["trainer"], majority) and any(
         damage.joins(*pair) for pair in combinations(writable, 2)
     )

@@ -21,7 +21,7 @@ from tests.faults.injectors import (
     streams,
 )
 from tests.faults.injectors.network import Way
-from tests.faults.machines import Need
+from tests.faults.machines import Need, provided
 from tests.faults.rig import FLEET, Rig
 from weightrelay.local.topology import BUCKET
 
@@ -31,6 +31,7 @@ Moment = Literal["any", "mid_publish", "after_publish", "mid_transfer"]
 ROLES = ("trainer", "etcd", "store", "relay", "worker")
 DISKS = ("store", "relay", "worker")
 DAY_S = 86_400
+_S3_SKEW_S = 15 * 60
 
 
 @dataclass(frozen=True)
@@ -204,7 +205,9 @@ def clock_jump(rng: Random) -> Fault:
     names = [_one(rng, role) for role in rng.sample(["trainer", *DISKS], rng.randint(1, 4))]
     sizes_s = [20, 3600, 30 * DAY_S, 3000 * DAY_S]
     offsets_s = {name: rng.choice([-1, 1]) * rng.choice(sizes_s) for name in names}
-    return Fault(names, Damage(), lambda rig: clocks.jumped(rig, offsets_s))
+    stores = FLEET.having("store") if "bucket" in provided() else []
+    skewed = Names(store for store in stores if abs(offsets_s.get(store, 0)) > _S3_SKEW_S)
+    return Fault(names, Damage(skewed=skewed), lambda rig: clocks.jumped(rig, offsets_s))
 
 
 def in_mid_stream(is_killed: bool, rng: Random) -> Fault:

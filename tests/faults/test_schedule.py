@@ -55,3 +55,13 @@ def test_workers_must_go_on_serving_with_one_store_left() -> None:
 
 def test_without_its_bucket_a_cluster_serves_on_and_publishes_nothing() -> None:
     assert excused(down("bucket")) == {"publishing_may_fail": True, "publishing_must_fail": True}
+
+
+def test_a_clock_that_the_bucket_refuses_excuses_only_what_a_full_disk_does() -> None:
+    skewed = Damage(skewed=Names(["store-1"]))
+    assert excused(skewed) == excused(skewed, down("store-1")) == {}
+    assert excused(skewed, down("store-2")) == {"publishing_may_fail": True}
+
+
+def test_without_a_bucket_no_clock_excuses_anything() -> None:
+    assert {KINDS["clock_jump"].draw(Random(seed)).damage for seed in range(50)} == {Damage()}
