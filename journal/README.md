@@ -33,6 +33,7 @@ is true now.
 - [intake](intake.md): TLS on more than one core
 - [folding](folding.md): making keyframes in the region, or sending them
 - [fanout](fanout.md): how a version spreads among workers
+- [seats](seats.md): a worker that both relays have seated
 - [copies](copies.md): four ways in which a relay came to send more than its share
 
 **Serving**

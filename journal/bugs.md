@@ -412,6 +412,10 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   before, so with every store's disk lost and etcd rolled back, that number could have been reused. The check of the promises
   showed it on a bucket in memory. The version in a mark's name now counts whatever the object holds
   (`test_a_damaged_mark_still_refuses_a_log_that_lost_its_commit`).
+- **That fix was half of one: `restore` still reused the number**, if the version's objects were gone as well. The next check found it.
+  Stores went by the names, but told `restore` only of the newest mark that they could read. The worker that had served the true
+  version refused the false one. For the same reason a stray object named for version 1,000 stopped the cluster, and each restore
+  gained only one version on it. An inventory now carries the highest version in any name. Both cases are in `tests/deploy/test_bucket.py`.
 
 ## A ring across two relays
 
@@ -423,5 +427,5 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   That the real run had such a ring is inferred from its timing: its records hold no guides.
 - **One seed of six with 300 workers got worse**, from 10.7 s to 14.4. Its ring went, but the trainer sent a keyframe just then, and
   about 20 joiners waited 10 s for a gift with no request out. We don't know why.
-- **Not mended:** a cut that is too short to unseat anyone. Workers that change relays then leave seats that are no newcomer's.
-  In 2 of 12 cuts of 4 to 9 s a ring stood for 11 s, and held a version up for 4 and 8 s.
+- **A cut too short to unseat anyone made rings too.** Workers that changed relays left seats that were no newcomer's. A worker now
+  says goodbye to a relay that it has left. [The options and the times](seats.md).

@@ -450,3 +450,28 @@ Those at 7490d4e were run by a reader who wrote none of the code, with `--jobs 8
 files. Before that commit, `history` alone was still rotten after 25 s, on each of the three stores. At 7490d4e, every committed
 file was back, byte for byte, within 11 s, also when all were cut short or emptied. A store that is restarted before
 its scrub still loses its `history`.
+
+## Another reader, at f00dfa6
+
+With `--size 10MB --jobs 8` on nine cores, seeds drawn at random, each run once.
+
+| Seed | | Faults | Rollouts | Violations |
+|---|---|---|---|---|
+| 376558 | | 74 | 31,069 | 0 |
+| 382259 | `--gateway` | 77 | 23,360 | 0 |
+| 315846 | `--bucket` | 81 | 40,618 | **1** |
+| 925062 | `--crowds`: joiners, feeders, relays and cuts | 36 | 18,249 | 0 |
+| 272954 | the same, and lying feeders | 96 | 45,963 | 0 |
+
+`make simulate ARGS="--seed 543065 roles:150 service:40 crowd:60 hostile:20 peer:20"` found nothing. Reading found
+[a number that `restore` could reuse](bugs.md#a-damaged-mark).
+
+The violation was the checker's. One store's clock was an hour ahead, so the bucket refused it, and a second store was stopped. A `publish`
+failed, cleanly, as guarantee 1 says it may: it needs two stores whose clocks the bucket accepts. But a jump of the clock declared no
+damage. With a bucket, a store that is over 15 minutes out now counts as one with a full disk does, and alone it still excuses nothing.
+
+No recorded history holds these:
+
+- A damaged or lost mark together with the loss of the stores and the log. `tests/deploy` has those.
+- [A ring across two relays](seats.md): a crowd has one relay, and a stall of 10 s would pass `timely`.
+- Guarantee 7's finer figures, and the default times of guarantees 4 and 5: the campaign's settings are scaled.
