@@ -224,3 +224,10 @@ gain is the code's. No relay sent more than 3.5 copies, and none of 605,546 roll
 
 The link's ratio, at **1.114**, is the one limit still missed. Towards the region it is 1.067. The rest goes the other way, and
 counts for much beside a delta of 0.33 MB.
+
+## The fifth whole run
+
+Seed 702378817, at 49c3bc5, to see what [a worker's goodbye to its old relay](seats.md) costs where joiners change relays all the
+time. No limit that had held gave way. Time-to-fleet had a median of 6.9 s and a worst of 10.5, and the slowest join took 51 s. But
+this was an idle EPYC and not the Xeon, so the times show no gain of the code's. A sent keyframe apart, a relay served at most
+3.2 copies, and its NIC carried 3.5. None of 480,611 rollouts was refused or wrong. The link's ratio is still **1.113**.
