@@ -57,9 +57,10 @@ def test_without_its_bucket_a_cluster_serves_on_and_publishes_nothing() -> None:
     assert excused(down("bucket")) == {"publishing_may_fail": True, "publishing_must_fail": True}
 
 
-def test_a_clock_that_the_bucket_refuses_excuses_only_what_a_full_disk_does() -> None:
+def test_a_clock_that_the_bucket_refuses_excuses_only_with_a_second_store_out() -> None:
     skewed = Damage(skewed=Names(["store-1"]))
     assert excused(skewed) == excused(skewed, down("store-1")) == {}
+    assert excused(skewed, Damage(erased=Names(["store-2"]))) == {}
     assert excused(skewed, down("store-2")) == {"publishing_may_fail": True}
 
 
