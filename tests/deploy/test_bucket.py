@@ -162,6 +162,33 @@ def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
     lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+@pytest.mark.parametrize("version", [2**63 - 2, 10**19 - 1])
+def test_a_false_mark_cannot_make_a_restore_use_up_the_numbers(lab: Lab, version: int) -> None:
+    lab.trainer.publish(2)
+    lab.bucket.put(key := f"seen/{0:019}-{0:019}-{version:019}", b"rot")
+    lab.wait_for_stores("reason", "gone backwards")
+    refused = cli("restore", "--config", lab.local.config_path)
+    assert refused.returncode and str(version) in refused.stderr
+    lab.bucket.delete([key])
+    lab.wait_for_stores("state", "up")
+    assert lab.trainer.publish().number == 3
+
+
+def test_a_restore_follows_an_earlier_one_whose_only_mark_is_damaged(lab: Lab) -> None:
+    lab.trainer.publish(3)
+    assert not cli("restore", "--config", lab.local.config_path).returncode
+    marks = Marks(lab.bucket)
+    wait_until(lambda: (mark := marks.newest()) and mark.version == 4, "its mark")
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
+    lab.lose(*STORES, *MEMBERS)
+    lab.bucket.put(f"seen/{max(lab.bucket.sizes_in('seen'))}", b"rot")
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    assert not cli("restore", "--config", lab.local.config_path).returncode
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 5, "the worker")
+
+
 def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) -> None:
     local = lab.local
     for fail, heal in ((local.kill, local.start), (local.pause, local.resume)):

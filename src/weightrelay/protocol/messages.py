@@ -8,7 +8,6 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.log import Keyframe, LogState
-from weightrelay.protocol.manifest import Natural
 
 T = TypeVar("T")
 
@@ -35,7 +34,9 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     whole: list[Attempt]  # those of which it holds the manifest and all the trainer's pieces
     keyframes: list[Keyframe]
     store: str = ""
-    marked_version: Natural = 0  # by the names of the bucket's marks, damaged ones too
+    # The highest in the names of the bucket's marks, damaged ones too.
+    marked_version: int = 0
+    marked_epoch: int = 0
 
 
 def encode(message: object) -> bytes:

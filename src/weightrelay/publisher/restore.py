@@ -3,12 +3,13 @@
 import asyncio
 import secrets
 from contextlib import AsyncExitStack
+from typing import NamedTuple
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster
-from weightrelay.errors import Missing, Unavailable, WeightRelayError
+from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.log.etcd import Log
 from weightrelay.io.net.client import Client
@@ -22,6 +23,14 @@ from weightrelay.protocol.log import Keyframe, begin_restore, best_to_restore, f
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Secure
 
+_LONGEST_LEAP = 1 << 32
+
+
+class _Numbers(NamedTuple):
+    version: int
+    fence: int
+    epoch: int
+
 
 async def restore(cluster: Cluster) -> Manifest:
     """Commits the newest whole version again, and returns its new manifest."""
@@ -30,9 +39,8 @@ async def restore(cluster: Cluster) -> Manifest:
         log, stores = Log(cluster, client), Stores(cluster, client)
         stack.push_async_callback(stores.close)
         inventories = await _inventories(cluster, client)
-        await _newest_whole(stores.supply, inventories)  # If there is none, change nothing.
-        epoch = max(inventory.seen.epoch for inventory in inventories)
-        fence = max(_highest(inventory).fence for inventory in inventories)
+        newest, _ = await _newest_whole(stores.supply, inventories)
+        _, fence, epoch = _highest(inventories, newest)  # If either fails, nothing has changed.
         cutoff_s = max(
             cluster.settings.cutoff_s,
             *(max(each.seen.cutoff_s, each.seen.former_cutoff_s) for each in inventories),
@@ -47,7 +55,7 @@ async def restore(cluster: Cluster) -> Manifest:
 
         inventories = await _inventories(cluster, client)
         newest, keyframe = await _newest_whole(stores.supply, inventories)
-        version = max(state.version, *(_highest(inventory).version for inventory in inventories))
+        version = max(state.version, _highest(inventories, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         manifest = await _upload_again(stores, newest, attempt, client.keys.sign)
         await stores.secure(Secure(attempt, keyframe))
@@ -77,13 +85,21 @@ async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
     return inventories
 
 
-def _highest(inventory: Inventory) -> Attempt:
-    """The highest version and the highest fence that a store knows of."""
-    seen, attempts = inventory.seen, inventory.attempts
-    version = max(
-        [seen.version, inventory.marked_version, *(attempt.version for attempt in attempts)]
-    )
-    return Attempt(version, max([seen.fence, *(attempt.fence for attempt in attempts)]), 0)
+def _highest(inventories: list[Inventory], newest: Manifest) -> _Numbers:
+    """That any store knows of. Nobody has signed them, and false ones could use up all numbers."""
+    attempts = [attempt for each in inventories for attempt in each.attempts]
+    known = [
+        *(_Numbers(each.seen.version, each.seen.fence, each.seen.epoch) for each in inventories),
+        *(_Numbers(each.marked_version, 0, each.marked_epoch) for each in inventories),
+        *(_Numbers(attempt.version, attempt.fence, 0) for attempt in attempts),
+    ]
+    highest = _Numbers(*map(max, zip(*known, strict=True)))
+    if max(highest) > max(newest.version, newest.attempt.fence) + _LONGEST_LEAP:
+        raise Corrupt(
+            f"the stores tell of a version, fence or epoch of {max(highest)}, which no cluster"
+            " reaches: delete what bears that number, in the bucket or on a store's disk"
+        )
+    return highest
 
 
 async def _newest_whole(supply: Supply, inventories: list[Inventory]) -> tuple[Manifest, Keyframe]:

@@ -202,8 +202,7 @@ class Store:
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)
-            seen = inventory.seen.or_later(await self._bucket.read_mark())
-            inventory = replace(inventory, seen=seen, marked_version=self._bucket.marked_version)
+            inventory = await self._bucket.with_marks(inventory)
         return web.Response(body=messages.encode(inventory))
 
     async def _put_piece(self, request: web.Request) -> web.Response:

@@ -10,6 +10,8 @@ from collections.abc import Sequence
 from concurrent.futures import Executor
 from functools import partial
 
+from msgspec.structs import replace
+
 from weightrelay.codec.piece import Item
 from weightrelay.errors import Unavailable
 from weightrelay.io.log.witness import Witness
@@ -19,6 +21,7 @@ from weightrelay.io.process.tasks import each
 from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.retention import is_garbage
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
@@ -88,11 +91,6 @@ class BucketVault(Vault):
         self._reader = reader
         self._witness = witness
 
-    @property
-    def marked_version(self) -> int:
-        """As of the last `read_mark`. It is above that mark's own if a later one is damaged."""
-        return self._bucket.marks.highest_version
-
     def status(self) -> dict[str, object]:
         return {"bucket_version": self.whole_version, "bucket_trouble": self._bucket.trouble}
 
@@ -104,9 +102,14 @@ class BucketVault(Vault):
         mark = await self._bucket.ask(self._bucket.marks.newest, self._witness.seen)
         return mark or LogState(self._witness.seen.cluster)
 
+    async def with_marks(self, inventory: Inventory) -> Inventory:
+        seen, marks = inventory.seen.or_later(await self.read_mark()), self._bucket.marks
+        version, epoch = marks.highest_version, marks.highest_epoch
+        return replace(inventory, seen=seen, marked_version=version, marked_epoch=epoch)
+
     async def read_log(self) -> LogState:
         mark = await self.read_mark()
-        self._witness.note_mark(mark, self.marked_version)
+        self._witness.note_mark(mark, self._bucket.marks.highest_version)
         if (state := await self._reader.read()).is_after(mark):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state

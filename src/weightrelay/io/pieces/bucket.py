@@ -180,13 +180,13 @@ class BucketArchive(Archive):
 class Marks:
     """How far the log has been seen to go. Each state has its own object, so none undoes another.
 
-    Marks can only make a store refuse a log, so they need no signature.
+    Marks can only make a store refuse a log, and `restore` skip numbers, so they need no signature.
     """
 
     def __init__(self, bucket: Bucket) -> None:
         self._bucket = bucket
         # By their names, as of the last `newest`. It is all that a damaged mark still tells.
-        self.highest_version = 0
+        self.highest_version = self.highest_epoch = 0
 
     def newest(self, seen: LogState | None = None) -> LogState | None:
         """A caller that has `seen` the log go as far as any mark replaces one that can't be read.
@@ -197,6 +197,7 @@ class Marks:
         keys = self._keys()
         names = list(filter(None, map(_MARK_KEY.fullmatch, keys)))
         self.highest_version = max((int(name[3] or 0) for name in names), default=0)
+        self.highest_epoch = max((int(name[1]) for name in names), default=0)
         for key in keys:
             try:
                 return messages.unseal(self._bucket.get(key), LogState, key)
