@@ -416,6 +416,10 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   Stores went by the names, but told `restore` only of the newest mark that they could read. The worker that had served the true
   version refused the false one. For the same reason a stray object named for version 1,000 stopped the cluster, and each restore
   gained only one version on it. An inventory now carries the highest version in any name. Both cases are in `tests/deploy/test_bucket.py`.
+- **Then a false name could end a cluster for good.** One for version 2^63 - 2 made `restore` commit the last number that there is. A forged
+  mark could always have. `restore` now declines, before it changes anything, to go more than 2^32 past the newest signed manifest.
+- **`restore` could reuse an epoch**, if an earlier restore's only mark was damaged and all else was lost. Workers refused until a third
+  restore. The epoch in a name now counts too. The check after the fix above found both of these.
 
 ## A ring across two relays
 

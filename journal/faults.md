@@ -468,10 +468,28 @@ With `--size 10MB --jobs 8` on nine cores, seeds drawn at random, each run once.
 
 The violation was the checker's. One store's clock was an hour ahead, so the bucket refused it, and a second store was stopped. A `publish`
 failed, cleanly, as guarantee 1 says it may: it needs two stores whose clocks the bucket accepts. But a jump of the clock declared no
-damage. With a bucket, a store that is over 15 minutes out now counts as one with a full disk does, and alone it still excuses nothing.
+damage. With a bucket, a store that is over 15 minutes out now excuses a failure if no two others can be written to. A second reader
+agreed that the checker had been wrong, and found 3,001 seeds' schedules unchanged. But our first mend was too lax: it also excused
+such a clock beside a store that had merely rotted. That is held again.
 
 No recorded history holds these:
 
 - A damaged or lost mark together with the loss of the stores and the log. `tests/deploy` has those.
 - [A ring across two relays](seats.md): a crowd has one relay, and a stall of 10 s would pass `timely`.
 - Guarantee 7's finer figures, and the default times of guarantees 4 and 5: the campaign's settings are scaled.
+
+## And again, at 4d87dec
+
+By that second reader, in the same way, on twelve cores.
+
+| Seed | | Faults | Rollouts | Violations |
+|---|---|---|---|---|
+| 937468 | | 74 | 29,566 | 0 |
+| 426698 | `--gateway` | 77 | 23,076 | 0 |
+| 792426 | `--bucket` | 81 | 34,933 | 0 |
+| 315846 | `--bucket`: the same two faults struck together | 81 | 34,956 | 0 |
+| 288689 | `--crowds`: what makes workers change relays | 40 | 18,164 | 0 |
+
+`make simulate ARGS="--seed 975982 roles:300 service:80 crowd:120 hostile:40 peer:40"` found nothing, and the drill of an upgrade from
+f00dfa6 passed. Reading found [two more faults in `restore`](bugs.md#a-damaged-mark). No history holds that `publish` must *not*
+return while the bucket accepts only one store's clock.
