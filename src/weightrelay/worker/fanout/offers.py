@@ -4,7 +4,7 @@ import asyncio
 from typing import NamedTuple
 
 from weightrelay.codec.piece import Item
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.paths import offer_path
 from weightrelay.io.process.tasks import cancel
@@ -16,6 +16,11 @@ class Poll(NamedTuple):
     # Missing from a spare that lacks it, Declined from one that has no help to give, and
     # Unavailable for silence.
     errors: list[WeightRelayError]
+
+    @property
+    def is_silent(self) -> bool:
+        """Somebody was asked, and nobody answered."""
+        return not self.offerer and set(map(type, self.errors)) == {Unavailable}
 
     def heard(self, kind: type[WeightRelayError]) -> bool:
         return any(isinstance(error, kind) for error in self.errors)

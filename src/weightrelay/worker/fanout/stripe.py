@@ -7,6 +7,9 @@ costs nothing, and a dead, frozen, slow or lying feeder loses in the same way.
 
 A relay is the last spare. It has little help to lend (`relay/usher.py`), and declines once that is
 used up. A worker to which nothing comes for long after that *insists*: it asks the relay anyway.
+
+A worker that had to borrow because its feeder and its spares were all silent is *parted* from them.
+Until a peer next delivers it turns to the relay at once, or each version would cost it every wait.
 """
 
 import asyncio
@@ -63,6 +66,7 @@ class Stripe(Generic[T]):
         self._stalled_s = 0.0  # since the last delivery
         self._declined_at_s = math.inf  # when a relay first declined, since the last delivery
         self._insisted_at_s = -math.inf
+        self._parted_at_s = self._fed_at_s = -math.inf  # The latter is when a peer last delivered.
         self._changes = Changes()
 
     async def fetch(self, want: Want[T]) -> T:
@@ -85,7 +89,7 @@ class Stripe(Generic[T]):
             return
         self._stalled_s += fanout.TICK_S
         self._waited_s += fanout.TICK_S * (fanout.ALL_LATE_WEIGHT if self._are_all_late() else 1)
-        if self._waited_s >= fanout.PATIENCE_S:
+        if self._waited_s >= fanout.PATIENCE_S or self._is_parted():
             self._waited_s = 0.0
             for want in _worth_a_look(late):
                 want.looked_at_s = now_s()
@@ -110,6 +114,10 @@ class Stripe(Generic[T]):
         own = self._late_peers()
         others = set().union(*(stripe._late_peers() for stripe in self._stripes)) - own
         return len(own) == 1 and len(others) > 1
+
+    def _is_parted(self) -> bool:
+        parted_at_s = max(stripe._parted_at_s for stripe in self._stripes)
+        return parted_at_s > max(stripe._fed_at_s for stripe in self._stripes)
 
     def _is_arriving(self, want: Want[T]) -> bool:
         """A large piece that is on its way in good time."""
@@ -192,6 +200,10 @@ class Stripe(Generic[T]):
         else:
             want.outcome.set_result(ask.result())
             self._stalled_s, self._declined_at_s = 0.0, math.inf
+            if feeder not in self._relays.addresses:
+                self._fed_at_s = now_s()
+            elif feeder in want.offerers and want.spares_were_silent:
+                self._parted_at_s = now_s()
             if want.errors or feeder in want.offerers:
                 self._move_to(feeder, want)
 
@@ -226,7 +238,10 @@ class Stripe(Generic[T]):
         """A peer that offers it, or else a relay to borrow it from."""
         spares = self._spares(want)
         relays = [spare for spare in spares if spare in self._relays.addresses]
-        peers = await poll(self._client, [s for s in spares if s not in relays], want.item)
+        is_hopeless = self._is_parted() and not want.is_of_keyframe
+        asked = [] if is_hopeless else [spare for spare in spares if spare not in relays]
+        peers = await poll(self._client, asked, want.item)
+        want.spares_were_silent = peers.is_silent
         if peers.offerer:
             return peers.offerer
         # A spare that lacks it too shows that the trouble, if any, is for the rows above to mend.

@@ -25,6 +25,7 @@ class Want(Generic[T]):
     asks: dict[str, asyncio.Task[T]] = field(default_factory=dict)  # by feeder, oldest first
     errors: dict[str, WeightRelayError] = field(default_factory=dict)  # by feeder
     offerers: set[str] = field(default_factory=set)  # spares that were asked since they offered it
+    spares_were_silent: bool = False  # when they were last asked for offers
     relay: str = ""  # the worker's own, when the asks were last looked over
 
     since_s: float = field(default_factory=now_s)
