@@ -50,10 +50,6 @@ class Damage:
     def reaching(self, names: Iterable[str], any_of: list[str]) -> list[str]:
         return [n for n in names if any(n != to and self.joins(n, to) for to in any_of)]
 
-    def can_write_to_two(self, stores: list[str]) -> bool:
-        writable = [store for store in self.reaching(stores, ["trainer"]) if store not in self.full]
-        return any(self.joins(*pair) for pair in combinations(writable, 2))
-
 
 class Excuses(TypedDict):
     unconnected: list[str]
@@ -79,9 +75,13 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
         )
     }
     sound = [store for store in stores if store not in damage.erased]
-    accepted = [store for store in stores if store not in damage.skewed]
-    has_stores = damage.can_write_to_two(sound) and damage.can_write_to_two(accepted)
-    can_publish = damage.reaching(["trainer"], majority) and has_stores
+    at_hand = [store for store in damage.reaching(stores, ["trainer"]) if store not in damage.full]
+    writable = [store for store in at_hand if store in sound]
+    can_publish = (
+        damage.reaching(["trainer"], majority)
+        and any(damage.joins(*pair) for pair in combinations(writable, 2))
+        and len(set(at_hand) - damage.skewed) > 1
+    )
     spares_down = (damage.down.intersection(fleet.having(role)) for role in ("store", "etcd"))
     return Excuses(
         unconnected=[w for w in workers if w not in connected or w in damage.starved],

@@ -61,6 +61,7 @@ def test_a_clock_that_the_bucket_refuses_excuses_only_with_a_second_store_out() 
     skewed = Damage(skewed=Names(["store-1"]))
     assert excused(skewed) == excused(skewed, down("store-1")) == {}
     assert excused(skewed, Damage(erased=Names(["store-2"]))) == {}
+    assert excused(skewed, Damage(severed=frozenset([Names(["store-2", "store-3"])]))) == {}
     assert excused(skewed, down("store-2")) == {"publishing_may_fail": True}
 
 
