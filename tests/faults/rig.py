@@ -184,6 +184,10 @@ class Rig:
                 self.must_live.add(name)
         for name in set(names) - {"trainer"}:
             self.wait_for(f"{name} to listen", self.local.probe(name).listens)
+        if (
+            BUCKET in names
+        ):  # Its server may hold every upload for 15 s after it has begun to listen.
+            self.wait_for("the bucket to take an upload", self.local.bucket_takes_uploads)
 
     def command(self, verb: str, *arguments: str) -> str:
         """Runs `weightrelay` as an operator would, and returns what it printed."""

@@ -262,12 +262,15 @@ class LocalCluster:
             Authority(self.cluster).create()
         self._keys = Keyring(self.cluster, Role.TRAINER)
 
+    def bucket_takes_uploads(self) -> bool:
+        return self._s3 is not None and self._s3.has_bucket()
+
     def _start_all(self) -> None:
         # If a member lost its disk, the others must be up to let it back in.
         members = sorted(self._members, key=lambda name: not self.data_dir(name).exists())
         if self._s3:
             self._spawn(BUCKET)
-            self._wait_until(BUCKET, "ready", self._s3.has_bucket)
+            self._wait_until(BUCKET, "ready", self.bucket_takes_uploads)
         for name in (*members, *(name for name in self._nodes if name != BUCKET)):
             self._spawn(name)
         for name in self.names:
