@@ -420,6 +420,9 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   mark could always have. `restore` now declines, before it changes anything, to go more than 2^32 past the newest signed manifest.
 - **`restore` could reuse an epoch**, if an earlier restore's only mark was damaged and all else was lost. Workers refused until a third
   restore. The epoch in a name now counts too. The check after the fix above found both of these.
+- **Left**, as each needs a bucket that loses objects or is tampered with, and none gives a wrong answer: if that mark is gone altogether,
+  the epoch is still reused, and workers refuse until one more restore. And a false epoch just within the limit, once taken, can put the
+  cluster's own beyond it, so that a later restore declines.
 
 ## A ring across two relays
 
@@ -433,3 +436,14 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   about 20 joiners waited 10 s for a gift with no request out. We don't know why.
 - **A cut too short to unseat anyone made rings too.** Workers that changed relays left seats that were no newcomer's. A worker now
   says goodbye to a relay that it has left. [The options and the times](seats.md).
+
+## By the campaign of seed 185062
+
+- **A worker that reached its relays and none of its peers fell behind for good**, and broke promise 6. A relay's loan is for one version,
+  so for each the worker waited out its feeder and then its spares again: 2.5 to 4.6 s, with a version every 1.7 s. In the end its chain
+  was collected, and it waited for donors that it couldn't reach. Every campaign has this fault, but seldom for 35 s.
+  A worker that has had to borrow because everyone was silent now asks the relay at once, until a peer next delivers
+  (`tests/simulation/test_parted.py`). In the simulation, at that pace, 12 seeds of 12 failed before and none after. At the default
+  pace none failed before. With real processes, parted for 70 s, three runs had no violation.
+- We considered letting a loan last for 20 s, whatever the version, and didn't try it: that would pass by the relay's ration, and a
+  fleet that is merely short of cores borrows too. As it is, each loan is still asked for, and counted.

@@ -470,7 +470,8 @@ The violation was the checker's. One store's clock was an hour ahead, so the buc
 failed, cleanly, as guarantee 1 says it may: it needs two stores whose clocks the bucket accepts. But a jump of the clock declared no
 damage. With a bucket, a store that is over 15 minutes out now excuses a failure if no two others can be written to. A second reader
 agreed that the checker had been wrong, and found 3,001 seeds' schedules unchanged. But our first mend was too lax: it also excused
-such a clock beside a store that had merely rotted. That is held again.
+such a clock beside a store that had merely rotted. The second excused it when the other two stores were parted only from each other,
+as a third reader found. Both are held again.
 
 No recorded history holds these:
 
@@ -493,3 +494,16 @@ By that second reader, in the same way, on twelve cores.
 `make simulate ARGS="--seed 975982 roles:300 service:80 crowd:120 hostile:40 peer:40"` found nothing, and the drill of an upgrade from
 f00dfa6 passed. Reading found [two more faults in `restore`](bugs.md#a-damaged-mark). No history holds that `publish` must *not*
 return while the bucket accepts only one store's clock.
+
+## A third time, at e742bce
+
+| Seed | | Faults | Rollouts | Violations |
+|---|---|---|---|---|
+| 648225 | | 74 | 29,467 | 0 |
+| 516086 | `--gateway` | 77 | 30,299 | 0 |
+| 185062 | `--bucket` | 81 | 32,929 | **4**: [a worker parted from its peers](bugs.md#by-the-campaign-of-seed-185062), since mended |
+| 636727 | `--bucket`: logs, stores, the bucket and clocks | 64 | 28,885 | **1**, the harness's |
+
+In the last, a `publish` failed 9 s after the killed bucket had been recorded as healed. Its server was listening, but
+[held every upload for 15 s](bucket.md). The harness now records the heal once an upload of its own has been taken.
+`make simulate ARGS="--seed 443574 roles:300 service:60 crowd:60 hostile:20"` found nothing.
