@@ -447,3 +447,18 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   pace none failed before. With real processes, parted for 70 s, three runs had no violation.
 - We considered letting a loan last for 20 s, whatever the version, and didn't try it: that would pass by the relay's ration, and a
   fleet that is merely short of cores borrows too. As it is, each loan is still asked for, and counted.
+- What it costs a fleet that is short of cores: `make bench-fleet PROFILE=fleet900 ARGS="--regions 1 --workers 200 --versions 7"`, on eight
+  cores of an EPYC, in turn. Median time-to-fleet was 7.34, 6.09 and 6.25 s before, and 6.69, 6.63 and 6.13 after. A relay served at most
+  3.2 copies either way. But in the simulation, with all 26 workers parted for 15 s, it sent 8.6 where it had sent 4.9.
+
+## Still open
+
+Both break promise 6 in the simulation, and neither gives a wrong answer. Both are older than the fix above.
+
+- **A relay that withholds a chunk can stall a worker's build** (`make simulate ARGS='crowd:1 --seed 567660'`). The lying relay
+  takes the request, never answers it, and says that it is ready. The honest one had failed once, and `Sources.quickest` asks nobody
+  twice, so by the code only the 300 s limit on a transfer ends the wait. It should ask those that failed again for as long as
+  another is silent, as `race` does, whichever of its two requests is the one that hangs.
+- **A worker that is parted from all its peers but one feeder still falls behind** when versions come every 1.3 s: in 4 seeds of 9,
+  with the shape of `test_parted.py`, and in 6 of 6 before the fix above. Any peer's delivery ends its being parted. Keeping that for each
+  stripe cured two of three seeds, so there is another cause. At the default cutoff four seeds passed, and so did one run with real processes.

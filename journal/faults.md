@@ -507,3 +507,17 @@ return while the bucket accepts only one store's clock.
 In the last, a `publish` failed 9 s after the killed bucket had been recorded as healed. Its server was listening, but
 [held every upload for 15 s](bucket.md). The harness now records the heal once an upload of its own has been taken.
 `make simulate ARGS="--seed 443574 roles:300 service:60 crowd:60 hostile:20"` found nothing.
+
+## A fourth time, at 2b9edb5
+
+| Seed | | Faults | Rollouts | Violations |
+|---|---|---|---|---|
+| 652236 | | 74 | 28,455 | 0 |
+| 622193 | `--gateway` | 76 | 29,430 | 0, but **the run failed**: `feeder_trickles` missed three times, and so never struck |
+| 878029 | `--crowds`: feeders, joiners and donors | 40 | 27,027 | 0 |
+| 185062 | `--bucket`, again | 81 | 32,624 | 0 |
+| 636727 | as above, again | 64 | 25,494 | 0 |
+
+`make simulate ARGS="--seed 567591 roles:200 service:60 crowd:120 hostile:40 peer:60"` had **one violation**, and a probe found another
+fault. [Both are open](bugs.md#still-open). This reader judged both changes to the harness as strict as before. The clock's excuse was
+compared with the old one over all 262,144 combinations of damage to the stores.
