@@ -13,6 +13,7 @@ from tests.cluster.kit import Train, assert_one_clear_line, cli
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
+from weightrelay.errors import BadLog
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.monitor.fleet import Survey, WorkerReport
 from weightrelay.monitor.survey import history, survey
@@ -109,3 +110,17 @@ def test_a_region_whose_relays_are_silent_is_not_said_to_have_no_workers(launch:
     for relay in local.cluster.relays:
         local.kill(relay.name)
     assert counts() == ["unknown"] * 3
+
+
+def test_a_wrong_cluster_name_is_refused_with_both_names(launch: Launch, train: Train) -> None:
+    local = launch()
+    train(local, size_bytes=1_000_000).publish()
+    (config := local.dir / "other.toml").write_text(replace(local.cluster, cluster="x").to_toml())
+    words = f"the log belongs to cluster {local.cluster.cluster!r}, but this configuration says 'x'"
+
+    result = cli("status", "--config", config, "--json")
+    assert result.returncode == 1 and words in json.loads(result.stdout)["log_error"]
+    with pytest.raises(BadLog, match=words):
+        weightrelay.Publisher(config)
+    for command in (["export", "-o", local.dir / "out"], ["rollback", 1], ["restore"]):
+        assert_one_clear_line(cli(*command, "--config", config), words)

@@ -149,10 +149,18 @@ def finish_restore(state: LogState, token: int, entry: Entry, keyframe: Keyframe
     return _changed(state, head=entry, keyframes=(keyframe,), folding=None, restoring=False)
 
 
+def check_cluster(state: LogState, cluster: str) -> None:
+    """Refuses the log of another cluster than the one that the configuration names."""
+    if state.cluster != cluster:
+        raise BadLog(
+            f"the log belongs to cluster {state.cluster!r}, but this configuration says"
+            f" {cluster!r}: check its `cluster` and its addresses"
+        )
+
+
 def check_follows(state: LogState, seen: LogState) -> None:
     """Refuses a read that can't have come after `seen`, which was known when it was issued."""
-    if state.cluster != seen.cluster:
-        raise BadLog(f"the log is that of {state.cluster!r}, not {seen.cluster!r}: check addresses")
+    check_cluster(state, seen.cluster)
     if state.restoring:
         raise BadLog("the log is being restored: wait for `weightrelay restore` to finish")
     forked = state.version == seen.version and state.head != seen.head

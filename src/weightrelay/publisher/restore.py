@@ -19,7 +19,13 @@ from weightrelay.io.process import progress
 from weightrelay.io.process.retries import retry
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
-from weightrelay.protocol.log import Keyframe, begin_restore, best_to_restore, finish_restore
+from weightrelay.protocol.log import (
+    Keyframe,
+    begin_restore,
+    best_to_restore,
+    check_cluster,
+    finish_restore,
+)
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Secure
 
@@ -82,6 +88,8 @@ async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
             silent[store.failure_domain] = str(error)
     if len(silent) > 1:
         raise Unavailable(f"too few stores: start all but one ({'; '.join(silent.values())})")
+    for inventory in inventories:
+        check_cluster(inventory.seen, cluster.cluster)
     return inventories
 
 

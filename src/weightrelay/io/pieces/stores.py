@@ -35,7 +35,7 @@ from weightrelay.io.process.tasks import cancel, mark_seen
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.messages import Progress, Secure
 from weightrelay.protocol.reports import Publication
 
@@ -107,6 +107,7 @@ class Stores:
         async def read(address: str) -> str:
             nonce = secrets.token_bytes(NONCE_BYTES)
             head, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
+            check_cluster(state, self._client.cluster.cluster)
             states.append(state)
             return head.store
 
@@ -120,6 +121,7 @@ class Stores:
             lambda at: ask_head(self._client, at, nonce, _READ_TIMEOUT_S, remember=remember),
             hedge_s=0.5,
         )
+        check_cluster(state, self._client.cluster.cluster)
         return state
 
     async def close(self) -> None:
