@@ -1,7 +1,9 @@
 import gc
+import socket
 import subprocess
 import sys
 import weakref
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -11,6 +13,7 @@ import weightrelay
 from tests.cluster.kit import QUICK, cli
 from tests.conftest import Launch
 from weightrelay.config import Settings
+from weightrelay.errors import BadWeights
 
 
 def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_path: Path) -> None:
@@ -89,3 +92,19 @@ def test_a_reader_sees_the_step_and_labels(launch: Launch) -> None:
     local.wait_for_version(1)
     with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
         assert weights.labels == labels | {"step": "7"}
+
+
+def test_a_rank_may_not_round_the_scale_of_another_ranks_weight(launch: Launch) -> None:
+    config = launch(settings=QUICK).config_path
+    held = {"a.weight": np.ones(4, np.int8)}, {"a.factor": np.array([0.1], np.float32)}
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def train(rank: int) -> int:
+        with weightrelay.Publisher(config, ranks=weightrelay.Ranks(rank, 2, leader)) as publisher:
+            with pytest.raises(BadWeights, match=r"a\.factor"):
+                publisher.publish(held[rank], dtype="bfloat16")
+            return publisher.publish(held[rank], dtype={"a.factor": None, "*": "bfloat16"}).number
+
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(train, range(2))) == [1, 1]

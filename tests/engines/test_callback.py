@@ -160,3 +160,18 @@ def test_lora_is_merged_without_touching_the_model(tmp_path: Path) -> None:
 def test_other_adapters_are_refused(options: dict[str, Any]) -> None:
     with pytest.raises(BadWeights, match="merge_and_unload"):
         published(with_lora(tiny_model(), **options))
+
+
+def test_lora_is_not_merged_into_fp8_weights() -> None:
+    model = with_lora(tiny_model())
+    layer = next(it for it in model.modules() if hasattr(it, "base_layer"))
+    layer.base_layer.to(torch.float8_e4m3fn)
+    with pytest.raises(BadWeights, match="quantised weight"):
+        published(model)
+
+
+def test_an_fp16_model_is_not_rounded_to_bf16_unasked(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), tiny_model().half()
+    callback = PublishCallback(local.config_path)
+    make_trainer(model, tmp_path, [callback], max_steps=1).train()
+    assert {dtype for dtype, _, _ in served(local, callback)[2].values()} == {"float16"}

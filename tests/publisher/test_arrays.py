@@ -42,6 +42,36 @@ def test_only_wide_floats_are_cast_and_the_first_pattern_counts() -> None:
     assert dtypes["w"][2] == b"\x80\x3f" * 3
 
 
+@pytest.mark.parametrize(
+    ("weight", "dtype", "scale"),
+    [
+        ("a.weight", ml_dtypes.float8_e4m3fn, "a.weight_scale_inv"),
+        ("a.weight", ml_dtypes.float8_e5m2, "a.factor"),
+        ("weight", ml_dtypes.float8_e4m3fn, "factor"),
+        ("w", ml_dtypes.float8_e4m3fn, "w_factor"),
+        ("a.weight", ml_dtypes.float8_e4m3fn, "elsewhere.Scales.0"),
+        ("a.weight", np.int8, "a.SCB"),
+        ("a.weight", np.uint8, "a.weight.quant_map"),
+        ("a.qweight", np.int32, "a.scales"),
+        ("a.experts_blocks", np.uint8, "a.experts_scales"),
+        ("a.weight", ml_dtypes.bfloat16, "attention.k_scale"),  # of a quantised cache
+    ],
+)
+def test_a_quantised_models_scales_go_as_they_are(weight: str, dtype: type, scale: str) -> None:
+    exact = np.array([0.1, 0.3], np.float32)
+    arrays = {weight: np.ones(2, dtype), scale: exact, "a.bias": exact, "norm.weight": exact}
+    for wanted in ("bfloat16", {"a.*": "bfloat16", "*": "bfloat16"}):
+        got = published(arrays, wanted)
+        assert got[scale] == ("float32", (2,), exact.tobytes())
+        assert got["a.bias"][0] == got["norm.weight"][0] == "bfloat16"
+    assert published(arrays, {"*": "float16", scale: "bfloat16"})[scale][0] == "bfloat16"
+
+
+def test_a_model_that_is_not_quantised_has_no_scales() -> None:
+    arrays = {"norm.scale": np.ones(2, np.float32), "norm.num_batches_tracked": np.int64(1)}
+    assert published(arrays, "bfloat16")["norm.scale"][0] == "bfloat16"
+
+
 @pytest.mark.parametrize("dtype", ["bf16", np.int8, "float8_e4m3fn"])
 def test_a_cast_that_would_ruin_the_weights_is_refused(dtype: object) -> None:
     with pytest.raises(BadWeights, match=r"can't cast.*bfloat16"):

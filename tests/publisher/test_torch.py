@@ -137,3 +137,11 @@ def test_tensors_without_their_values_are_refused() -> None:
     ]:
         with pytest.raises(BadWeights, match=words):
             published(weights)
+
+
+def test_the_scales_of_an_fp8_module_are_not_rounded() -> None:
+    layer = torch.nn.Module()
+    layer.weight = torch.nn.Parameter(torch.randn(4, 4).to(torch.float8_e4m3fn))
+    layer.weight_scale_inv = torch.nn.Parameter(torch.rand(2, 2))
+    for weights in (layer, layer.state_dict()):
+        assert published(weights, torch.bfloat16) == bits_of(layer.state_dict())

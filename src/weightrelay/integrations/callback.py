@@ -31,7 +31,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         every: int = 1,
         skip_if_busy: bool = False,
         max_failures: int = 0,
-        dtype: Any = torch.bfloat16,
+        dtype: Any = "auto",
         files: SmallFiles | None = None,
         threads: int | None = None,
     ) -> None:
@@ -51,9 +51,10 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self.close()  # An earlier `train` may have raised.
         plain = next((it for it in model.modules() if isinstance(it, PreTrainedModel)), None)
         files = self._given_files
+        dtype = _default_dtype(model) if self._dtype == "auto" else self._dtype
         if files is None and plain is not None and state.is_world_process_zero:
-            files = _files_of(plain, of.get("processing_class"), self._dtype)
-        self._options = {"files": files, "dtype": _dtypes_of(plain, self._dtype)}
+            files = _files_of(plain, of.get("processing_class"), dtype)
+        self._options = {"files": files, "dtype": _dtypes_of(plain, dtype)}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
         self._submit(model, state.global_step)
@@ -106,6 +107,16 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         busy = torch.tensor([int(self._pending is not None)], device=args.device)
         torch.distributed.all_reduce(busy)
         return bool(busy.item())
+
+
+def _default_dtype(model: Any) -> Any:
+    """FP32 masters are served as BF16. That would cost an FP16 model three bits of each weight."""
+    dtypes = {parameter.dtype for parameter in model.parameters()}
+    if torch.float16 in dtypes:
+        return None
+    if dtypes & {torch.float32, torch.float64}:
+        logger.warning("publishing FP32 weights as BF16: give PublishCallback a dtype to choose")
+    return torch.bfloat16
 
 
 def _dtypes_of(model: Any, dtype: Any) -> Any:

@@ -80,7 +80,8 @@ class Publisher:
         Ranks must agree on `step`, and rank 0's `files`, `labels` and `keyframe` count.
 
         `dtype` is what floating weights are published as: one for all, or by patterns of names,
-        like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers keep their own.
+        like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers keep their own,
+        and so do a quantised model's scales, unless a pattern names them.
         """
         return _wait_for(self._submit(weights, step, files, labels, keyframe, dtype))
 

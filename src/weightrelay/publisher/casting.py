@@ -1,5 +1,12 @@
-"""Which dtype each tensor is published as, and the rounding to it."""
+"""Which dtype each tensor is published as, and the rounding to it.
 
+`dtype=torch.bfloat16` is meant for FP32 master weights. A quantised model's scales are FP32 too,
+but rounding one changes every weight that it scales. So a scale keeps its dtype, unless the caller
+names it. No format marks its scales, so they are told by name and by neighbour. A tensor that is
+wrongly taken for one is merely published exactly.
+"""
+
+import re
 from collections.abc import Container, Mapping
 from fnmatch import fnmatchcase
 from typing import Any
@@ -14,18 +21,62 @@ _BY_ARRAY_NAME = {dtype.array_name: dtype for dtype in DTYPES.values()}
 # Narrower floats mean something only with their scales, so they are neither cast nor cast to.
 _CASTABLE = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and it.bits >= 16}
 
+_ALWAYS_A_SCALE = re.compile(r"(^|[._])(weight|input|q|k|v|kv|prob)_scale|scale_inv")
+_SCALE_IF_QUANTISED = re.compile(r"scal(e|ing)|amax|absmax|zero_?point", re.IGNORECASE)
+
 
 class Cast:
-    def __init__(self, wanted: object, uncast: Container[str]) -> None:
+    def __init__(self, wanted: object, uncast: Container[str], own: Mapping[str, DType]) -> None:
         """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
         rules = wanted if isinstance(wanted, Mapping) else {"*": wanted}
         self._rules = [(pattern, _target(dtype)) for pattern, dtype in rules.items()]
-        self._uncast = uncast
+        self._uncast, self._own = uncast, own
+        self._scales = set() if wanted is None else find_scales(own)
 
-    def of(self, name: str, own: DType) -> DType:
+    def of(self, name: str) -> DType:
+        own = self._own[name]
         if own.array_name not in _CASTABLE or name in self._uncast:
             return own
-        return next((to for pattern, to in self._rules if fnmatchcase(name, pattern)), None) or own
+        fitting = ((pattern, to) for pattern, to in self._rules if fnmatchcase(name, pattern))
+        if name in self._scales:
+            fitting = ((pattern, to) for pattern, to in fitting if _singles_out(pattern, name))
+        return next((to for _, to in fitting), None) or own
+
+    def is_by_default(self, name: str) -> bool:
+        """Whether the tensor is cast, and would not be if it were known to be a scale."""
+        is_named = any(_singles_out(pattern, name) for pattern, _ in self._rules)
+        return not is_named and self.of(name) != self._own[name]
+
+
+def find_scales(dtypes: Mapping[str, DType]) -> set[str]:
+    """The names of the tensors that say what a quantised tensor's numbers mean."""
+    quantised = {name for name, dtype in dtypes.items() if _is_quantised(name, dtype)}
+    # The top level is one layer only if it is named as a torch module is.
+    layers = {name.rpartition(".")[0] for name in quantised if "." in name or "weight" in name}
+
+    def is_scale(name: str) -> bool:
+        layer, _, leaf = name.rpartition(".")
+        if not quantised:
+            return bool(_ALWAYS_A_SCALE.search(name))
+        return (
+            bool(_SCALE_IF_QUANTISED.search(name))
+            or (layer in layers and leaf not in ("weight", "bias"))
+            or any(name[: end.start()] in quantised for end in re.finditer(r"[._]", name))
+        )
+
+    return set(filter(is_scale, dtypes))
+
+
+def _is_quantised(name: str, dtype: DType) -> bool:
+    """Wide integers may be packed weights, but are more often counters or indexes."""
+    if dtype.array_name in _CASTABLE or dtype.name in ("BOOL", "C64"):
+        return False
+    return dtype.bits <= 8 or "weight" in name.rpartition(".")[2]
+
+
+def _singles_out(pattern: str, scale: str) -> bool:
+    is_about_scales = pattern == scale or _SCALE_IF_QUANTISED.search(pattern)
+    return bool(is_about_scales) and fnmatchcase(scale, pattern)
 
 
 def convert(source: npt.NDArray[Any], out: npt.NDArray[Any]) -> None:

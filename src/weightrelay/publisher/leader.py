@@ -16,6 +16,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import fold_has_stalled
+from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Upload, Uploaded
 from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
@@ -81,8 +82,9 @@ class Leader:
                 )
         holdings = [offer.holdings for offer in offers]
         if holdings != self._holdings:
-            self._plans = {True: make_plan(holdings, delta=True)}
-            self._holdings = holdings
+            plan = make_plan(holdings, delta=True)
+            _check_scales(plan, holdings)
+            self._plans, self._holdings = {True: plan}, holdings
 
     def _plan(self, base: Entry | None) -> Plan:
         delta = base is not None
@@ -142,6 +144,17 @@ class Leader:
             return await first_of(work, failure())
         except Uncertain as error:  # This rank knows that it has not committed.
             raise Unavailable(str(error)) from None
+
+
+def _check_scales(plan: Plan, holdings: list[list[Holding]]) -> None:
+    """A rank can't tell that a tensor is a scale if another rank has the quantised weight."""
+    scales = find_scales({tensor.name: tensor.dtype for tensor in plan.layout.weights.tensors})
+    for rank, held in enumerate(holdings):
+        for name in (it.name for it in held if it.is_cast_by_default and it.name in scales):
+            raise BadWeights(
+                f"rank {rank} would round {name!r}, which seems to scale a quantised weight: keep"
+                f" it with dtype={{{name!r}: None, '*': ...}}, or name its dtype there"
+            )
 
 
 def _in_order(parts: list[dict[int, T]]) -> list[T]:

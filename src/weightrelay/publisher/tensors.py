@@ -94,11 +94,14 @@ class Arrays(Tensors):
             raise BadWeights("publish takes tensors by name: pass a module or a state dict")
         super().__init__([])
         self._arrays: dict[str, _Array] = {}
-        cast = Cast(dtype, uncast)
+        own, sources = {}, {}
         for name, value in tensors.items():
             if not isinstance(name, str):
                 raise BadWeights(f"name every tensor with a string, unlike {name!r}")
-            self._add(name, value, cast)
+            own[name], sources[name] = _source(name, value)
+        cast = Cast(dtype, uncast, own)
+        for name, value in tensors.items():
+            self._add(name, value, sources[name], own[name], cast)
 
     def view(self, chunk: Chunk) -> memoryview | None:
         _, _, run, start_bytes = self._arrays[chunk.tensor.name]
@@ -118,9 +121,10 @@ class Arrays(Tensors):
         self._arrays.clear()  # They may be copies that the caller made, and would now be rid of.
         super().release()
 
-    def _add(self, name: str, value: object, cast: Cast) -> None:
-        own, source = _source(name, value.array if isinstance(value, Rows) else value)
-        dtype = cast.of(name, own)
+    def _add(
+        self, name: str, value: object, source: npt.NDArray[Any] | Lazy, own: DType, cast: Cast
+    ) -> None:
+        dtype = cast.of(name)
         shape, rows, start_bytes, run = source.shape, None, 0, None
         if isinstance(value, Rows):
             start, total = operator.index(value.start), operator.index(value.total)
@@ -136,10 +140,12 @@ class Arrays(Tensors):
             source = source.reshape(-1)
             run = source.view(np.uint8).data if dtype == own else None
         self._arrays[name] = _Array(source, dtype, run, start_bytes)
-        self.holdings.append(Holding(name, dtype.name, shape, rows))
+        self.holdings.append(Holding(name, dtype.name, shape, rows, cast.is_by_default(name)))
 
 
 def _source(name: str, value: object) -> tuple[DType, npt.NDArray[Any] | Lazy]:
+    if isinstance(value, Rows):
+        value = value.array
     if isinstance(value, Lazy):
         return dtype_of(name, value.array_name), value
     if isinstance(value, np.ndarray | np.generic):

@@ -28,6 +28,7 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     dtype: str
     shape: tuple[int, ...]  # of the whole tensor
     rows: tuple[int, int] | None = None  # start and stop, unless it is all of them
+    is_cast_by_default: bool = False  # by a `dtype` that doesn't name it
 
 
 class Edge(msgspec.Struct, frozen=True, array_like=True):

@@ -70,6 +70,8 @@ def _state_of_layer(path: str, layer: Any) -> dict[str, Any]:
         return state
     updates = [_update(path, layer, it) for it in layer.active_adapters if it in layer.lora_A]
     frozen = state["weight"].detach()
+    if not frozen.is_floating_point() or frozen.itemsize == 1:  # The sum would be rounded to it.
+        _refuse(f"an adapter into the quantised weight of {path!r}")
     own = own_part(path, frozen) if is_sharded(frozen) else frozen
     if isinstance(own, Rows):
         return state | {"weight": replace(own, array=_Merged(path, own.array, updates, own.start))}
