@@ -91,7 +91,7 @@ def publish_on_request(config_path: str, fd: int) -> None:
         for step, line in enumerate(sys.stdin):
             tensors = tensors_of(Layout.decode(bytes.fromhex(line)), data)
             called_at = time.monotonic()
-            v = publisher.publish(tensors, step=step)
+            v = publisher.publish(tensors, step=step, new_layout=True)  # as replayed files may have
             done = Published(
                 v.number, v.hash, v.size_bytes, v.raw_bytes, called_at, time.monotonic()
             )

@@ -50,7 +50,7 @@ def _publish_small_pieces(rig: Rig, synth: Synth) -> weightrelay.Version:
     rows = spans.view(dtype).reshape(-1, SMALL_SPAN_BYTES // 2)
     tensors = {f"t{n:05}": rows[n % len(rows)] for n in range(SMALL_PIECES)}
     with mock.patch("weightrelay.codec.piece.MAX_SPAN_CHUNKS", SMALL_SPAN_BYTES // CHUNK_BYTES):
-        return rig.publisher.publish(tensors, keyframe=True)
+        return rig.publisher.publish(tensors, keyframe=True, new_layout=True)
 
 
 def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -> Figures:

@@ -46,7 +46,7 @@ def main(
             fresh, dropped = rollouts.take(groups, oldest=version.number - max_lag)
             play_outage(cluster, step, outage)
             learner.step(fresh)
-            version = publisher.publish(model, step=step, dtype=torch.bfloat16, files=files)
+            version = publisher.publish(model, step=step, dtype=torch.bfloat16)
 
             report.add(step, fresh, dropped, version)
             if step > steps - CHECKPOINTS:

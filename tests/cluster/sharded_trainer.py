@@ -89,7 +89,7 @@ def _main(config: str, folder: Path) -> None:
     with weightrelay.Publisher(config, ranks=ranks) as publisher:
         for case, weights in _cases():
             try:
-                outcome = publisher.publish(weights, dtype=torch.bfloat16).hash
+                outcome = publisher.publish(weights, dtype=torch.bfloat16, new_layout=True).hash
             except BadWeights as error:
                 outcome = str(error)
             (folder / f"{case}.{ranks.rank}").write_text(outcome)

@@ -65,7 +65,7 @@ def test_layouts_and_dtypes_may_change_between_versions(launch: Launch) -> None:
     ]
     with weightrelay.Publisher(local.config_path) as publisher:
         for tensors in versions:
-            number = publisher.publish(tensors).number
+            number = publisher.publish(tensors, new_layout=True).number
             local.wait_for_version(number)
             with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
                 assert weights.tensors.keys() == tensors.keys()

@@ -41,7 +41,7 @@ def test_a_keyframe_waits_for_the_stores_rather_than_pile_up(launch: Launch) -> 
     with weightrelay.Publisher(local.config_path) as publisher, ThreadPoolExecutor() as pool:
         publisher.publish({"w": np.zeros(1)})
         with pieces_stuck(local):
-            submitting = pool.submit(publisher.submit, noise)
+            submitting = pool.submit(publisher.submit, noise, new_layout=True)
             wait_until(lambda: files_of(local, "store-1", 2))
             assert not wait([submitting], timeout=2).done
         assert submitting.result().result().number == 2

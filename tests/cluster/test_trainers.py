@@ -41,7 +41,7 @@ def test_changing_nothing_or_nearly_everything_logs_the_likely_cause(
     def warnings(name: str = "w", dtype: str | None = "bfloat16", nudge: float = 0) -> str:
         masters[:] += nudge * rng.standard_normal(masters.shape, np.float32)
         caplog.clear()
-        versions.append(publisher.publish({name: masters}, dtype=dtype))
+        versions.append(publisher.publish({name: masters}, dtype=dtype, new_layout=name != "w"))
         return " ".join(line for line in caplog.messages if line.startswith("version"))
 
     versions: list[weightrelay.Version] = []

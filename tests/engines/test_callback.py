@@ -134,7 +134,7 @@ def test_torchrun_ranks_give_the_hashes_of_one_process(launch: Launch, tmp_path:
     trained = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "trained")
     with weightrelay.Publisher(config) as publisher:
         models = trained, tiny_experts(), with_lora(tiny_model())
-        hashes = [publisher.publish(model, dtype="bfloat16").hash for model in models]
+        hashes = [publisher.publish(it, dtype="bfloat16", new_layout=True).hash for it in models]
     assert [(tmp_path / f"hashes.{rank}").read_text().split() for rank in (0, 1)] == [hashes] * 2
 
 
@@ -175,3 +175,14 @@ def test_an_fp16_model_is_not_rounded_to_bf16_unasked(launch: Launch, tmp_path: 
     callback = PublishCallback(local.config_path)
     make_trainer(model, tmp_path, [callback], max_steps=1).train()
     assert {dtype for dtype, _, _ in served(local, callback)[2].values()} == {"float16"}
+
+
+def test_another_model_needs_new_layout(launch: Launch, tmp_path: Path) -> None:
+    local = launch(settings=QUICK)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish({"other": torch.ones(1)})
+    with pytest.raises(BadWeights, match="drops other"):
+        make_trainer(tiny_model(), tmp_path, [PublishCallback(local.config_path)]).train()
+    callback = PublishCallback(local.config_path, new_layout=True)
+    make_trainer(tiny_model(), tmp_path, [callback], max_steps=1).train()
+    assert served(local, callback)[0] == 3

@@ -77,7 +77,8 @@ def _main(config: str, folder: Path) -> None:
     mesh = torch.distributed.device_mesh.init_device_mesh("cpu", (trainer.args.world_size,))
     with weightrelay.Publisher(config, ranks=weightrelay.Ranks.from_env()) as publisher:
         for model in (tiny_experts(), with_lora(tiny_model())):
-            hashes.append(publisher.publish(fully_shard(model, mesh=mesh), dtype="bfloat16").hash)
+            fully_shard(model, mesh=mesh)
+            hashes.append(publisher.publish(model, dtype="bfloat16", new_layout=True).hash)
     (folder / f"hashes.{trainer.args.process_index}").write_text(" ".join(hashes))
     torch.distributed.destroy_process_group()
 

@@ -48,6 +48,7 @@ from weightrelay.protocol.heads import HeadAnswer, HeadQuery
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.restore import restore
 from weightrelay.publisher.tensors import Arrays
@@ -312,7 +313,8 @@ class RealFleet(Fleet):
         draw = self.ledger.offered({name: array.tobytes() for name, array in bits.items()})
         weights = Arrays({name: array.view(ml_dtypes.bfloat16) for name, array in bits.items()})
         try:
-            version = await leader.publish(weights, {"draw": draw}, self.rng.random() < 0.04)
+            options = Options({"draw": draw}, self.rng.random() < 0.04, new_layout=True)
+            version = await leader.publish(weights, options)
         except Uncertain:
             self.ledger.counts["uncertain publishes"] += 1
         except WeightRelayError as error:

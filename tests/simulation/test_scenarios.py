@@ -1,5 +1,6 @@
 """Schedules that once showed a bug, written out so that they don't depend on a seed's luck."""
 
+import dataclasses
 import multiprocessing
 from collections.abc import Callable
 from functools import partial
@@ -15,6 +16,7 @@ from tests.simulation.schedule import Schedule
 from tests.simulation.world import Trouble, World
 from weightrelay.io.pieces.stores import Stores, ask_head
 from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.previous import Options
 
 T = TypeVar("T")
 
@@ -191,8 +193,8 @@ def _restore_beside_a_rival_of_the_head(fleet: RealFleet) -> int:
         is_rival = world.current.name == TRAINERS[1]
         return stale if is_rival else await witness_log(stores, timeout_s)
 
-    async def upload_a_keyframe(leader: Leader, weights: Any, labels: Any, _: bool) -> object:
-        return await publish(leader, weights, labels, True)
+    async def upload_a_keyframe(leader: Leader, weights: Any, options: Options) -> object:
+        return await publish(leader, weights, dataclasses.replace(options, keyframe=True))
 
     publish, fleet.publishing = Leader.publish, False  # after the call that is under way
     world.run_until(lambda: head + 1 in ledger.returned_s, 60)

@@ -24,6 +24,7 @@ from verl.workers.config import CheckpointEngineConfig, RolloutConfig
 from tests.conftest import Launch
 from tests.publisher.reading import Bits, bits_of
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.publisher import Publisher
 
 
 def weights_of(seed: int) -> dict[str, Any]:
@@ -103,6 +104,9 @@ def group(kind: type, count: int, config: Any) -> Any:
 
 def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
     options = {"config": str(local.config_path), "worker": "us-worker-1", "timeout_s": 20}
+    options["new_layout"] = True
+    with Publisher(local.config_path) as publisher:
+        publisher.publish({"of another model": torch.ones(1)})
     config = CheckpointEngineConfig(
         backend="weightrelay",
         custom_backend_module="weightrelay.integrations.verl",
@@ -115,7 +119,7 @@ def test_rollouts_get_the_very_update_or_an_error(local: LocalCluster) -> None:
         metrics = manager.update_weights(global_steps=step)
         manager.wait_for_weight_update()
         assert rollouts.held() == [bits_of(weights_of(update))]
-        assert metrics["weightrelay/version"] == update
+        assert metrics["weightrelay/version"] == update + 1
     assert metrics["weightrelay/bytes"] < 20_000
 
     local.stop("us-worker-1")

@@ -1,12 +1,16 @@
+import asyncio
 from typing import Annotated
 
 import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config, WeightsPath
+from weightrelay.config import load_cluster
+from weightrelay.errors import BadConfig
 from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
-from weightrelay.publisher.files import read_files
+from weightrelay.publisher.files import contents_of
+from weightrelay.publisher.previous import check_without_fencing
 
 
 def run(
@@ -15,14 +19,33 @@ def run(
     step: Annotated[int | None, typer.Option(help="The trainer's step, as a label.")] = None,
     keyframe: Annotated[bool, typer.Option("--keyframe", help="Send all the weights.")] = False,
     files: Annotated[
-        bool, typer.Option(help="Take along a folder's configuration and tokenizer.")
+        bool,
+        typer.Option(help="Carry a folder's configuration and tokenizer, or else the last ones."),
     ] = True,
+    new_layout: Annotated[
+        bool, typer.Option("--new-layout", help="Let tensors go, or change shape or dtype.")
+    ] = False,
+    keep_files: Annotated[
+        bool, typer.Option("--keep-files", help="Carry the last version's files in any case.")
+    ] = False,
 ) -> None:
     """Publish weights as the next version. This fences off any other publisher."""
-    # Files are opened first, so that a bad one fences nobody.
-    small_files = read_files(path) if files and path.is_dir() else None
-    with TensorFiles(path) as weights, showing_progress(), Publisher(config) as publisher:
-        version = publisher.publish(weights, step=step, files=small_files, keyframe=keyframe)
+    if keep_files and not files:
+        raise BadConfig("give either --keep-files or --no-files, and not both")
+    # Files are opened and checked first, so that a bad one fences nobody.
+    small_files = contents_of(path) if files and path.is_dir() and not keep_files else None
+    with TensorFiles(path) as weights, showing_progress():
+        if not new_layout:
+            asyncio.run(check_without_fencing(load_cluster(config), weights.layout))
+        with Publisher(config) as publisher:
+            version = publisher.publish(
+                weights,
+                step=step,
+                files=small_files if files else {},
+                keyframe=keyframe,
+                new_layout=new_layout,
+                keep_files=keep_files,
+            )
     kind = "keyframe" if version.keyframe else "delta"
     print(
         f"published version {version.number} {version.hash}:"

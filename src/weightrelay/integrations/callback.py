@@ -33,6 +33,8 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         max_failures: int = 0,
         dtype: Any = "auto",
         files: SmallFiles | None = None,
+        new_layout: bool = False,
+        keep_files: bool = False,
         threads: int | None = None,
     ) -> None:
         if every < 1:
@@ -41,6 +43,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._config, self._threads = config, threads
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
         self._dtype, self._given_files = dtype, files
+        self._new_layout, self._keep_files = new_layout, keep_files
         self._publisher: Publisher | None = None
         self._options: dict[str, Any] = {}  # of every publish
         self._pending: Future[Version] | None = None
@@ -52,9 +55,11 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         plain = next((it for it in model.modules() if isinstance(it, PreTrainedModel)), None)
         files = self._given_files
         dtype = _default_dtype(model) if self._dtype == "auto" else self._dtype
-        if files is None and plain is not None and state.is_world_process_zero:
+        needs_files = files is None and not self._keep_files
+        if needs_files and plain is not None and state.is_world_process_zero:
             files = _files_of(plain, of.get("processing_class"), dtype)
         self._options = {"files": files, "dtype": _dtypes_of(plain, dtype)}
+        self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
         self._submit(model, state.global_step)

@@ -19,6 +19,7 @@ from weightrelay.errors import PinRevoked, Stale, Unavailable
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.threads import in_thread
 from weightrelay.publisher import Publisher, Ranks, Rows
+from weightrelay.publisher.files import SmallFiles
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
 _LABEL = "verl_update"
@@ -38,10 +39,14 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         worker: str = "{hostname}",
         dtype: object = None,
         timeout_s: float = 600.0,
+        files: SmallFiles | None = None,
+        new_layout: bool = False,
+        keep_files: bool = False,
         is_master: bool = False,
     ) -> None:
         """verl gives `bucket_size` and `is_master`, which we have no use for."""
         self._config, self._dtype, self._timeout_s = config, dtype, timeout_s
+        self._files, self._new_layout, self._keep_files = files, new_layout, keep_files
         self._worker = worker.format(hostname=socket.gethostname())
         self._publisher: Publisher | None = None
         self._attachment: Attachment | None = None
@@ -75,6 +80,9 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
             step=global_steps,
             labels={_LABEL: self._update},
             dtype=self._dtype,
+            files=self._files,
+            new_layout=self._new_layout,
+            keep_files=self._keep_files,
         )
         return {"weightrelay/version": version.number, "weightrelay/bytes": version.size_bytes}
 

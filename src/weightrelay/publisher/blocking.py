@@ -8,6 +8,7 @@ import sys
 import threading
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import Future
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn, Protocol, Self, TypeVar
@@ -20,10 +21,11 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import cancel
 from weightrelay.io.process.threads import core_count
-from weightrelay.publisher.files import SmallFiles, WithFiles
+from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.metrics import measured
+from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors
@@ -70,20 +72,27 @@ class Publisher:
         labels: Mapping[str, str] | None = None,
         keyframe: bool = False,
         dtype: object = None,
+        new_layout: bool = False,
+        keep_files: bool = False,
     ) -> Version:
         """Returns once the version is safe on two machines and committed.
 
         If it raises, nothing was published, unless the error is Uncertain. Either way the next call
         carries on, except after Fenced. `step` and `labels` are only recorded: the log numbers
-        the versions. `files` are the model's configuration, tokenizer and so on, as bytes by name
-        or as a Hugging Face folder; give them every time, since unchanged ones cost nothing.
-        Ranks must agree on `step`, and rank 0's `files`, `labels` and `keyframe` count.
+        the versions. Ranks must agree on `step`, and otherwise rank 0's options count.
+
+        `files` are the model's configuration, tokenizer and so on, as bytes by name or as a Hugging
+        Face folder. By default a version keeps the last one's, and with `files={}` it has none.
+
+        A call that drops tensors, or changes their shapes or dtypes, raises BadWeights unless it
+        says `new_layout`. The old files are then left out, unless it says `keep_files` too.
 
         `dtype` is what floating weights are published as: one for all, or by patterns of names,
         like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers keep their own,
         and so do a quantised model's scales, unless a pattern names them.
         """
-        return _wait_for(self._submit(weights, step, files, labels, keyframe, dtype))
+        options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
+        return _wait_for(self._submit(weights, dtype, files, options))
 
     def submit(
         self,
@@ -94,13 +103,16 @@ class Publisher:
         labels: Mapping[str, str] | None = None,
         keyframe: bool = False,
         dtype: object = None,
+        new_layout: bool = False,
+        keep_files: bool = False,
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
 
         The future has the version, or whatever `publish` would have raised, which is logged too.
         Versions are published in order: the next call, and `close`, wait for this one to finish.
         """
-        future = self._submit(weights, step, files, labels, keyframe, dtype)
+        options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
+        future = self._submit(weights, dtype, files, options)
         future.add_done_callback(_log_failure)
         return future
 
@@ -118,27 +130,20 @@ class Publisher:
         self.close()
 
     def _submit(
-        self,
-        weights: Model,
-        step: int | None,
-        files: SmallFiles | None,
-        labels: Mapping[str, str] | None,
-        keyframe: bool,
-        dtype: object,
+        self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
     ) -> Future[Version]:
         if self._loop.is_closed():
             raise BadConfig("this publisher is closed: open another")
         start = partial(self._start_call, next(self._calls))
-        recorded = {str(key): str(value) for key, value in (labels or {}).items()}
-        if step is not None:
-            recorded["step"] = str(step)
         try:
             tensors = tensors_of(weights, dtype)
-            if files is not None and self._group.rank == LEADER:
-                tensors = WithFiles(tensors, files)
+            if self._group.rank == LEADER:
+                if files is not None and options.keep_files:
+                    raise BadWeights("give either files or keep_files, and not both")
+                options = replace(options, files=contents_of(files))
         except BadWeights as error:  # The other ranks are to hear of it too.
             return start(partial(_fail, error))
-        future = start(partial(self._role.publish, tensors, recorded, keyframe))
+        future = start(partial(self._role.publish, tensors, options))
         # A call that fails early never reads them.
         future.add_done_callback(lambda _: tensors.released.set())
         try:
@@ -171,6 +176,11 @@ class Publisher:
                 return await work()
 
         return asyncio.run_coroutine_threadsafe(alone(), self._loop)
+
+
+def _recorded(labels: Mapping[str, str] | None, step: int | None) -> dict[str, str]:
+    recorded = {str(key): str(value) for key, value in (labels or {}).items()}
+    return recorded if step is None else recorded | {"step": str(step)}
 
 
 def _threads(ranks: Ranks) -> int:

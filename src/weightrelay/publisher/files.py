@@ -40,14 +40,22 @@ def read_files(folder: str | os.PathLike[str]) -> dict[str, bytes]:
         raise BadWeights(f"can't read {error.filename}: {error.strerror}; check it") from None
 
 
+def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
+    """None if no files are given. A folder that happens to have none does not ask for none."""
+    if files is None:
+        return None
+    if not isinstance(files, Mapping):
+        return read_files(files) or None
+    for name, data in files.items():
+        if not (isinstance(name, str) and isinstance(data, bytes)):
+            raise BadWeights(f"give each file as bytes under a string, unlike {name!r}")
+    _check({name: len(data) for name, data in files.items()})
+    return dict(files)
+
+
 class WithFiles(Tensors):
-    def __init__(self, weights: Tensors, files: SmallFiles) -> None:
-        contents = files if isinstance(files, Mapping) else read_files(files)
-        for name, data in contents.items():
-            if not (isinstance(name, str) and isinstance(data, bytes)):
-                raise BadWeights(f"give each file as bytes under a string, unlike {name!r}")
-        _check({name: len(data) for name, data in contents.items()})
-        self._weights = weights
+    def __init__(self, weights: Tensors, contents: dict[str, bytes]) -> None:
+        self._weights, self.contents = weights, contents
         self._files = {FILE_PREFIX + name: memoryview(data) for name, data in contents.items()}
         held = [Holding(name, "U8", (len(data),)) for name, data in self._files.items()]
         super().__init__([*weights.holdings, *held])

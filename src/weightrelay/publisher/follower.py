@@ -8,6 +8,7 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.stores import Stores
 from weightrelay.io.process.tasks import first_of
 from weightrelay.protocol import messages
+from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Uploaded
 from weightrelay.publisher.ranks.place import LEADER
@@ -31,9 +32,9 @@ class Follower:
         await self._stores.close()
         self._share.close()
 
-    async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+    async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._has_uploaded = False
-        offer = Offer(labels.get("step"), tensors.holdings)
+        offer = Offer(options.labels.get("step"), tensors.holdings)
         try:
             return await first_of(self._group.ending(), self._obey(offer, tensors))
         except Uncertain as error:

@@ -1,6 +1,7 @@
 """The steps of a publish, as rank 0 takes them. It gives each order to itself too.
 
-plan who codes what -> recall the base -> code and store the pieces -> the manifest -> commit
+check against the last version -> plan who codes what -> recall the base
+-> code and store the pieces -> the manifest -> commit
 """
 
 from collections.abc import Awaitable, Callable, Sequence
@@ -14,17 +15,21 @@ from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import first_of, together
 from weightrelay.protocol import messages
 from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import fold_has_stalled
 from weightrelay.publisher.casting import find_scales
+from weightrelay.publisher.files import WithFiles
+from weightrelay.publisher.previous import Options, Previous
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Upload, Uploaded
-from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
+from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.surprises import surprise
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
+from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
 
@@ -36,7 +41,10 @@ class Leader:
         self._group, self._sign = group, client.keys.sign
         self._session = Session(cluster, client)
         self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
-        self._holdings: list[list[Holding]] = []  # by rank
+        self._previous = Previous(self._session.stores.supply, timeout_s)
+        self._offered: list[list[Holding]] = []  # the weights, by rank
+        self._layout = Layout([])  # of those
+        self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
 
     async def open(self) -> None:
@@ -46,18 +54,27 @@ class Leader:
         await self._session.close()
         self._share.close()
 
-    async def publish(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
+    async def publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
-        await self._collect_offers(Offer(labels.get("step"), tensors.holdings))
-        if not keyframe:
+        await self._collect_offers(Offer(options.labels.get("step"), weights.holdings))
+        state = await self._session.begin()
+        await self._previous.check(state.head, self._layout, options.new_layout)
+        files = await self._previous.files_for(self._layout, options)
+        tensors = WithFiles(weights, files)
+        holdings = [tensors.holdings, *self._offered[1:]]
+        if holdings != self._holdings:
+            self._holdings, self._plans = holdings, {}
+        if not options.keyframe:
             try:
-                return await self._attempt(tensors, labels, keyframe=False)
+                return await self._attempt(state, tensors, options.labels, keyframe=False)
             except Missing as error:
                 logger.warning("sending a keyframe, as the chain can't be had: %s", error)
-        return await self._attempt(tensors, labels, keyframe=True)
+            state = await self._session.begin()
+        return await self._attempt(state, tensors, options.labels, keyframe=True)
 
-    async def _attempt(self, tensors: Tensors, labels: dict[str, str], keyframe: bool) -> Version:
-        state = await self._session.begin()
+    async def _attempt(
+        self, state: LogState, tensors: WithFiles, labels: dict[str, str], keyframe: bool
+    ) -> Version:
         base = None if keyframe or fold_has_stalled(state, self._keyframe_every) else state.head
         await self._recall(base)
         self._session.mark("prepare")
@@ -65,6 +82,7 @@ class Leader:
             manifest, changed = await self._upload(attempt, tensors, base, labels)
         version = Version.of(manifest, changed)
         await self._session.finish(state, manifest, version.changed)
+        self._previous.remember(manifest, tensors.contents)
         if base and (advice := surprise(base, manifest, changed, self._share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}
@@ -72,7 +90,7 @@ class Leader:
         return version
 
     async def _collect_offers(self, own: Offer) -> None:
-        """Raises BadWeights unless the ranks' tensors make one whole version."""
+        """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""
         offers = [own, *await self._unless_one_fails(self._replies(Offer))]
         for rank, offer in enumerate(offers):
             if offer.step != own.step:
@@ -81,10 +99,10 @@ class Leader:
                     " have every rank call publish each time"
                 )
         holdings = [offer.holdings for offer in offers]
-        if holdings != self._holdings:
-            plan = make_plan(holdings, delta=True)
-            _check_scales(plan, holdings)
-            self._plans, self._holdings = {True: plan}, holdings
+        if holdings != self._offered:
+            layout = layout_of(holdings)
+            _check_scales(layout, holdings)
+            self._offered, self._layout = holdings, layout
 
     def _plan(self, base: Entry | None) -> Plan:
         delta = base is not None
@@ -146,9 +164,9 @@ class Leader:
             raise Unavailable(str(error)) from None
 
 
-def _check_scales(plan: Plan, holdings: list[list[Holding]]) -> None:
+def _check_scales(layout: Layout, holdings: list[list[Holding]]) -> None:
     """A rank can't tell that a tensor is a scale if another rank has the quantised weight."""
-    scales = find_scales({tensor.name: tensor.dtype for tensor in plan.layout.weights.tensors})
+    scales = find_scales({tensor.name: tensor.dtype for tensor in layout.tensors})
     for rank, held in enumerate(holdings):
         for name in (it.name for it in held if it.is_cast_by_default and it.name in scales):
             raise BadWeights(

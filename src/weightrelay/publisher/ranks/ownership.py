@@ -81,10 +81,7 @@ def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> 
 
     A keyframe has smaller pieces than a delta, but each chunk has the same owner in both.
     """
-    by_name = defaultdict[str, dict[int, Holding]](dict)
-    for rank, held in enumerate(holdings):
-        for holding in held:
-            by_name[holding.name][rank] = holding
+    by_name = _by_name(holdings)
     layout = _agree_on_layout(by_name)
     shards = {t.name: _shards_of(t, by_name[t.name]) for t in layout.tensors if t.size_bytes}
     parts = [_parts_of(chunk, shards[chunk.tensor.name]) for chunk in layout.chunks]
@@ -105,6 +102,18 @@ def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> 
             for rank in {edge.lender, edge.owner}:
                 assignments[rank].edges.append(edge)
     return Plan(layout, assignments, _finishing_order(layout, pieces))
+
+
+def layout_of(holdings: Sequence[Sequence[Holding]]) -> Layout:
+    return _agree_on_layout(_by_name(holdings))
+
+
+def _by_name(holdings: Sequence[Sequence[Holding]]) -> dict[str, dict[int, Holding]]:
+    by_name = defaultdict[str, dict[int, Holding]](dict)
+    for rank, held in enumerate(holdings):
+        for holding in held:
+            by_name[holding.name][rank] = holding
+    return by_name
 
 
 def _agree_on_layout(by_name: dict[str, dict[int, Holding]]) -> Layout:

@@ -1,0 +1,125 @@
+"""What a version keeps from the one before it: its tensors' names and shapes, and its files.
+
+Every worker is sent the same version, so a slip in one call, such as the wrong folder or a
+forgotten `files=`, would reach every engine at once. So tensors and files go only on request.
+"""
+
+from dataclasses import dataclass, field
+
+from weightrelay.config import Cluster
+from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.chain import Supply, named_manifest
+from weightrelay.io.pieces.stores import Stores
+from weightrelay.io.process.logging import logger
+from weightrelay.io.process.retries import retry
+from weightrelay.io.process.tasks import each
+from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.weights.difference import Difference, some_of
+from weightrelay.weights.layout import Chunk, Layout
+
+Files = dict[str, bytes]
+
+_CHUNKS_AT_ONCE = 4
+
+
+@dataclass(frozen=True, slots=True)
+class Options:
+    """What a call of `publish` says besides its tensors. See `Publisher.publish`."""
+
+    labels: dict[str, str] = field(default_factory=dict)
+    keyframe: bool = False
+    files: Files | None = None
+    new_layout: bool = False
+    keep_files: bool = False
+
+
+class Previous:
+    """The head. It is fetched from the stores unless this publisher made it."""
+
+    def __init__(self, supply: Supply, timeout_s: float) -> None:
+        self._supply, self._timeout_s = supply, timeout_s
+        self._manifest: Manifest | None = None
+        self._files: Files | None = None  # that manifest's, once they are known
+
+    def remember(self, manifest: Manifest, files: Files) -> None:
+        self._manifest, self._files = manifest, files
+
+    async def check(self, head: Entry | None, layout: Layout, new_layout: bool) -> None:
+        """Raises BadWeights if weights of this layout may not follow the head."""
+        if head and (self._manifest is None or self._manifest.entry != head):
+            await self._fetch_manifest(head, is_needed=not new_layout)
+        if self._manifest is None or new_layout:
+            return
+        difference = Difference.between(self._manifest.layout.weights, layout)
+        if difference.dropped or difference.reshaped or difference.retyped:
+            raise BadWeights(
+                f"nothing was published: compared with version {self._manifest.version}, this"
+                f" {difference}. If that is meant, say new_layout=True (--new-layout)"
+            )
+
+    async def files_for(self, layout: Layout, options: Options) -> Files:
+        """The files of the next version, whose weights have passed `check`."""
+        last, given = self._manifest, options.files
+        if last is None or not last.layout.files:
+            return given or {}
+        if given is not None:
+            if given and "config.json" in last.layout.files.keys() - given.keys():
+                logger.warning("the files given lack config.json, unlike version %d", last.version)
+            return given
+        if last.layout.weights != layout and not options.keep_files:
+            names = f"the files of version {last.version} ({some_of(list(last.layout.files))})"
+            if options.new_layout:
+                logger.warning(
+                    "leaving out %s, which describe the old layout. An engine may need them: give"
+                    " files=, or say keep_files=True (--keep-files)",
+                    names,
+                )
+                return {}
+            logger.warning("keeping %s, though tensors were added: give files= to replace", names)
+        if self._files is None:
+            self._files = await self._fetch_files(last)
+        return self._files
+
+    async def _fetch_manifest(self, head: Entry, is_needed: bool) -> None:
+        """A head that is lost must not stop the keyframe that would replace it."""
+        try:
+            manifest = await retry(lambda: named_manifest(self._supply, head), self._timeout_s)
+        except (Missing, Corrupt, Unavailable) as error:
+            if isinstance(error, Unavailable) and is_needed:
+                raise
+            logger.warning(
+                "can't check the layout and files of version %d: %s", head.version, error
+            )
+        else:
+            self._manifest, self._files = manifest, None
+
+    async def _fetch_files(self, manifest: Manifest) -> Files:
+        layout = manifest.layout
+        contents = {file.name: bytearray(file.size_bytes) for file in layout.files.values()}
+
+        async def fetch(chunk: Chunk) -> None:
+            out = memoryview(contents[chunk.tensor.name])[chunk.in_tensor]
+            await retry(lambda: self._supply.chunk(manifest, chunk.index, out), self._timeout_s)
+
+        try:
+            await each(layout.chunks[layout.weights.chunk_count :], fetch, width=_CHUNKS_AT_ONCE)
+        except (Missing, Corrupt) as error:
+            raise Missing(
+                f"the files of version {manifest.version} are lost: give them again, or say"
+                f" files={{}} (--no-files) ({error})"
+            ) from None
+        return {name: bytes(contents[file.name]) for name, file in layout.files.items()}
+
+
+async def check_without_fencing(cluster: Cluster, layout: Layout) -> None:
+    """Opening a publisher fences off the trainer, which a refused command should not do."""
+    timeout_s = cluster.settings.publish_timeout_s
+    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
+        stores = Stores(cluster, client)
+        try:
+            state = await stores.witness_log(timeout_s)
+            await Previous(stores.supply, timeout_s).check(state.head, layout, new_layout=False)
+        finally:
+            await stores.close()

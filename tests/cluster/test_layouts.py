@@ -1,0 +1,130 @@
+"""A slip in one publish must not take tensors or files away from the whole fleet."""
+
+import socket
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from safetensors.numpy import save_file
+
+import weightrelay
+from tests.cluster.kit import QUICK, assert_one_clear_line, cli
+from tests.cluster.test_small_files import FILES, files_served, weights
+from tests.conftest import Launch
+from weightrelay.errors import BadWeights, Missing
+
+MORE = weights(1) | {"more": np.ones(2)}
+
+
+def test_tensors_go_or_change_only_on_request(launch: Launch) -> None:
+    config = launch(settings=QUICK).config_path
+    mistakes = {
+        "drops A, z; adds lora": {"w": weights(1)["w"], "lora": np.ones(2)},
+        "reshapes w": weights(1) | {"w": np.ones((333, 3), np.float32)},
+        "changes the dtype of w": weights(1) | {"w": np.ones(999)},
+    }
+    with weightrelay.Publisher(config) as publisher:
+        publisher.publish(weights(1))
+        with pytest.raises(BadWeights, match="drops"):
+            publisher.submit({"lora": np.ones(2)}).result()
+    with weightrelay.Publisher(config) as publisher:
+        for words, mistake in mistakes.items():
+            for keyframe in (False, True):
+                with pytest.raises(BadWeights, match=f"{words}.*new_layout=True"):
+                    publisher.publish(mistake, keyframe=keyframe)
+        version = publisher.publish(MORE)
+        assert (version.number, version.keyframe) == (2, False)
+        assert publisher.submit({"lora": np.ones(2)}, new_layout=True).result().number == 3
+    assert cli("rollback", 1, "--config", config).returncode == 0
+
+
+def test_a_version_keeps_the_last_ones_files(launch: Launch, tmp_path: Path) -> None:
+    local = launch(settings=QUICK)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(weights(1), files=FILES)
+        assert files_served(local, publisher.publish(weights(2)).number) == FILES
+    (empty := tmp_path / "empty").mkdir()
+    for keyframe in (False, True):
+        with weightrelay.Publisher(local.config_path) as publisher:
+            version = publisher.publish(weights(3), keyframe=keyframe, files=empty)
+        assert files_served(local, version.number) == FILES
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(weights(4), files={})
+        assert files_served(local, publisher.publish(weights(5)).number) == {}
+
+
+def test_a_new_layout_never_keeps_files_silently(
+    launch: Launch, caplog: pytest.LogCaptureFixture
+) -> None:
+    local = launch(settings=QUICK)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(MORE, files=FILES)
+        version = publisher.publish(weights(1), new_layout=True, keep_files=True)
+        assert files_served(local, version.number) == FILES
+        version = publisher.publish(weights(2), new_layout=True)  # which turns out not to be new
+        assert files_served(local, version.number) == FILES
+        assert "the files of" not in caplog.text
+
+        assert publisher.publish(MORE).raw_bytes > len(FILES["tokenizer.json"])
+        assert "keeping the files of version 3" in caplog.text
+        assert files_served(local, publisher.publish(weights(1), new_layout=True).number) == {}
+        assert "leaving out the files of version 4 (config.json" in caplog.text
+
+
+def test_files_that_the_stores_lost_come_from_memory_or_are_asked_for(launch: Launch) -> None:
+    local = launch(settings=QUICK)
+    stores = [store.name for store in local.cluster.stores]
+
+    def lose(pattern: str) -> None:
+        for store in stores:
+            local.kill(store)
+        for store in stores:
+            for path in local.data_dir(store).glob(f"attempts/*/{pattern}"):
+                path.unlink()
+        for store in stores:
+            local.start(store)
+
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(weights(1), files=FILES)
+        lose("*")
+        assert files_served(local, publisher.publish(weights(2)).number) == FILES
+    lose("p*")
+    with weightrelay.Publisher(local.config_path) as publisher:
+        with pytest.raises(Missing, match="give them again"):
+            publisher.publish(weights(3))
+        assert publisher.publish(weights(3), files=FILES).keyframe
+
+
+def test_every_rank_hears_the_refusal_and_files_are_kept(launch: Launch) -> None:
+    local = launch(settings=QUICK)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(MORE, files=FILES)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def train(rank: int) -> int:
+        ranks = weightrelay.Ranks(rank, 2, leader)
+        own = dict(list(weights(1).items())[rank::2])
+        with weightrelay.Publisher(local.config_path, ranks=ranks) as publisher:
+            with pytest.raises(BadWeights, match=r"drops more\."):
+                publisher.publish(own)
+            publisher.publish(own, new_layout=True, keep_files=True)
+            return publisher.publish(own).number
+
+    with ThreadPoolExecutor(2) as pool:
+        assert list(pool.map(train, range(2))) == [3, 3]
+    assert files_served(local, 3) == FILES
+
+
+def test_a_refused_command_does_not_fence_off_the_trainer(launch: Launch, tmp_path: Path) -> None:
+    local, file = launch(settings=QUICK), tmp_path / "w.safetensors"
+    command = ("publish", file, "--config", local.config_path)
+    save_file(weights(1), file)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        publisher.publish(MORE, files=FILES)
+        assert_one_clear_line(cli(*command), "drops more. If that is meant")
+        assert publisher.publish(MORE).number == 2
+    assert cli(*command, "--new-layout", "--keep-files").returncode == 0
+    assert cli(*command).returncode == 0
+    assert files_served(local, 4) == FILES
