@@ -50,6 +50,7 @@ is true now.
 - [page](page.md): the monitor's page
 - [deploy](deploy.md): joining, stopping and checking a host
 - [operations](operations.md): what the drills measured, and what they broke
+- [mistakes](mistakes.md): one mistaken publish must not reach every engine
 - [first-use](first-use.md): the README followed to the letter, and each stumble
 
 **Measuring it**

@@ -274,6 +274,38 @@ def test_a_failing_engine_is_not_ready_until_it_has_loaded_again(
         assert lab.assert_sound([lab.ask()]) == version
 
 
+def test_an_engine_serves_on_past_versions_that_it_knows_it_cannot_load(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
+        for version in range(2, 6):
+            (lab.folder / f"unfit-{version}").touch()
+        stream = lab.ask(stream=True, **ENDLESS)
+        for _ in range(3):
+            words = f"skipping version {lab.publish()}, which the engine can't load: it lacks"
+            wait_until(lambda words=words: words in str(lab.status()["delay"]), words)  # type: ignore[misc]
+            assert lab.assert_sound([lab.ask()]) == 1
+        assert (lab.folder / "running").read_text() == "1"
+        stream.close()
+        lab.publish()
+        lab.wait_for_refusal("it lacks a tensor")
+        version = lab.advance()
+        assert lab.assert_sound([lab.ask()]) == version == 6
+
+
+def test_an_unfit_version_that_comes_during_a_drain_does_not_displace_a_fit_one(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL), drain_s=60) as lab:
+        (lab.folder / "unfit-3").touch()
+        with lab.ask(stream=True, **ENDLESS):
+            for _ in range(2):
+                version = lab.publish()
+                wait_until(lambda at=version: lab.status()["buffer_version"] == at)  # type: ignore[misc]
+        wait_until(lambda: "skipping version 3" in str(lab.status()["delay"]))
+        assert lab.assert_sound([lab.ask()]) == 2
+
+
 def test_a_long_load_keeps_its_buffer_and_then_skips_versions(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:

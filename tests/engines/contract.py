@@ -23,7 +23,7 @@ import pytest
 from weightrelay.errors import Rejected, Unavailable, WeightRelayError
 from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.weights.header import encode_header
-from weightrelay.worker.engine import Engine, Json, Load, Request, Route
+from weightrelay.worker.engine import CheckingEngine, Engine, Json, Load, Request, Route
 
 MODEL = "policy"
 TOKENS = 8
@@ -244,6 +244,19 @@ class Contract:
         with pytest.raises(WeightRelayError):
             driver.run(driver.engine.load(load))
         driver.assert_refuses(load)
+        driver.assert_serves(driver.load(second), second)
+
+    def test_a_check_refuses_a_missing_tensor_and_disturbs_nothing(self, driver: Driver) -> None:
+        engine, (first, second) = driver.engine, driver.subject.versions
+        if driver.subject.incomplete is None or not isinstance(engine, CheckingEngine):
+            pytest.skip("this engine tries every version")
+        load = driver.load(first)
+        driver.run(engine.check(driver.offer(second)))
+        with pytest.raises(WeightRelayError):
+            driver.run(engine.check(driver.offer(driver.subject.incomplete)))
+        assert not driver.engine.maps_buffer
+        load.data[:] = bytes(len(load.data))  # The next version is built here.
+        driver.assert_serves(load, first)
         driver.assert_serves(driver.load(second), second)
 
     def test_a_dead_server_holds_nothing_until_the_next_load(self, driver: Driver) -> None:

@@ -22,6 +22,7 @@ from tests.cluster.kit import openai_options
 from tests.conftest import Launch
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
 from tests.engines.models import EOS, MAX_LENGTH, VOCABULARY, edited, greedy, save, tiny_model
+from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.transformers.engine import TransformersEngine
@@ -360,3 +361,26 @@ def test_a_new_host_serves_from_its_worker_alone(launch: Launch, model: Path) ->
                 expected = logits[0, -len(made) - 1 : -1].log_softmax(-1)[range(len(made)), made]
                 found = [token.logprob for token in choice.logprobs.content]
                 assert found == pytest.approx(expected.tolist(), abs=1e-3)
+
+
+@pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
+def test_it_serves_on_while_both_buffers_fill_with_unfit_versions(
+    launch: Launch, model: Path
+) -> None:
+    local = launch(engine=EngineSettings("transformers", options={"threads": 1}))
+    client = openai.OpenAI(**openai_options(local, "us-worker-1"), max_retries=0)
+    tensors = load_file(model / "model.safetensors")
+
+    def ask() -> tuple[int, str]:
+        reply: Any = client.completions.create(model=MODEL, prompt=[1, 2, 3], temperature=0)
+        return reply.weights_version, reply.choices[0].text
+
+    with weightrelay.Publisher(local.config_path) as publisher:
+        local.wait_for_version(publisher.publish(tensors, files=model).number, timeout_s=300)
+        _, text = ask()
+        publisher.publish({name: -tensor for name, tensor in tensors.items()}, files={})
+        publisher.publish({name: 2 * tensor for name, tensor in tensors.items()})
+        wait_until(lambda: "skipping version 3" in str(local.status("us-worker-1")["delay"]))
+        assert ask() == (1, text)
+        local.wait_for_version(publisher.publish(tensors, files=model).number)
+        assert ask() == (4, text)

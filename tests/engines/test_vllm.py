@@ -264,6 +264,21 @@ class TestFailures:
         driver.assert_refuses(held)
         driver.assert_serves(driver.load(second), second)
 
+    def test_the_check_refuses_what_would_kill_the_server(self, driver: Driver) -> None:
+        first, engine = driver.subject.versions[0], driver.engine
+        assert isinstance(engine, VllmEngine)
+        held = driver.load(first)
+        stray = edited(first, lambda t: t.update({"v_head.weight": t[K_PROJ].clone()}))
+        misshapen = edited(first, lambda t: t.update({K_PROJ: t[K_PROJ][:, :8].contiguous()}))
+        mute = edited(first, lambda _: None)
+        (mute / "tokenizer.json").unlink()
+        for version, words in (stray, "adds v_head"), (misshapen, "reshapes"), (mute, "tokenizer"):
+            with pytest.raises((BadWeights, BadConfig), match=words):
+                driver.run(engine.check(driver.offer(version)))
+        driver.assert_serves(held, first)
+        with pytest.raises(Unavailable, match="failed to load"):
+            driver.load(stray)
+
     def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
         driver.load(driver.subject.versions[0])
         # The shapes are the same, so the old server would take it.

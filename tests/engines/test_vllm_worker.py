@@ -1,7 +1,9 @@
 """Real vLLM behind a real worker, on a host that has nothing but the cluster's configuration."""
 
+import re
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import pytest
 from msgspec.structs import replace
@@ -68,7 +70,7 @@ def test_the_check_catches_a_server_that_keeps_its_cache(tmp_path: Path) -> None
     assert "exact" in {violation.promise for violation in check(outcome.history).violations}
 
 
-def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(
+def test_versions_that_cannot_load_are_skipped_until_the_engine_is_too_far_behind(
     launch: Launch, tmp_path: Path
 ) -> None:
     options = kit.options("--dtype", "float32", "--enforce-eager")
@@ -88,11 +90,15 @@ def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(
         kit.gateway_client(local, WORKER) as http,
     ):
 
-        def publish(folder: Path, keep: Callable[[str], bool] = bool) -> int:
+        def publish(folder: Path, keep: Callable[[str], bool] = bool, **options: Any) -> int:
             tensors = load_file(folder / "model.safetensors")
-            return publisher.publish(
-                {n: t for n, t in tensors.items() if keep(n)}, files=folder
-            ).number
+            kept = {name: tensor for name, tensor in tensors.items() if keep(name)}
+            return publisher.publish(kept, **options).number
+
+        def assert_skips(version: int, words: str) -> None:
+            skipping = re.compile(f"skipping version {version}.*{words}")
+            wait_until(lambda: skipping.search(str(local.status(WORKER)["delay"])), words)
+            assert_serves(2, first)
 
         def assert_serves(version: int, folder: Path) -> None:
             local.wait_for_version(version, timeout_s=kit.START_TIMEOUT_S)
@@ -100,17 +106,26 @@ def test_a_worker_is_not_ready_while_its_engine_lacks_a_whole_version(
             assert reply["weights_version"] == version
             assert reply["choices"][0]["token_ids"] == models.greedy(folder, prompt, 4)
 
-        assert_serves(publish(first), first)
+        assert_serves(publish(first, files=first), first)
         for route in ENGINES_OWN_ROUTES:
             order = {"token": "mine", "path": str(second / "model.safetensors")}
             assert http.post(route, json=order).status_code == 404, route
         assert_serves(1, first)
+        server = kit.processes_under(local.pid(WORKER))
+        assert_serves(publish(first), first)
 
-        publish(second, lambda name: "k_proj" not in name)
+        def partly(name: str) -> bool:
+            return "k_proj" not in name
+
+        assert_skips(publish(second, files={}), "config.json and tokenizer")
+        assert_skips(publish(second, files={"config.json": b"{"}), "not a JSON object")
+        assert_skips(publish(second, partly, files=second, new_layout=True), "drops .*k_proj")
+        publish(second, partly)  # It is now too far behind to serve, so it tries.
         wait_until(lambda: "is missing" in str(local.status(WORKER)["reason"]), "the load to fail")
         assert not local.probe(WORKER).answers("/readyz")
         assert http.post("/v1/completions", json=body).status_code == 503
         assert_serves(publish(second), second)
+        assert kit.processes_under(local.pid(WORKER)) == server
 
     processes = kit.processes_under(local.pid(WORKER))
     local.stop(WORKER)

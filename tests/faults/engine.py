@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncGenerator
 from dataclasses import replace
 
-from weightrelay.errors import Unavailable
+from weightrelay.errors import BadWeights, Unavailable
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.standin_engine import StandinEngine
 
@@ -14,7 +14,8 @@ FRAIL = "tests.faults.engine:FrailEngine"
 
 class FrailEngine(StandinEngine):
     """`fail-load` and `hang-load` do so half way. `restart` makes it forget its weights, once, and
-    `freeze` stops its answers. It says what it does in `loading` and `running`."""
+    `freeze` stops its answers. `unfit-N` makes version N one that it knows it can't load. It says
+    what it does in `loading` and `running`."""
 
     maps_buffer = False
 
@@ -24,10 +25,15 @@ class FrailEngine(StandinEngine):
         self._running = 0
         self._count(0)
 
+    async def check(self, load: Load) -> None:
+        if (self._folder / f"unfit-{load.version}").exists():
+            raise BadWeights("it lacks a tensor")
+
     async def load(self, load: Load) -> None:
         assert not self._running
         self._load = None
         self._say("loading", load.version)
+        await self.check(load)
         half = len(load.data) // 2
         first_half = bytes(load.data[:half])
         if (self._folder / "fail-load").exists():

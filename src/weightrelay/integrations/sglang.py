@@ -58,14 +58,15 @@ class SglangEngine:
         self._update: asyncio.Task[None] | None = None
         self._vocabulary_size = math.inf
 
+    async def check(self, load: Load) -> None:
+        await in_thread(None, _check, load, self._model_dir)
+
     async def load(self, load: Load) -> None:
         self._token = None
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         if self._update is not None:
             await asyncio.wait([self._update])
-        await in_thread(None, _check_files, load, self._model_dir)
-        config = await in_thread(None, _read_config, self._model_dir)
-        await in_thread(None, _check_tensors, load, self._model_dir, config)
+        config = await in_thread(None, _check, load, self._model_dir)
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load))
         await asyncio.shield(self._update)
@@ -160,6 +161,14 @@ def _chat_logprobs(found: Json) -> list[Json]:
         entry(token, logprob) | {"top_logprobs": list(starmap(entry, (top or {}).items()))}
         for token, logprob, top in rows
     ]
+
+
+def _check(load: Load, model_dir: Path) -> Json:
+    """Raises unless the version fits the server's model, whose configuration it returns."""
+    _check_files(load, model_dir)
+    config = _read_config(model_dir)
+    _check_tensors(load, model_dir, config)
+    return config
 
 
 def _read_config(model_dir: Path) -> Json:

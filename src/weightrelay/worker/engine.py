@@ -11,7 +11,7 @@ The worker calls from its event loop, which nothing here may block.
 from collections.abc import AsyncGenerator, Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, Literal, Protocol, TypeVar
+from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
 
 import msgspec
 
@@ -82,6 +82,19 @@ class Engine(Protocol):
 
     async def close(self) -> None:
         """The worker is stopping. Ends any process that the engine started."""
+
+
+@runtime_checkable
+class CheckingEngine(Protocol):
+    """An engine may have this method too. Without it, every version is tried."""
+
+    async def check(self, load: Load) -> None:
+        """Raises a WeightRelayError that says why, if it can tell that this version won't load.
+        The worker then skips the version. Requests go on meanwhile, and nothing may disturb them.
+
+        Later versions need the buffer of the one that it serves. So an engine that maps that buffer
+        must take a copy before it raises, and have `maps_buffer` false until its next load.
+        """
 
 
 @dataclass(frozen=True, slots=True)

@@ -26,8 +26,6 @@ if TYPE_CHECKING:
 
 
 class TransformersEngine:
-    maps_buffer = True
-
     def __init__(self, setup: Setup) -> None:
         if not all(map(importlib.util.find_spec, ("torch", "transformers"))):
             raise BadConfig("this engine needs more: pip install torch 'transformers>=5'")
@@ -42,6 +40,10 @@ class TransformersEngine:
         self._inboxes: dict[Reply, asyncio.Queue[Json | Unavailable]] = {}
         self._runner: asyncio.Task[None] | None = None
         self.policy: Policy | None = None
+        self.maps_buffer = True
+
+    async def check(self, load: Load) -> None:
+        await in_thread(self._thread, self._try_out, load)
 
     async def load(self, load: Load) -> None:
         await self._halt()
@@ -120,16 +122,30 @@ class TransformersEngine:
         self._fail_all("the engine has let go of that version")
         await cancel([self._runner] if self._runner else [])
 
+    def _try_out(self, load: Load) -> None:
+        """A second model over the other buffer costs next to no memory."""
+        if self.policy is None or self.policy.fits(load):
+            return
+        try:
+            self._build(load)
+        except WeightRelayError:
+            if self.maps_buffer:
+                self.policy.copy_weights()
+                self.maps_buffer = False
+            raise
+
     def _bind(self, load: Load) -> None:
         policy, self.policy = self.policy, None  # After a failure nothing points into a buffer.
+        self.maps_buffer = True
+        self.policy = policy if policy and policy.move_to(load) else self._build(load)
+
+    def _build(self, load: Load) -> "Policy":
         try:
             from weightrelay.integrations.transformers.policy import Policy
 
-            if policy is None or not policy.move_to(load):
-                policy = Policy(load, self._options)
+            return Policy(load, self._options)
         except WeightRelayError:
             raise
         except Exception as error:
             logger.exception("transformers can't load it", extra={"version": load.version})
             raise BadConfig(f"transformers can't load version {load.version}: {error}") from None
-        self.policy = policy

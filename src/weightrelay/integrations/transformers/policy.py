@@ -46,9 +46,18 @@ class Policy:
             getattr(text, "max_position_embeddings", _DEFAULT_CONTEXT_TOKENS),
         )
 
+    def fits(self, load: Load) -> bool:
+        """Whether that version differs from this one in its bits alone."""
+        return self._made_from == (load.layout, load.read_files())
+
+    def copy_weights(self) -> None:
+        """Afterwards nothing points into the buffer, until the next `move_to`."""
+        for tensor in [*self.model.parameters(), *self.model.buffers()]:
+            tensor.data = tensor.data.clone()
+
     def move_to(self, load: Load) -> bool:
-        """False unless that version differs from this one in its bits alone."""
-        if self._places is None or self._made_from != (load.layout, load.read_files()):
+        """False if the model has to be built again."""
+        if self._places is None or not self.fits(load):
             return False
         tensors = _view_tensors(load)
         for name, place in self._places:

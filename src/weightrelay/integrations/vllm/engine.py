@@ -16,6 +16,7 @@ from weightrelay.integrations.streams import (
     read_chunks,
     streamed,
 )
+from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.io.process.threads import in_thread
@@ -32,9 +33,16 @@ class VllmEngine:
         self._setup = setup
         self._options = setup.options_as(Options)
         self._server: Server | None = None
+        self._loaded: Model | None = None  # the last that fitted
+
+    async def check(self, load: Load) -> None:
+        model = await in_thread(None, Model.of, load, self._options)
+        if self._loaded is not None:
+            await in_thread(None, model.check_can_follow, self._loaded, self._options)
 
     async def load(self, load: Load) -> None:
-        server = await self._server_for(await in_thread(None, load.read_files))
+        model = await in_thread(None, Model.of, load, self._options)
+        server = await self._server_for(model.files)
         order = {"token": load.token, "path": str(load.path.absolute())}
         try:
             with broken_as_unavailable(_NAME):
@@ -47,6 +55,7 @@ class VllmEngine:
             raise
         if unfit:
             raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
+        self._loaded = model
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True

@@ -19,7 +19,7 @@ import aiohttp
 import msgspec
 
 from weightrelay.config import Seconds
-from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.errors import Unavailable
 from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
 from weightrelay.io.process.logging import logger
 from weightrelay.worker.engine import Setup
@@ -49,11 +49,6 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class Server:
     def __init__(self, setup: Setup, options: Options, files: dict[str, bytes]) -> None:
-        if "config.json" not in files and options.model_dir is None:
-            raise BadConfig(
-                "vLLM needs the model's config.json and tokenizer: publish with files=,"
-                " or set model_dir in [engine.options]"
-            )
         self.files = files
         self.is_warm = False
         self._setup = setup

@@ -54,7 +54,7 @@ BAD_CHUNKS = _counter("weightrelay_bad_chunks", "Chunks found with the wrong has
 ENGINE_DRAINS = _histogram("weightrelay_engine_drain_seconds", "Before each load.")
 ENGINE_LOADS = _histogram("weightrelay_engine_load_seconds", "Loads that succeeded.")
 ENGINE_FAILURES = _counter(
-    "weightrelay_engine_failures", "Loads that failed, or were lost afterwards."
+    "weightrelay_engine_failures", "Loads that were refused, failed, or were lost afterwards."
 )
 OF_ENGINE = (ENGINE_DRAINS, ENGINE_LOADS, ENGINE_FAILURES)
 

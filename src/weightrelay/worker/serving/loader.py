@@ -1,13 +1,13 @@
 """Keeps the engine on the newest verified version, and gives each request its turn on one load.
 
-A swap goes: close the door, let running requests drain, cut the rest, load, open the door. So no
-turn spans two loads, and a turn's tag is that of its load. Whenever the engine may hold anything
-else than a whole verified version, there is no load, and the loop tries until there is one.
+A swap goes: check the version (`preflight`), close the door, let running requests drain, cut the
+rest, load, open the door. So no turn spans two loads, and a turn's tag is that of its load.
+Whenever the engine may hold anything else than a whole verified version, there is no load, and the
+loop tries until there is one.
 """
 
 import asyncio
 import math
-import secrets
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
@@ -16,11 +16,12 @@ from weightrelay.errors import Stale
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import first_of
+from weightrelay.io.process.tasks import first_of, together
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.heads import Heads
 from weightrelay.worker.serving.admission import Admission
+from weightrelay.worker.serving.preflight import Preflight, load_of
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
@@ -73,6 +74,7 @@ class Loader:
         self._heads = heads
         self._buffers = buffers
         self._changes = buffers.changes
+        self._preflight = Preflight(engine, buffers, settings.load_timeout_s)
         self._held: _Held | None = None  # from the start of its load until the next one's
         self._closed_at_s: float | None = -math.inf  # None while the door is open
         self._is_suspect = False
@@ -119,7 +121,7 @@ class Loader:
     def delay(self) -> str | None:
         """What keeps the engine from the buffers' version."""
         if self._held is None or self._closed_at_s is None:
-            return None
+            return self._preflight.refusal
         if self._held.load is self.last:
             return f"waiting for {len(self._held.turns)} rollouts to finish in the engine"
         return f"the engine is loading version {self._held.load.version}"
@@ -165,6 +167,9 @@ class Loader:
     # What the engine sees.
 
     async def run(self) -> None:
+        await together(self._preflight.run(), self._keep_loading())
+
+    async def _keep_loading(self) -> None:
         retry_s = _RETRY_S
         while True:
             held = await self._pin_newest()
@@ -185,14 +190,11 @@ class Loader:
         buffers, head = self._buffers, self._heads.version
         patience_s = min(max(self._load_s, _LEAST_CATCH_UP_S), self._drain_s)
         await self._changes.until(lambda: buffers.version >= head, patience_s)
-        await self._changes.until(lambda: buffers.manifest and not buffers.damaged)
-        pin = buffers.pin()
-        # If this could be revoked, an engine that is slower than the trainer would finish no load.
-        pin.is_firm = True
-        buffer, token = pin.buffer, secrets.token_hex(16)
-        layout = buffer.layout.weights
-        load = Load(token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder)
-        self._held = _Held(load, pin)
+        await self._changes.until(
+            lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
+        )
+        pin = self._preflight.end()
+        self._held = _Held(load_of(pin), pin)
         return self._held
 
     async def _load(self, held: _Held) -> bool:
@@ -224,10 +226,11 @@ class Loader:
     async def _serve(self, held: _Held) -> None:
         if not self._engine.maps_buffer:
             held.pin.release()
+        self._preflight.begin(held.pin)
         self._changes.announce()
         # Those who waited take their turns, even if a newer version is here.
         await asyncio.sleep(0)
-        is_over = self._changes.until(lambda: self._is_replaced() or self._trouble)
+        is_over = self._changes.until(lambda: self._preflight.approved or self._trouble)
         await first_of(is_over, self._watch(held.load))
         self._closed_at_s = began_s = self._closed_at_s or now_s()
         await self._changes.until(lambda: not held.turns or self._trouble, self._drain_s)

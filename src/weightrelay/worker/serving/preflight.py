@@ -1,0 +1,90 @@
+"""Asks the engine about each new version while it still serves the old one.
+
+A load destroys what the engine holds, and every worker gets the same version. So a version that
+can't load would stop every engine at once. One that the engine refuses is skipped instead. The
+engine serves on, and admission refuses its rollouts as usual once it is too far behind.
+"""
+
+import asyncio
+import secrets
+
+from weightrelay.errors import WeightRelayError
+from weightrelay.io.process import metrics
+from weightrelay.io.process.logging import logger
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.worker.buffers import Buffers, Pin
+from weightrelay.worker.engine import CheckingEngine, Engine, Load
+
+
+class Preflight:
+    def __init__(self, engine: Engine, buffers: Buffers, timeout_s: float) -> None:
+        self._engine, self._buffers, self._timeout_s = engine, buffers, timeout_s
+        self._serving: Pin | None = None  # the engine's own, from `begin` to `end`
+        self._checked_version = 0
+        # The newest version that passed. It stays pinned, since the next one may not pass.
+        self.approved: Pin | None = None
+        self.refusal: str | None = None  # why the newest version is skipped
+
+    @property
+    def is_pending(self) -> bool:
+        return self._serving is not None and self._buffers.version > self._checked_version
+
+    def begin(self, serving: Pin) -> None:
+        """The engine has loaded this version."""
+        self._serving, self._checked_version = serving, serving.version
+
+    def end(self) -> Pin:
+        """The version to load next. Call it when no check is pending."""
+        pin, self.approved, self._serving, self.refusal = self.approved, None, None, None
+        return pin if pin and not pin.unsound else self._pin_active()
+
+    async def run(self) -> None:
+        while True:
+            await self._buffers.changes.until(lambda: self.is_pending and not self._buffers.damaged)
+            await self._check_active()
+            self._buffers.changes.announce()
+
+    async def _check_active(self) -> None:
+        assert self._serving is not None
+        serving, pin = self._serving, self._pin_active()
+        # An engine that is too far behind to serve has nothing to lose, and its check may be wrong.
+        why = await self._ask(pin) if pin.version - serving.version <= MAX_BEHIND else None
+        if pin.unsound:  # It is checked again once it has been mended.
+            return
+        self._checked_version = pin.version
+        # An engine that goes on mapping its buffer would leave no room to build a better version.
+        if why is None or self._engine.maps_buffer:
+            if self.approved:
+                self.approved.release()
+            self.approved, self.refusal = pin, None
+            return
+        pin.release()
+        serving.release()
+        self.refusal = f"skipping version {pin.version}, which the engine can't load: {why}"
+        logger.error("%s", self.refusal, extra={"version": pin.version})
+        metrics.ENGINE_FAILURES.inc()
+
+    async def _ask(self, pin: Pin) -> str | None:
+        """Why the version won't load, if the engine can tell."""
+        if not isinstance(self._engine, CheckingEngine):
+            return None
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                await self._engine.check(load_of(pin))
+        except WeightRelayError as error:
+            return " ".join(str(error).split())[:500]
+        except Exception:  # An engine's bug must not end the worker, which feeds others.
+            logger.exception("the engine could not check version %d", pin.version)
+        return None
+
+    def _pin_active(self) -> Pin:
+        pin = self._buffers.pin()
+        # If this could be revoked, an engine that is slower than the trainer would finish no load.
+        pin.is_firm = True
+        return pin
+
+
+def load_of(pin: Pin) -> Load:
+    buffer, token = pin.buffer, secrets.token_hex(16)
+    layout = buffer.layout.weights
+    return Load(token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder)
