@@ -16,6 +16,7 @@ from weightrelay.errors import Stale
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
+from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import first_of, together
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
@@ -167,7 +168,7 @@ class Loader:
     # What the engine sees.
 
     async def run(self) -> None:
-        await together(self._preflight.run(), self._keep_loading())
+        await together(forever("check a version", self._preflight.check_next), self._keep_loading())
 
     async def _keep_loading(self) -> None:
         retry_s = _RETRY_S

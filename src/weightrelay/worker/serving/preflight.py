@@ -38,15 +38,19 @@ class Preflight:
         pin, self.approved, self._serving, self.refusal = self.approved, None, None, None
         return pin if pin and not pin.unsound else self._pin_active()
 
-    async def run(self) -> None:
-        while True:
-            await self._buffers.changes.until(lambda: self.is_pending and not self._buffers.damaged)
-            await self._check_active()
+    async def check_next(self) -> None:
+        """Waits for a new version, and approves or refuses it."""
+        await self._buffers.changes.until(lambda: self.is_pending and not self._buffers.damaged)
+        assert self._serving is not None
+        pin = self._pin_active()
+        try:
+            await self._check(pin, self._serving)
+        finally:
+            if pin is not self.approved:
+                pin.release()
             self._buffers.changes.announce()
 
-    async def _check_active(self) -> None:
-        assert self._serving is not None
-        serving, pin = self._serving, self._pin_active()
+    async def _check(self, pin: Pin, serving: Pin) -> None:
         # An engine that is too far behind to serve has nothing to lose, and its check may be wrong.
         why = await self._ask(pin) if pin.version - serving.version <= MAX_BEHIND else None
         if pin.unsound:  # It is checked again once it has been mended.
@@ -58,7 +62,6 @@ class Preflight:
                 self.approved.release()
             self.approved, self.refusal = pin, None
             return
-        pin.release()
         serving.release()
         self.refusal = f"skipping version {pin.version}, which the engine can't load: {why}"
         logger.error("%s", self.refusal, extra={"version": pin.version})
