@@ -23,9 +23,10 @@ def test_old_weights_and_files_come_back_across_layouts_and_the_trainer_is_fence
     assert_one_clear_line(cli("rollback", 9, "--config", local.config_path), "(1 to 2)")
     synth.step()
     _, *fewer = synth.tensors.items()
-    publish({**dict(fewer), "new": np.ones(9)}, files={"config.json": b"evil"})  # not fenced yet
+    bad = {**dict(fewer), "new": np.ones(9)}
+    publish(bad, files={"config.json": b"evil"}, new_layout=True)  # not fenced yet
     synth.step()
-    publish(dict(fewer), files={"config.json": b"evil"})
+    publish(dict(fewer), files={"config.json": b"evil"}, new_layout=True)
 
     result = cli("rollback", good.number, "--config", local.config_path)
     assert f"version 2 again as version 5 {good.hash}" in result.stdout, result.stderr
