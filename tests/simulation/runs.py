@@ -5,7 +5,6 @@ import gc
 import math
 import multiprocessing
 import os
-import resource
 import sys
 import tempfile
 import traceback
@@ -178,8 +177,6 @@ def ignore_abandoned_coroutines() -> None:
 def _run_batch(tier: str, workers: int | None, scratch: str, seeds: range) -> list[Outcome]:
     tempfile.tempdir = scratch
     ignore_abandoned_coroutines()
-    _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)  # Each buffer keeps one open.
-    resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     gc.freeze()
     return [run_one(tier, seed, workers) for seed in seeds]
 

@@ -2,20 +2,23 @@
 
 Only the standby buffer is ever written, and only once nothing pins it. The swap is one assignment
 on the event loop, which is also the only place where pins are taken, so no rollout sees it halfway.
+
+A version with other tensors needs a new buffer, and there is room for only two. So the standby
+buffer is freed first, on a thread, whoever in this process still refers to it (see `mapping`).
+Readers in other processes notice that its file is gone and unmap it too (see `attachment`).
 """
 
 import asyncio
 import errno
 import math
 import mmap
-import os
 import secrets
 import shutil
 from collections.abc import Callable
 from pathlib import Path
 
 from weightrelay.config import Settings
-from weightrelay.errors import NoSpace
+from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.threads import in_thread
@@ -23,53 +26,77 @@ from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
+from weightrelay.worker.mapping import MappedFile
+
+_LOOK_FOR_ROOM_S = 0.1
 
 
 class Buffer:
     """A valid safetensors file, and a Hugging Face folder of it and the version's small files.
 
-    A name is never reused, so a reader's old mapping stays sound.
+    A name is never reused, so a reader's old mapping stays sound. Making and removing a buffer
+    take time in proportion to its size, so they belong on a thread.
     """
 
-    def __init__(self, folder: Path, layout: Layout) -> None:
+    def __init__(self, folder: Path, layout: Layout, replaces: "Buffer | None" = None) -> None:
+        """It takes over the weights' file of the buffer that it `replaces`, which has the same
+        tensors, and what that file is known to hold."""
         self.layout = layout
-        self.folder = folder / secrets.token_hex(8)
+        self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
         self.header = encode_header(layout)
-        try:
-            self._allocate()
-        except OSError as error:
-            self.remove()
-            if error.errno not in (errno.ENOSPC, errno.ENOMEM):
-                raise
-            raise NoSpace(
-                f"too little shared memory: give {folder.parent} room for two buffers of"
-                f" {(len(self.header) + layout.size_bytes) / 1e6:,.0f} MB, or set shm_dir"
-            ) from None
-        self.data = self._file[len(self.header) :]  # the weights, without the files
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
         self.hashed_at_s = [-math.inf] * layout.chunk_count  # Its swap resets these.
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self._weights_file: MappedFile | None = None
+        self._small_files: dict[str, MappedFile] = {}
+        try:
+            if replaces:
+                self._take_over(replaces)
+            self._file = self._allocate()
+        except BaseException:
+            self.remove()
+            raise
+        self.data = self._file[len(self.header) :]  # the weights, without the files
         self.write_header()
 
-    def _allocate(self) -> None:
-        self._file = _map_new_file(self.path, len(self.header) + self.layout.weights.size_bytes)
+    def _take_over(self, old: "Buffer") -> None:
+        weights = slice(self.layout.weights.chunk_count)  # The files' chunks come after these.
+        self.holds[weights], self.hashed_at_s[weights] = (
+            old.holds[weights],
+            old.hashed_at_s[weights],
+        )
+        self._weights_file, old._weights_file = old._weights_file, None
+        old._remove_folder()
+
+    def _allocate(self) -> memoryview:
+        self._weights_file = self._weights_file or MappedFile.create(
+            self.path, len(self.header) + self.layout.weights.size_bytes
+        )
         self.folder.mkdir(0o750)
         (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
-        self._small_files = {
-            file.name: _map_new_file(self.folder / name, file.size_bytes)
-            for name, file in self.layout.files.items()
-        }
+        for name, file in self.layout.files.items():
+            self._small_files[file.name] = MappedFile.create(self.folder / name, file.size_bytes)
+        return self._weights_file.view
 
     def remove(self) -> None:
+        self._remove_folder()
         self.path.unlink(missing_ok=True)
+        if self._weights_file:
+            self._weights_file.release()
+
+    def _remove_folder(self) -> None:
+        # First, so that whoever reads without a pin finds afterwards that what it read is void.
+        self.holds = [None] * self.layout.chunk_count
         shutil.rmtree(self.folder, ignore_errors=True)
+        for file in self._small_files.values():
+            file.release()
 
     def view(self, chunk: Chunk) -> memoryview:
         file = self._small_files.get(chunk.tensor.name)
-        return self.data[chunk.in_data] if file is None else file[chunk.in_tensor]
+        return self.data[chunk.in_data] if file is None else file.view[chunk.in_tensor]
 
     def write_header(self) -> None:
         self._file[: len(self.header)] = self.header
@@ -180,9 +207,9 @@ class Buffers:
             self._revoke(buffer)
 
     async def claim_idle_standby(self) -> Buffer | None:
-        """Once its pins have gone of their own accord, and only if it is like the active one."""
+        """Once its pins have gone of their own accord, and only if it has the active tensors."""
         standby, active = self._standby, self.active
-        if not (standby and active and standby.layout == active.layout):
+        if not (standby and active and standby.layout.weights == active.layout.weights):
             return None
         await self.changes.until(lambda: not standby.pins)
         return await self.claim_standby(active.layout)
@@ -195,12 +222,56 @@ class Buffers:
             if self._standby.layout == layout:
                 self._standby.write_header()
                 return self._standby
-            self._standby.remove()
-            self._standby = None  # Its memory is freed before more is taken.
-        if self.active is None:  # Both at once, to learn now if they don't fit.
-            self.active = await in_thread(None, Buffer, self._folder, layout)
-        self._standby = await in_thread(None, Buffer, self._folder, layout)
-        return self._standby
+            if self._standby.layout.weights != layout.weights:
+                old, self._standby = self._standby, None
+                await in_thread(None, old.remove)  # Its memory is freed before more is taken.
+        if self.active is None:  # Both at once, so that no later version waits for the second.
+            await self._allocate_standby(layout)
+            self.active, self._standby = self._standby, None
+        return await self._allocate_standby(layout)
+
+    async def _allocate_standby(self, layout: Layout) -> Buffer:
+        """A standby buffer that is still there differs only in its small files."""
+        old = self._standby
+        await self._wait_for_room(layout, _footprint_bytes(old.layout) if old else 0)
+        self._standby = None
+
+        def allocate() -> Buffer:
+            # Assigned on the thread, or a cancelled caller would leave a file that nothing owns.
+            self._standby = Buffer(self._folder, layout, replaces=old)
+            return self._standby
+
+        try:
+            return await in_thread(None, allocate)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.ENOMEM):
+                raise
+            raise NoSpace(self._advice(layout)) from None
+
+    async def _wait_for_room(self, layout: Layout, reused_bytes: int) -> None:
+        """Readers take a moment to unmap a deleted buffer, be it this process's or the last's."""
+        need_bytes, deadline_s = _footprint_bytes(layout), now_s() + self._settings.drain_s
+        usage = shutil.disk_usage(self._folder)
+        if not usage.total:  # A tmpfs without a limit.
+            return
+        is_too_small = usage.total < 2 * need_bytes
+        if is_too_small and self.manifest is None:  # With a version, it serves on.
+            raise BadConfig(self._advice(layout))
+        while shutil.disk_usage(self._folder).free + reused_bytes < need_bytes:
+            if is_too_small:
+                raise NoSpace(self._advice(layout))
+            if now_s() > deadline_s:
+                raise NoSpace(
+                    f"too little shared memory is free in {self._folder.parent}, though it is large"
+                    " enough: look for other files there, or a process that holds a deleted buffer"
+                )
+            await asyncio.sleep(_LOOK_FOR_ROOM_S)
+
+    def _advice(self, layout: Layout) -> str:
+        return (
+            f"too little shared memory: give {self._folder.parent} room for two buffers of"
+            f" {math.ceil(_footprint_bytes(layout) / 1e6):,} MB, or set shm_dir"
+        )
 
     def swap(self, manifest: Manifest) -> None:
         """The standby buffer has been hashed, all of it, and holds this version."""
@@ -238,14 +309,8 @@ class Buffers:
         self.changes.announce()
 
 
-def _map_new_file(path: Path, size_bytes: int) -> memoryview:
-    """Takes and maps every page now. One that can't be had later kills the process, and no version
-    should pay for the faults."""
-    fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o640)
-    try:
-        if not size_bytes:
-            return memoryview(b"")
-        os.posix_fallocate(fd, 0, size_bytes)
-        return memoryview(mmap.mmap(fd, size_bytes, mmap.MAP_SHARED | mmap.MAP_POPULATE))
-    finally:
-        os.close(fd)
+def _footprint_bytes(layout: Layout) -> int:
+    """What a buffer takes of shared memory, where each file fills whole pages."""
+    sizes_bytes = [file.size_bytes for file in layout.files.values()]
+    sizes_bytes.append(len(encode_header(layout)) + layout.weights.size_bytes)
+    return sum(size + -size % mmap.PAGESIZE for size in sizes_bytes)

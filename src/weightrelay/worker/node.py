@@ -29,6 +29,7 @@ from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import first_of, together
+from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.reports import Condition
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
@@ -57,14 +58,14 @@ async def run_worker(
                 from weightrelay.worker.engine_node import EngineWorker
 
                 worker = EngineWorker(cluster, node, client, make_engine)
-            async with (
-                serving(cluster, node, client.keys, worker),
-                serving_readers(shm_dir, worker.admission),
-            ):
-                try:
-                    await run_and_drain(worker)
-                finally:
-                    await worker.say_goodbye()
+            async with serving(cluster, node, client.keys, worker):
+                # Freeing a crashed worker's buffers takes long, so the server starts first.
+                await in_thread(None, _empty, shm_dir)
+                async with serving_readers(shm_dir, worker.admission):
+                    try:
+                        await run_and_drain(worker)
+                    finally:
+                        await worker.say_goodbye()
 
 
 @contextlib.contextmanager
@@ -74,15 +75,18 @@ def _own_shared_memory(folder: Path) -> Iterator[None]:
         if folder.is_symlink() or folder.lstat().st_uid != os.geteuid():
             raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
         folder.chmod(0o750)
-        for leftover in folder.iterdir():
-            if leftover.is_dir() and not leftover.is_symlink():
-                shutil.rmtree(leftover)
-            else:
-                leftover.unlink()
         try:
             yield
         finally:
             shutil.rmtree(folder, ignore_errors=True)
+
+
+def _empty(folder: Path) -> None:
+    for leftover in folder.iterdir():
+        if leftover.is_dir() and not leftover.is_symlink():
+            shutil.rmtree(leftover)
+        else:
+            leftover.unlink()
 
 
 class Worker:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, Item, Piece, plan_spans
 from weightrelay.config import Settings
-from weightrelay.errors import BadConfig, Corrupt, NoSpace, WeightRelayError, WrongBase
+from weightrelay.errors import Corrupt, WeightRelayError, WrongBase
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.pieces.chain import find_route, named_manifest
 from weightrelay.io.pieces.rebuild import Rebuilder, Slot, make_chunks
@@ -81,8 +81,6 @@ class Builder:
             self.trouble = str(error)
             if isinstance(error, Corrupt):  # What was cached is signed, and may still be the cause.
                 self._swarm.forget(up_to_version=self._heads.version)
-            if isinstance(error, NoSpace) and self._buffers.manifest is None:
-                raise BadConfig(str(error)) from None
             raise
 
     @property
