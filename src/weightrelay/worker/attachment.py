@@ -1,11 +1,18 @@
-"""Pins for other processes on the worker's host: the reader's side. See `grants`."""
+"""Pins for other processes on the worker's host: the reader's side. See `grants`.
+
+Mapping a buffer is slow, so a process keeps its mappings between pins. But a mapping keeps a
+deleted buffer's memory, which the worker needs for the next buffer, after a restart or for other
+tensors. So a thread unmaps each buffer once its file is gone, even if the program never pins again.
+"""
 
 import contextlib
-import mmap
+import os
 import select
 import socket
 import threading
+import time
 from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 from types import MappingProxyType
@@ -21,8 +28,11 @@ from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
+from weightrelay.worker.mapping import MappedFile
 
 Tensors = Mapping[str, npt.NDArray[Any]]
+
+_LOOK_FOR_DELETED_S = 0.5
 
 
 class Weights:
@@ -46,27 +56,78 @@ class Weights:
     @property
     def revoked(self) -> bool:
         """Lets a long rollout stop early. What it read before this was last False is sound."""
-        if self._link.fileno() < 0:
-            return True
-        poller = select.poll()
-        poller.register(self._link, select.POLLIN)
-        return bool(poller.poll(0))
+        return _has_ended(self._link)
+
+
+@dataclass
+class _MappedBuffer:
+    file: MappedFile
+    tensors: Tensors
+    links: set[socket.socket] = field(default_factory=set)  # of the pins on it
+
+
+class _MappedBuffers:
+    """Every buffer that this process maps. The thread runs while there is any."""
+
+    def __init__(self) -> None:
+        self._buffers: dict[Path, _MappedBuffer] = {}
+        self._reset()
+        os.register_at_fork(after_in_child=self._reset)
+
+    def _reset(self) -> None:
+        """A forked child inherits the mappings but not the thread, which may have held the lock."""
+        self._lock = threading.Lock()
+        if self._buffers:
+            self._start_thread()
+
+    @contextlib.contextmanager
+    def tensors(self, path: Path, link: socket.socket) -> Iterator[Tensors]:
+        """They stay mapped while the pin on `link` holds."""
+        with self._lock:
+            if (buffer := self._buffers.get(path)) is None:
+                buffer = _map_buffer(path)
+                if not self._buffers:
+                    self._start_thread()
+                self._buffers[path] = buffer
+            buffer.links.add(link)
+        try:
+            yield buffer.tensors
+        finally:
+            with self._lock:
+                buffer.links.remove(link)
+
+    def _start_thread(self) -> None:
+        threading.Thread(target=self._unmap_deleted, name="weightrelay-unmap", daemon=True).start()
+
+    def _unmap_deleted(self) -> None:
+        is_needed = True
+        while is_needed:
+            time.sleep(_LOOK_FOR_DELETED_S)
+            deleted = [path for path in list(self._buffers) if not os.access(path, os.F_OK)]
+            with self._lock:
+                # A worker revokes its pins before it deletes a file, but someone else might not.
+                unused = [p for p in deleted if all(map(_has_ended, self._buffers[p].links))]
+                files = [self._buffers.pop(path).file for path in unused]
+                is_needed = bool(self._buffers)
+            for file in files:
+                file.release()
+
+
+_mapped_buffers = _MappedBuffers()
 
 
 class Attachment:
-    """Keep one for many pins, from any number of threads: it maps each buffer only once."""
+    """Gives any number of pins, to any number of threads."""
 
     def __init__(self, cluster: Cluster, worker_name: str) -> None:
         self._name = worker_name
         self._folder = cluster.shm_dir(worker_name)
         self._timeout_s = cluster.settings.cutoff_s + 5
-        self._mapped: dict[Path, Tensors] = {}
-        self._lock = threading.Lock()
 
     @contextlib.contextmanager
     def pin(self) -> Iterator[Weights]:
         """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late."""
-        with socket.socket(socket.AF_UNIX) as link:
+        with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
                 with socket_path(self._folder) as path:
@@ -75,7 +136,8 @@ class Attachment:
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
-                weights = Weights(grant, file, self._map(file), link)
+                tensors = stack.enter_context(_mapped_buffers.tensors(file, link))
+                weights = Weights(grant, file, tensors, link)
             except (OSError, UnicodeError, msgspec.DecodeError, BadConfig, Corrupt) as error:
                 raise Stale(
                     f"{self._name} is not answering on this host: start it ({error})"
@@ -86,27 +148,28 @@ class Attachment:
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
                 )
 
-    def _map(self, path: Path) -> Tensors:
-        with self._lock:
-            if path not in self._mapped:
-                self._mapped = {old: held for old, held in self._mapped.items() if old.exists()}
-                self._mapped[path] = _map_tensors(path)
-            return self._mapped[path]
-
 
 def attach(config: str | Path, worker_name: str | None = None) -> Attachment:
     """Reaches a worker on this host: by default, one that joined without being given a name."""
     return Attachment(load_cluster(config), worker_name or default_name())
 
 
-def _map_tensors(path: Path) -> Tensors:
-    with path.open("rb") as file, TensorFiles(path) as opened:
+def _map_buffer(path: Path) -> _MappedBuffer:
+    with TensorFiles(path) as opened:
         layout = opened.layout
-        mapped = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
-    data, starts = mapped[len(mapped) - layout.size_bytes :], layout.starts_bytes
-    return MappingProxyType(
-        {t.name: as_array(t, data[starts[t.name] :][: t.size_bytes]) for t in layout.tensors}
-    )
+    file = MappedFile.open(path)
+    data, starts = file.view[len(file.view) - layout.size_bytes :], layout.starts_bytes
+    tensors = {t.name: as_array(t, data[starts[t.name] :][: t.size_bytes]) for t in layout.tensors}
+    return _MappedBuffer(file, MappingProxyType(tensors))
+
+
+def _has_ended(link: socket.socket) -> bool:
+    """The worker says nothing between granting a pin and its end."""
+    if link.fileno() < 0:
+        return True
+    poller = select.poll()
+    poller.register(link, select.POLLIN)
+    return bool(poller.poll(0))
 
 
 def _read_line(link: socket.socket) -> bytes:

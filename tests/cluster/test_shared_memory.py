@@ -1,0 +1,212 @@
+"""Restarts and new layouts, in shared memory that has room for two buffers and not a page more."""
+
+import asyncio
+import mmap
+import multiprocessing
+import os
+import subprocess
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import weightrelay
+from benchmarks.process import memory_status
+from tests.cluster.kit import flatten, served_by
+from tests.conftest import Launch
+from tests.faults.engine import FRAIL
+from tests.waiting import wait_until
+from weightrelay.config import EngineSettings, Settings
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.buffers import Buffers
+
+WORKER = "us-worker-1"
+MODEL_BYTES = 10 << 20
+BUFFER_BYTES = MODEL_BYTES + 2 * mmap.PAGESIZE  # with its header and config.json
+
+
+@pytest.fixture
+def tmpfs(tmp_path: Path) -> Iterator[Callable[[int], Path]]:
+    """Mounts one in another process's namespace, which takes no privilege. /proc leads to it."""
+    with ExitStack() as stack:
+
+        def mount(size_bytes: int) -> Path:
+            (folder := tmp_path / "shm").mkdir()
+            script = f'mount -t tmpfs -o size={size_bytes} none "$0" && echo mounted && exec cat'
+            command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(folder)]
+            holder = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+            stack.enter_context(holder)
+            if not (holder.stdout and holder.stdout.readline()):
+                pytest.skip("this user can't make a mount namespace")
+            return Path(f"/proc/{holder.pid}/root{folder}")
+
+        yield mount
+
+
+class Host:
+    """One worker, and a trainer whose model can change its layout and keep its size."""
+
+    def __init__(self, local: LocalCluster, publisher: weightrelay.Publisher) -> None:
+        self.local = local
+        self.reader = weightrelay.attach(local.config_path, WORKER)
+        self._publisher = publisher
+        self.tensors = {"w": np.ones(MODEL_BYTES, np.uint8)}
+        self.files = {"config.json": b"{}"}
+        self.head = 0
+
+    def publish(self, *, add_tensor: bool = False) -> None:
+        self.tensors["w"][self.head] += 1
+        if add_tensor:
+            self.tensors[f"empty{self.head}"] = np.ones(0, np.uint8)
+        self.head = self._publisher.publish(self.tensors, files=self.files).number
+
+    def assert_serves_the_head(self) -> None:
+        assert served_by(self.local, WORKER, self.head) == (self.head, flatten(self.tensors))
+
+    def read(self) -> weightrelay.Weights:
+        """What a `with` block leaves behind in its variable."""
+        self.local.wait_for_version(self.head)
+        with self.reader.pin() as weights:
+            assert flatten(weights.tensors) == flatten(self.tensors)
+        return weights
+
+    def read_both_buffers(self) -> list[weightrelay.Weights]:
+        kept = []
+        for _ in range(2):
+            self.publish()
+            kept.append(self.read())
+        assert kept[0].path != kept[1].path
+        return kept
+
+
+@pytest.fixture
+def start(tmpfs: Callable[[int], Path], launch: Launch) -> Iterator[Callable[..., Host]]:
+    with ExitStack() as stack:
+
+        def start_host(engine: str | None = None) -> Host:
+            settings = Settings(cutoff_s=3.0, drain_s=2.0, shm_dir=str(tmpfs(2 * BUFFER_BYTES)))
+            local = launch(
+                settings=settings, engine=EngineSettings(kind=engine) if engine else None
+            )
+            return Host(local, stack.enter_context(weightrelay.Publisher(local.config_path)))
+
+        yield start_host
+
+
+Start = Callable[..., Host]
+
+
+@pytest.mark.parametrize("engine", [None, "standin"])
+def test_a_worker_restarts_beside_an_idle_reader(start: Start, engine: str | None) -> None:
+    host, kept = start(engine), []
+    for end in (host.local.stop, host.local.kill):
+        kept += host.read_both_buffers()
+        end(WORKER)
+        host.local.start(WORKER)
+        host.assert_serves_the_head()
+
+
+@pytest.mark.parametrize("engine", [None, "standin"])
+def test_the_layout_changes_beside_an_idle_reader(start: Start, engine: str | None) -> None:
+    host = start(engine)
+    kept = host.read_both_buffers()
+    for add_tensor in (True, True, False):
+        host.publish(add_tensor=add_tensor)
+        host.assert_serves_the_head()
+    assert not any(weights.path.exists() for weights in kept)
+
+
+def test_neither_a_revoked_pin_nor_a_forked_child_keeps_a_dead_buffer(start: Start) -> None:
+    host = start()
+    host.read_both_buffers()
+    context = multiprocessing.get_context("fork")
+    child = context.Process(target=context.Event().wait)
+    child.start()
+    try:
+        with pytest.raises(weightrelay.PinRevoked), host.reader.pin() as weights:
+            host.local.kill(WORKER)
+            host.local.start(WORKER)
+            host.assert_serves_the_head()
+            flatten(weights.tensors)  # Reading on is no crash.
+    finally:
+        child.kill()
+        child.join()
+
+
+def test_a_pin_keeps_its_bits_if_someone_else_deletes_the_file(start: Start) -> None:
+    host = start()
+    older, _ = host.read_both_buffers()
+    with host.reader.pin() as weights:
+        weights.path.unlink()
+        older.path.unlink()
+        wait_until(lambda: not older.tensors["w"].any(), "the unpinned buffer to be unmapped")
+        assert flatten(weights.tensors) == flatten(host.tensors)
+
+
+def test_a_worker_recovers_from_layouts_that_its_engine_could_not_load(start: Start) -> None:
+    host = start(FRAIL)
+    host.publish()
+    host.local.wait_for_version(host.head)
+    (fault := host.local.data_dir(WORKER) / "fail-load").touch()
+    for _ in range(3):
+        host.publish(add_tensor=True)
+        wait_until(lambda: host.local.status(WORKER)["buffer_version"] == host.head)
+    fault.unlink()
+    host.assert_serves_the_head()
+
+
+def test_a_worker_waits_for_memory_that_another_program_holds_and_says_so(start: Start) -> None:
+    host = start()
+    path = host.read_both_buffers()[0].path
+    with path.open("rb"):
+        host.local.kill(WORKER)
+        host.local.start(WORKER)
+        wait_until(lambda: "a deleted buffer" in host.local.status(WORKER)["reason"])
+    host.assert_serves_the_head()
+
+
+def test_a_change_to_the_small_files_costs_no_new_buffer(start: Start) -> None:
+    host = start()
+    paths = {weights.path for weights in host.read_both_buffers()}
+    for files in ({"config.json": b"{ }"}, {"config.json": b"{ }"}, {"vocab.txt": b"a", "b": b""}):
+        host.files = files
+        host.publish()
+        weights = host.read()
+        assert weights.path in paths and weights.files == files
+
+
+def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
+    tmpfs: Callable[[int], Path],
+) -> None:
+    """It has run if it has seen a buffer half mapped, once shrinking and once growing."""
+    size_bytes = 128 << 20
+    buffers = Buffers(tmpfs(3 * size_bytes), Settings())
+
+    def mapped_bytes() -> int:
+        return memory_status(os.getpid())["RssShmem"]
+
+    async def claim(name: str) -> None:
+        await buffers.claim_standby(Layout([Tensor(name, DTYPES["U8"], (size_bytes,))]))
+
+    async def watch() -> set[str]:
+        seen = set[str]()
+        await claim("first")
+        for attempt in range(50):  # A busy machine may not schedule this thread in time.
+            last_bytes = full_bytes = mapped_bytes()
+            claiming = asyncio.ensure_future(claim(str(attempt)))
+            while not claiming.done():
+                await asyncio.sleep(0)
+                now_bytes = mapped_bytes()
+                if now_bytes != last_bytes and 0.2 < (full_bytes - now_bytes) / size_bytes < 0.8:
+                    seen.add("growing" if now_bytes > last_bytes else "shrinking")
+                last_bytes = now_bytes
+            await claiming
+            if len(seen) == 2:
+                break
+        return seen
+
+    assert asyncio.run(watch()) == {"growing", "shrinking"}
