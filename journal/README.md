@@ -39,6 +39,7 @@ is true now.
 **Serving**
 
 - [pins](pins.md): two buffers, long rollouts, and 30 seconds
+- [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
 - [gateway](gateway.md): what becomes of running rollouts at a swap
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
 - [example](example.md): online RL on a small real model
