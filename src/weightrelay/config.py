@@ -13,7 +13,7 @@ import msgspec
 import tomli_w
 
 from weightrelay.errors import BadConfig
-from weightrelay.protocol.fanout import Address
+from weightrelay.protocol.address import Address
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=86_400)]
@@ -240,6 +240,8 @@ def _check(cluster: Cluster) -> None:
     ]:
         if not 0 < split_address(address)[1] < 65536:
             raise BadConfig(f"the port of {address} is out of range")
+        if address.startswith("["):
+            ipaddress.IPv6Address(split_address(address)[0])  # Its ValueError names the host.
     if cluster.bucket and cluster.bucket.is_plaintext and not cluster.security.allow_plaintext:
         host = urlsplit(cluster.bucket.endpoint or "").hostname or ""
         if not is_loopback(host):

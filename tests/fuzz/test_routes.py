@@ -30,8 +30,8 @@ from weightrelay.errors import PinRevoked, Stale, WeightRelayError
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.address import Address
 from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.fanout import Address
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest

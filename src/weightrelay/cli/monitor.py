@@ -8,7 +8,7 @@ from weightrelay.config import PORTS, load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.io.node.running import run_node
 from weightrelay.monitor.node import run_monitor
-from weightrelay.protocol.fanout import Address
+from weightrelay.protocol.address import Address
 
 DEFAULT_ADDRESS = f"localhost:{PORTS['monitor']}"
 

@@ -16,6 +16,7 @@ from typing import Annotated, NamedTuple
 import msgspec
 
 from weightrelay.codec.piece import Attempt, Item, PieceName
+from weightrelay.protocol.address import Address
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 
@@ -39,8 +40,6 @@ INSIST_S = 5.0  # and after that, before it takes what the relay has declined to
 # one. The rest of the four is for uneven stripes, and for top seats that change hands.
 RELAY_COPIES = 2.5
 
-_HOST = r"([A-Za-z0-9_-]{1,63}\.)*[A-Za-z0-9_-]{1,63}\.?|\[[0-9A-Fa-f:.]+\]"
-Address = Annotated[str, msgspec.Meta(max_length=260, pattern=rf"^({_HOST}):[0-9]{{1,5}}\Z")]
 _Feeders = Annotated[list[Address], msgspec.Meta(max_length=8)]
 
 

@@ -19,8 +19,9 @@ from weightrelay.codec.envelope import Sign, Verify
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
+from weightrelay.protocol.address import Address
 from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.fanout import Address, Guide
+from weightrelay.protocol.fanout import Guide
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Ages, Report
 

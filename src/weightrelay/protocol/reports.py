@@ -9,7 +9,8 @@ from typing import Annotated, Any
 
 import msgspec
 
-from weightrelay.protocol.fanout import MAX_SEATS, Address
+from weightrelay.protocol.address import Address
+from weightrelay.protocol.fanout import MAX_SEATS
 from weightrelay.protocol.manifest import Manifest, Natural
 
 MAX_TEXT = 300

@@ -17,7 +17,7 @@ from weightrelay.io.net.server import Service, serving
 from weightrelay.io.process.retries import retry
 from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
-from weightrelay.protocol.fanout import Address
+from weightrelay.protocol.address import Address
 from weightrelay.publisher.ranks.place import LEADER, Ranks
 
 # A rank holds a request for no longer than this, so that silence can be told from waiting.

@@ -10,7 +10,7 @@ import msgspec
 
 from weightrelay.config import join_address
 from weightrelay.errors import BadConfig
-from weightrelay.protocol.fanout import Address
+from weightrelay.protocol.address import Address
 
 LEADER = 0
 
