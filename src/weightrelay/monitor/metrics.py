@@ -3,7 +3,6 @@
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from typing import Any
-from urllib.parse import urlsplit
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 
@@ -36,7 +35,7 @@ def targets(survey: Survey, role: str) -> list[dict[str, Any]]:
     """For `http_sd_configs`. A node that has gone silent stays, so that it is seen to be down."""
     return [
         {
-            "targets": [urlsplit(node.url).netloc],
+            "targets": [node.url.partition("//")[2]],
             "labels": {"role": role, "node": node.name, "region": node.region or ""},
         }
         for node in _nodes(survey)[role]

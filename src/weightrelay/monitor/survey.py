@@ -193,6 +193,8 @@ def make_readable(survey: Survey, names: Mapping[str, str]) -> None:
         return text and _ADDRESS.sub(lambda at: printable(names.get(at[0], at[0])), printable(text))
 
     survey.log_error = readable(survey.log_error)
+    if survey.head:
+        survey.head.hash = readable(survey.head.hash)
     for node in [*survey.etcd, *survey.stores, *survey.relays, *survey.workers]:
         node.name, node.state = printable(node.name), printable(node.state)
         node.hash = readable(node.hash)
