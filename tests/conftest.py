@@ -5,14 +5,17 @@ from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Protocol
+from unittest.mock import patch
 
 import pytest
 from hypothesis import HealthCheck
 from hypothesis import settings as hypothesis_settings
 
+from tests import unexpected
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Network
+from weightrelay.local.processes import Processes
 
 # Tests share their cores with whole clusters, so how long an example takes says nothing.
 hypothesis_settings.register_profile(
@@ -25,6 +28,28 @@ hypothesis_settings.load_profile("untimed")
 def pytest_xdist_auto_num_workers() -> int:
     """One test may run a dozen processes, so there are fewer tests at once than cores."""
     return min(max(len(os.sched_getaffinity(0)) // 3, 2), 8)
+
+
+@pytest.fixture(autouse=True, scope="session")
+def no_cluster_has_an_unexpected_error() -> Iterator[None]:
+    """Whoever closes a cluster fails if a node logged one, or this process did meanwhile."""
+    enter, leave = Processes.__enter__, Processes.__exit__
+    ours: list[str] = []
+
+    def forget_and_enter(processes: Processes) -> Processes:
+        ours.clear()
+        return enter(processes)
+
+    def leave_and_check(processes: Processes, *_: object) -> None:
+        leave(processes)
+        errors = ours + unexpected.logged_in(processes.log_path("any").parent)
+        assert not errors, "\n".join(errors[:3])
+
+    with (
+        unexpected.watching(ours.append),
+        patch.multiple(Processes, __enter__=forget_and_enter, __exit__=leave_and_check),
+    ):
+        yield
 
 
 class Launch(Protocol):

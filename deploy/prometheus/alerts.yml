@@ -188,6 +188,16 @@ groups:
         annotations:
           summary: Nothing has been published for a quarter of an hour.
           action: Look at the trainer. Between runs, silence this.
+      - alert: WeightrelayUnexpectedError
+        # The second half is for an error that came before the node's first scrape.
+        expr: |
+          increase(weightrelay_unexpected_errors_total[15m]) > 0
+            or (weightrelay_unexpected_errors_total > 0
+              unless weightrelay_unexpected_errors_total offset 15m)
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has met a bug in weightrelay, and has carried on."
+          action: Find `unexpected error` in its log, and report the traceback.
       - alert: WeightrelayMonitorDown
         expr: absent(weightrelay_fleet_promise_at_risk)
         for: 2m

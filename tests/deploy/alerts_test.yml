@@ -262,3 +262,16 @@ tests:
         expr: *all
         exp_samples: [{labels: '{alertname="WeightrelayMonitorDown"}', value: 1}]
       - {eval_time: 25m, expr: *all}
+
+  - interval: 1m
+    input_series:
+      - {series: 'weightrelay_unexpected_errors_total{node="a"}', values: 0x19 1x80}
+      - {series: 'weightrelay_unexpected_errors_total{node="b"}', values: _x50 1x50}
+    promql_expr_test:
+      - {eval_time: 15m, expr: *firing}
+      - eval_time: 25m
+        expr: *firing
+        exp_samples: &unexpected [{labels: '{alertname="WeightrelayUnexpectedError"}', value: 1}]
+      - {eval_time: 45m, expr: *firing}
+      - {eval_time: 55m, expr: *firing, exp_samples: *unexpected}
+      - {eval_time: 75m, expr: *firing}

@@ -26,6 +26,7 @@ import numpy as np
 from aiohttp import web
 from numpy.random import default_rng
 
+from tests import unexpected
 from tests.simulation import gateway
 from tests.simulation.disks import Disks, flipped
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
@@ -41,6 +42,7 @@ from weightrelay.io.keys.keyring import Keyring
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.archive import DiskArchive
+from weightrelay.io.process.logging import logger
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import DRIFT_MARGIN
@@ -90,9 +92,14 @@ class RealFleet(Fleet):
             for target, stand_in in fleet._stand_ins().items():
                 stack.enter_context(patch(target, stand_in))
             stack.callback(asyncio._set_running_loop, None)
+            stack.enter_context(patch.object(logger, "propagate", False))
             stack.callback(logging.disable, logging.NOTSET)
-            logging.disable()
+            logging.disable(logging.WARNING)
+            stack.enter_context(unexpected.watching(fleet._crashed))
             yield fleet
+
+    def _crashed(self, trace: str) -> None:
+        self.world.require(False, f"crash: {self.world.current.name}: {trace}")
 
     def _stand_ins(self) -> dict[str, object]:
         remove, serials = DiskArchive.remove, itertools.count()

@@ -103,7 +103,7 @@ class Store:
         disk, keeper = self._disk, self._keeper
         await together(
             forever("read the log", self._reader.poll),
-            self._tethers.keep(),
+            forever("watch etcd's members", self._tethers.keep),
             self._on_change("collect garbage", disk, keeper.collect),
             self._on_change("repair", disk, keeper.repair),
             self._on_change("fold a keyframe", disk, lambda _, state: keeper.fold(state)),

@@ -7,6 +7,7 @@ from weightrelay.io.net.access import API_KEY, Routes
 from weightrelay.io.net.client import Client
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import together
 from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.node import Worker
@@ -34,10 +35,11 @@ class EngineWorker(Worker):
         metrics.ACTIVE_VERSION.set_function(lambda: self._loader.version)
 
     async def run(self) -> None:
-        try:
-            await together(super().run(), self._loader.run())
-        finally:
-            await self._engine.close()
+        await together(super().run(), forever("load the engine", self._loader.run))
+
+    async def close(self) -> None:
+        await self._engine.close()
+        await super().close()
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
         await together(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))

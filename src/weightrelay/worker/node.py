@@ -65,7 +65,7 @@ async def run_worker(
                     try:
                         await run_and_drain(worker)
                     finally:
-                        await worker.say_goodbye()
+                        await worker.close()
 
 
 @contextlib.contextmanager
@@ -172,7 +172,7 @@ class Worker:
             (Role.WORKER,): self._swarm.routes(),
         }
 
-    async def say_goodbye(self) -> None:
+    async def close(self) -> None:
         if self.admission.is_closed:  # Otherwise it has failed, and ought to be missed.
             last = replace(self._condition(), state="stopped", reason=None)
             await self._heads.say_goodbye(last)

@@ -23,6 +23,7 @@ from weightrelay.io.net.membership import follow
 from weightrelay.io.net.pipeline import Pace, Pipeline
 from weightrelay.io.net.refusals import error_in
 from weightrelay.io.net.transport import make_control_socket, make_socket, take_over_connections
+from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import cancel, mark_seen
 
 T = TypeVar("T")
@@ -51,16 +52,18 @@ class Client:
         self._pipelines: list[Pipeline] = []
         self._idle_uploaders: dict[str, list[Pipeline]] = {}
         self._lingering: list[asyncio.Future[bytearray]] = []
+        self._is_closed = False
 
     async def __aenter__(self) -> Self:
         take_over_connections(self.keys.role)
-        self._following = [asyncio.create_task(self._follow_members())]
+        self._following = [asyncio.create_task(forever("follow the members", self._follow_members))]
         if self.keys.is_secure:
-            self._following.append(asyncio.create_task(self.keys.follow()))
+            self._following.append(asyncio.ensure_future(forever("renew keys", self.keys.follow)))
         return self
 
     async def __aexit__(self, *_: object) -> None:
         await cancel([*self._following, *self._liveness.watches, *self._lingering])
+        self._is_closed = True
         for pipeline in self._pipelines:
             pipeline.close()
         for session in self._sessions:
@@ -71,6 +74,7 @@ class Client:
             self.cluster = cluster
             # Those that left keep their roles, or a worker could answer a retry in their place.
             self._roles |= _roles_in(cluster)
+        await asyncio.Event().wait()  # The configuration came from no file.
 
     def introduce(self, address: str, role: Role) -> None:
         """For a peer that the configuration doesn't list."""
@@ -143,6 +147,8 @@ class Client:
         timeout_s: float | None,
         limit_bytes: int,
     ) -> bytearray:
+        if self._is_closed:  # A probe or a shared fetch may outlive its askers.
+            raise Unavailable(f"{address}: this client has been closed")
         peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
         tls = self.keys.client_context(peer)
         with self._blaming(address):
@@ -269,9 +275,10 @@ class Client:
 
     @contextlib.contextmanager
     def _blaming(self, address: str) -> Iterator[None]:
+        """Python's resolver raises UnicodeError for a host with an empty or overlong label."""
         try:
             yield
-        except (aiohttp.ClientError, HttpProcessingError, OSError) as error:
+        except (aiohttp.ClientError, HttpProcessingError, OSError, UnicodeError) as error:
             self._liveness.blame(address)
             reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
             raise Unavailable(f"{address}: {reason}") from None

@@ -11,7 +11,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.tasks import SingleFlight, cancel
+from weightrelay.io.process.tasks import SingleFlight, cancel, mark_seen
 
 _QUIET_S = 1.0  # A node that has sent nothing for this long is asked whether it is still there,
 _PROBE_TICKS, _TICK_S = 15, 0.1  # and has this long to say so,
@@ -69,6 +69,7 @@ class Liveness:
         transfers = self._transfers.setdefault(address, {})
         if address not in self._watches or self._watches[address].done():
             self._watches[address] = asyncio.create_task(self._watch(address))
+            self._watches[address].add_done_callback(mark_seen)
         deadline = asyncio.timeout(_TRANSFER_TIMEOUT_S)
         try:
             async with deadline:
@@ -100,8 +101,7 @@ class Liveness:
             for _ in range(_PROBE_TICKS):
                 await asyncio.wait([reply], timeout=_TICK_S)
                 if reply.done():
-                    # A RuntimeError means that the client was closed meanwhile.
-                    with contextlib.suppress(WeightRelayError, RuntimeError):
+                    with contextlib.suppress(WeightRelayError):
                         reply.result()
                         return True
                     break

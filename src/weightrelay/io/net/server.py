@@ -17,7 +17,7 @@ from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.access import ANYONE, WATCHERS, Handler, Routes, guarded
 from weightrelay.io.net.refusals import STATUS_OF, refusal
 from weightrelay.io.net.transport import listening
-from weightrelay.io.process import metrics
+from weightrelay.io.process import metrics, unexpected
 from weightrelay.io.process.logging import FORMAT, logger
 
 _SMALL_BODY_BYTES = 1 << 20
@@ -142,3 +142,10 @@ async def _errors_as_statuses(request: web.Request, handler: Handler) -> web.Str
         return refusal(request, 503, error)
     except _BAD_HTTP:
         return refusal(request, 400, Corrupt("the request's body is malformed"))
+    except web.HTTPException:
+        raise
+    except Exception as error:
+        unexpected.report("answer a request", error)
+        if request.writer.output_size:  # The reply has begun, so aiohttp must hang up.
+            raise
+        return refusal(request, 500, WeightRelayError("a bug: this node's log has the traceback"))

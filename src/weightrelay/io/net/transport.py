@@ -25,6 +25,7 @@ import aiohappyeyeballs
 from weightrelay.config import split_address
 from weightrelay.errors import BadConfig
 from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.process import unexpected
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import cancel
 
@@ -66,7 +67,12 @@ def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) 
     closed_twice = "._call_connection_lost(" in context["message"] and (
         str(context.get("exception")) == "'NoneType' object has no attribute 'close'"
     )
-    if not (closed_twice or context["message"] == "SSL handshake failed"):
+    if closed_twice or context["message"] == "SSL handshake failed":
+        return
+    error = context.get("exception")
+    if error and not isinstance(error, unexpected.EXPECTED):
+        unexpected.report("run a callback or a task", error)
+    else:
         loop.default_exception_handler(context)
 
 

@@ -11,6 +11,7 @@ from aiohttp import web
 from weightrelay.errors import Unavailable
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
+from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import cancel, first_of
 from weightrelay.io.process.waiting import Changes
 
@@ -21,14 +22,16 @@ _LULL_S = 0.3
 
 
 class Drains(Protocol):
-    async def run(self) -> None: ...
+    async def run(self) -> None:
+        """Never returns, and may be called again after it has failed."""
 
     async def drain(self) -> None:
         """Finishes or hands over what it is doing, in bounded time. `run` goes on meanwhile."""
 
 
 async def run_and_drain(node: Drains) -> None:
-    running, this = asyncio.ensure_future(node.run()), asyncio.current_task()
+    """If an error escapes a node's loops, or one was started bare, they all start again."""
+    running, this = asyncio.ensure_future(forever("run", node.run)), asyncio.current_task()
     try:
         await asyncio.shield(running)
     except asyncio.CancelledError:

@@ -25,6 +25,7 @@ REQUESTS = _counter("weightrelay_requests", "Requests from callers with a certif
 FAILURES = _counter(
     "weightrelay_failures", "Work that failed, to be tried again.", ["work", "error"]
 )
+UNEXPECTED_ERRORS = _counter("weightrelay_unexpected_errors", "Bugs. The log has each traceback.")
 
 HEAD_VERSION = _gauge("weightrelay_head_version", "The newest version heard of.")
 SENT_BYTES = _counter("weightrelay_sent_bytes", "Pieces and manifests served.")
@@ -67,7 +68,7 @@ BAD_CHUNKS.labels("build"), BAD_CHUNKS.labels("scrub")
 def _registry(*own: Collector) -> CollectorRegistry:
     registry = CollectorRegistry()
     prometheus_client.ProcessCollector(registry=registry)
-    for metric in (BUILD, READY, REQUESTS, FAILURES, *own):
+    for metric in (BUILD, READY, REQUESTS, FAILURES, UNEXPECTED_ERRORS, *own):
         registry.register(metric)
     return registry
 

@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from typing import NoReturn, TypeVar
 
-from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
-from weightrelay.io.process import metrics
+from weightrelay.errors import BadConfig, Unavailable
+from weightrelay.io.process import metrics, unexpected
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
 
@@ -56,17 +56,31 @@ class Trouble:
 
 
 async def forever(what: str, work: Callable[[], Awaitable[object]]) -> NoReturn:
-    """A node's loop. It outlives every failure that it expects."""
-    trouble, pause_s = Trouble(what), 0.05
+    """Runs one of a node's loops, and starts it again with backoff after any error.
+
+    Only two things end it: a cancellation of its own task, and BadConfig, which is about this host
+    and which no reply is ever turned into (`net/refusals.py`).
+    """
+    trouble, pause_s, task = Trouble(what), 0.05, asyncio.current_task()
+    assert task is not None
     while True:
         try:
             await work()
         except BadConfig:
             raise
-        except (WeightRelayError, OSError) as error:
+        except unexpected.EXPECTED as error:
             trouble.note(error)
-            await asyncio.sleep(pause_s)
-            pause_s = min(2 * pause_s, 1.0)
+        except asyncio.CancelledError as error:
+            if task.cancelling():
+                raise
+            unexpected.report(what, error)  # It has leaked from another task that `work` awaited.
+        except Exception as error:
+            unexpected.report(what, error)
         else:
             trouble.end()
             pause_s = 0.05
+            continue
+        if task.cancelling():  # The error came from cleaning up, and replaced the cancellation.
+            raise asyncio.CancelledError
+        await asyncio.sleep(pause_s)
+        pause_s = min(2 * pause_s, 1.0)

@@ -1,8 +1,11 @@
 """Running coroutines side by side, so that none outlives its caller by accident."""
 
 import asyncio
+import sys
 from collections.abc import Awaitable, Callable, Coroutine, Hashable, Iterable
 from typing import Any, Generic, TypeVar
+
+from weightrelay.io.process import unexpected
 
 T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
@@ -60,8 +63,11 @@ async def outlast(futures: list[asyncio.Future[Any]]) -> None:
 
 
 def mark_seen(future: asyncio.Future[Any]) -> None:
-    if not future.cancelled():
-        future.exception()
+    """For a task whose outcome may interest nobody. A failure is dropped, but a bug is reported,
+    unless it is the very error that is now on its way to the caller."""
+    error = None if future.cancelled() else future.exception()
+    if error and error is not sys.exception() and not isinstance(error, unexpected.EXPECTED):
+        unexpected.report("finish a background task", error)
 
 
 class SingleFlight(Generic[K, T]):

@@ -7,8 +7,9 @@ loop tries until there is one.
 """
 
 import asyncio
+import contextlib
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
 
 from weightrelay.config import EngineSettings
@@ -174,13 +175,23 @@ class Loader:
         retry_s = _RETRY_S
         while True:
             held = await self._pin_newest()
-            with held.pin:
+            with held.pin, self._refusing_on_error(held):
                 is_loaded = await self._load(held)
                 if is_loaded:
                     await self._serve(held)
             retry_s = _RETRY_S if is_loaded else min(2 * retry_s, _LONGEST_RETRY_S)
             if not is_loaded:
                 await self._changes.until(self._is_replaced, retry_s)
+
+    @contextlib.contextmanager
+    def _refusing_on_error(self, held: _Held) -> Iterator[None]:
+        """`run` will start again, and meanwhile no rollout may go on without the pin."""
+        try:
+            yield
+        except Exception as error:
+            _cut(held)
+            self._fail(f"loading version {held.load.version} again, after: {describe(error)}")
+            raise
 
     def _is_replaced(self) -> bool:
         return self._held is not None and self._buffers.version > self._held.load.version
