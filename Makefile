@@ -35,7 +35,7 @@ help:
 	@echo 'make simulate      seeded fault schedules on virtual time; ARGS=--help lists the options'
 	@echo 'make faults        every kind of fault, on real processes under load; SEED=n, ARGS=--help'
 	@echo 'make lint          ruff, strict mypy and import-linter'
-	@echo 'make fuzz          every decoder under libFuzzer and sanitizers (needs clang), then every route'
+	@echo 'make fuzz          every decoder under libFuzzer and sanitizers (needs clang), then every route and field'
 	@echo 'make bench-codec   sizes and speeds of the codec and its peers; ARGS=--help lists the options'
 	@echo 'make bench-fleet   time-to-fleet, with PROFILE=standin; ARGS=--help likewise'
 	@echo 'make bench-fanout  ways to spread a version, simulated; ARGS=--help lists the real runs too'
@@ -90,7 +90,8 @@ fuzz: setup
 	@$(INSTALL) atheris
 	$(BIN)/python -m tests.fuzz.kernel $(ARGS)
 	$(BIN)/python -m tests.fuzz.guided $(ARGS)
-	FUZZ_SCALE=30 $(BIN)/python -m pytest -n auto --timeout 1800 tests/fuzz/test_routes.py
+	FUZZ_SCALE=30 $(BIN)/python -m pytest -n auto --timeout 1800 tests/fuzz/test_routes.py \
+		tests/fuzz/test_fields.py
 
 bench-codec: $(VENV)/.installed-bench
 	$(BIN)/python -m benchmarks.codec $(ARGS)

@@ -1,0 +1,58 @@
+"""Runs a real node, with its real keys, that lies in some of its messages and refuses at random.
+
+It takes the arguments of `weightrelay`, and lies while the file LYING is beside `cluster.toml`. It
+prints each field that it has lied in. It knows no message by name: see `values.py`.
+"""
+
+import random
+import sys
+from pathlib import Path
+from typing import Any
+from unittest.mock import patch
+
+import msgspec
+from aiohttp import web
+
+from tests.fuzz.values import TEXTS, distort
+from weightrelay.cli import main as run_node
+from weightrelay.codec import envelope
+from weightrelay.io.net.access import ANYONE, Handler, guarded
+from weightrelay.io.net.refusals import STATUS_OF
+from weightrelay.protocol import messages
+from weightrelay.protocol.log import LogState
+
+LYING, LIED = "lying", "lied in "
+
+_STATUSES = [*STATUS_OF.values(), 500, 503]
+
+
+def main() -> None:
+    switch = Path(sys.argv[sys.argv.index("--config") + 1]).with_name(LYING)
+    rng, encode = random.Random(sys.argv[-1]), messages.encode
+
+    def distorted(message: Any) -> bytes:
+        # The log's state is signed. A store that signs a false one may stall the fleet for good.
+        may_lie = isinstance(message, msgspec.Struct) and not isinstance(message, LogState)
+        for _ in range(rng.choice([0, 1, 1, 2, 4]) if may_lie and switch.exists() else 0):
+            message, field = distort(message, rng)
+            print(LIED + field, flush=True)
+        return encode(message)
+
+    def refusing(keys: Any, callers: tuple[str, ...], handler: Handler) -> Handler:
+        async def handle(request: web.Request) -> web.StreamResponse:
+            if ANYONE in callers or not switch.exists() or rng.random() < 0.85:
+                return await handler(request)
+            return web.json_response({"error": rng.choice(TEXTS)}, status=rng.choice(_STATUSES))
+
+        return guarded(keys, callers, handle)
+
+    with (
+        patch.object(messages, "encode", distorted),
+        patch.object(messages, "seal", lambda record: envelope.seal([encode(record)])),
+        patch("weightrelay.io.net.server.guarded", refusing),
+    ):
+        run_node()
+
+
+if __name__ == "__main__":
+    main()
