@@ -70,5 +70,6 @@ is true now.
 - [faults](faults.md): the campaign, on real processes
 - [failover](failover.md): one node failing in mid-transfer
 - [simulation](simulation.md): seeded faults on virtual time
+- [supervision](supervision.md): one address that ended a region, and why no message can now
 - [bugs](bugs.md): each one found, with its cause and its fix
 - [simplifying](simplifying.md): what a reading of the whole tree found, and what went
