@@ -10,10 +10,12 @@ from weightrelay.protocol.log import (
     check_follows,
     commit,
     record_keyframe,
+    release_older_chain,
+    supersede_compaction,
     take_fence,
 )
 from weightrelay.protocol.manifest import Entry
-from weightrelay.protocol.retention import is_garbage
+from weightrelay.protocol.retention import is_garbage, is_superseded
 
 TOKEN, KEYFRAME_BYTES, DELTA_BYTES = 7, 1000, 100
 
@@ -55,6 +57,22 @@ def test_a_fold_begins_when_the_chain_is_long_or_heavy() -> None:
     assert begin_fold(log_of(5), every=5).folding is None
     assert begin_fold(log_of(6), every=5).folding == entry(6)
     assert begin_fold(log_of(11), every=99).folding == entry(11)
+
+
+def test_the_older_chain_is_released_only_for_the_keyframe_that_was_confirmed() -> None:
+    confirmed, later = log_of(4, folded=(3,)), log_of(6, folded=(3, 5))
+    assert release_older_chain(confirmed, confirmed.keyframes[-1]).floor == 3
+    assert release_older_chain(later, confirmed.keyframes[-1]) == later
+
+
+def test_a_keyframe_may_be_deleted_only_once_it_can_never_be_recorded() -> None:
+    named = begin_fold(log_of(3), every=1)
+    assert supersede_compaction(named) == named
+    assert not any(is_superseded(entry(3).attempt, state) for state in (log_of(4), named))
+    moved = supersede_compaction(commit(named, TOKEN, entry(4), entry(3)))
+    assert is_superseded(entry(3).attempt, moved)
+    assert record_keyframe(moved, Keyframe(entry(3), KEYFRAME_BYTES, folded=True)) == moved
+    assert not is_superseded(entry(3).attempt, log_of(6, folded=(3, 5)))
 
 
 @pytest.mark.parametrize("read", [log_of(2), LogState("test"), LogState("other", revision=99)])

@@ -40,7 +40,7 @@ REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
     *(*READS, *OFFERS, *HEALTH, *WATCH, *WRITES, *DELETES),
-    *(*REPORTS, "PUT /history", "POST /goodbye"),
+    *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /news/0", "GET /draft/none", "POST /secure", "POST /rollout"),
 ]
 
@@ -58,8 +58,8 @@ GRANTED = {
     "store-1": grant(HEALTH + WATCH, *ROLES)
     | grant([*READS, "POST /head", "GET /news/0"], "trainer", "store", "relay", "operator")
     | grant(["GET /draft/none", *REPORTS], "trainer", "store", "relay", "operator")
-    | grant(["POST /secure"], "trainer", "store")
-    | grant([*WRITES, "PUT /history"], "trainer"),
+    | grant(["POST /secure", "GET /room/1"], "trainer", "store")
+    | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
     | grant([*READS, *OFFERS, "POST /head"], "relay", "worker")
     | grant(REPORTS, "trainer", "store", "relay", "operator")

@@ -121,6 +121,24 @@ def record_keyframe(state: LogState, keyframe: Keyframe) -> LogState:
     return _changed(state, keyframes=(state.keyframes[-1], keyframe), folding=None)
 
 
+def release_older_chain(state: LogState, newest: Keyframe) -> LogState:
+    """For disks that are short of room, once two machines hold `newest` and the chain after it."""
+    if len(state.keyframes) < 2 or state.keyframes[-1] != newest:
+        return state
+    return _changed(state, keyframes=(newest,))
+
+
+def supersede_compaction(state: LogState) -> LogState:
+    """Lets a store delete a keyframe that it has finished, but that no second store has room for.
+
+    The head is named in its place. If nothing were, the same version could be named again, and
+    then be recorded on the word of a store that has since deleted it.
+    """
+    if state.folding in (None, state.head):
+        return state
+    return _changed(state, folding=state.head)
+
+
 def begin_restore(
     state: LogState, token: int, seen_epoch: int, seen_fence: int, cutoff_s: float
 ) -> LogState:

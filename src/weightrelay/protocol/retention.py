@@ -4,6 +4,7 @@ from collections.abc import Container
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest
 
 _SLACK_BYTES = 64 << 20
 _SLACK_VERSIONS = 500
@@ -16,8 +17,31 @@ def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | No
     return attempt.version < state.floor or (chain is not None and attempt not in chain)
 
 
+def is_superseded(attempt: Attempt, state: LogState) -> bool:
+    """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
+    named = [*(keyframe.entry for keyframe in state.keyframes), *filter(None, [state.folding])]
+    is_named = any(entry.attempt == attempt for entry in named)
+    return bool(named) and not is_named and attempt.version < named[-1].version
+
+
+def compaction_bytes(state: LogState, manifest: Manifest) -> int:
+    """The size of this version's keyframe, if it is recorded, or else a guess from the newest."""
+    for keyframe in state.keyframes:
+        if keyframe.entry == manifest.entry:
+            return keyframe.size_bytes
+    return min([manifest.layout.size_bytes, *(it.size_bytes for it in state.keyframes[-1:])])
+
+
+def older_chain_bytes(state: LogState) -> int:
+    """What the head doesn't need: the older keyframe, and the deltas up to the newer."""
+    if len(state.keyframes) < 2:
+        return 0
+    older, newer = state.keyframes[0], state.keyframes[-1]
+    return older.size_bytes + newer.entry.total_bytes - older.entry.total_bytes
+
+
 def fold_has_stalled(state: LogState, keyframe_every: int) -> bool:
-    """Whether the trainer must send a keyframe itself, to keep the chain bounded."""
+    """Whether the trainer should send a keyframe itself, to keep the chain short."""
     if state.head is None:
         return False
     newest = state.keyframes[-1]

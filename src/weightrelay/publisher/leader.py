@@ -9,7 +9,7 @@ from typing import NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
-from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain
+from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
 from weightrelay.io.net.client import Client
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import first_of, together
@@ -75,7 +75,7 @@ class Leader:
     async def _attempt(
         self, state: LogState, tensors: WithFiles, labels: dict[str, str], keyframe: bool
     ) -> Version:
-        base = None if keyframe or fold_has_stalled(state, self._keyframe_every) else state.head
+        base = None if keyframe or await self._should_end_chain(state) else state.head
         await self._recall(base)
         self._session.mark("prepare")
         async with self._session.attempting(state) as attempt:
@@ -88,6 +88,16 @@ class Leader:
                 "version %d %s", version.number, advice, extra={"version": version.number}
             )
         return version
+
+    async def _should_end_chain(self, state: LogState) -> bool:
+        """A keyframe in place of a stalled compaction is optional, so it must fit."""
+        if not fold_has_stalled(state, self._keyframe_every):
+            return False
+        try:
+            await self._session.stores.check_room(self._plan(state.head).layout.size_bytes)
+        except (NoSpace, Unavailable):
+            return False
+        return True
 
     async def _collect_offers(self, own: Offer) -> None:
         """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""

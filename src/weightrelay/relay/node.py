@@ -80,6 +80,7 @@ class Relay:
             "region": self._node.region,
             "version": self._heads.state.version,
             "disk_bytes": self._depot.archive.used_bytes,
+            "disk_free_bytes": self._depot.archive.free_bytes(),
             "members_tag": self._client.cluster.members_tag,
         }
 

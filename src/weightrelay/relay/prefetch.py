@@ -12,7 +12,7 @@ from functools import partial
 
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, RegionNode, addresses_of
-from weightrelay.errors import Missing, Unavailable
+from weightrelay.errors import Missing, NoSpace, Unavailable
 from weightrelay.io.net.client import Client
 from weightrelay.io.net.sources import Sources
 from weightrelay.io.pieces.chain import manifests_after, named_manifest
@@ -135,7 +135,9 @@ class Prefetcher:
         folded_width = _SENT_KEYFRAME_WIDTH if may_cross else _KEYFRAME_WIDTH
         width = folded_width if keyframe.folded else _DELTA_WIDTH
         if self._is_unfetched(step):
-            await self._fetch([step], width, may_cross=may_cross)
+            with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
+                await self._depot.reserve(step)
+                await self._fetch([step], width, may_cross=may_cross)
 
     def _is_unfetched(self, step: Step) -> bool:
         return (step.manifest.attempt, step.folded) not in self._fetched

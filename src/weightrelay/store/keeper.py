@@ -3,9 +3,9 @@
 import asyncio
 import contextlib
 
-from weightrelay.codec.piece import attempt_of
+from weightrelay.codec.piece import Item, PieceName, attempt_of
 from weightrelay.config import Cluster
-from weightrelay.errors import Missing
+from weightrelay.errors import Missing, NoSpace
 from weightrelay.io.log.etcd import Log
 from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.chain import find_route, named_manifest
@@ -16,8 +16,16 @@ from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import SingleFlight, each
 from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Route, Step
-from weightrelay.protocol.log import Keyframe, LogState, begin_fold, record_keyframe
+from weightrelay.protocol.log import (
+    Keyframe,
+    LogState,
+    begin_fold,
+    record_keyframe,
+    release_older_chain,
+    supersede_compaction,
+)
 from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
 from weightrelay.store.reader import Reader
 from weightrelay.store.vault import Vault
 
@@ -94,6 +102,8 @@ class Keeper:
             older = await find_route(self._depot, state.keyframes[0], head)
             if missing := await vault.missing([s for s in older.steps if s not in route.steps]):
                 vault.oldest_version = state.keyframes[-1].version
+                if vault.archive is self._archive:
+                    self._check_room_for_older(state, older, missing)
                 await vault.fill(missing)
             vault.oldest_version = state.floor
 
@@ -106,6 +116,11 @@ class Keeper:
         if state.folding is None:
             return
         step = Step(await named_manifest(self._depot, state.folding), folded=True)
+        try:
+            await self._depot.reserve(step)
+        except NoSpace:
+            await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
+            raise
         missing = await in_thread(None, self._archive.missing_pieces, step)
         await each(missing, self._depot.obtain, width=FOLD_THREADS)
         size_bytes = await in_thread(None, self._archive.size_bytes, step)
@@ -115,3 +130,39 @@ class Keeper:
             await self._stores.secure(Secure(state.head.attempt, keyframe))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
             logger.info("folded a keyframe", extra={"version": keyframe.version})
+
+    async def make_room(self) -> None:
+        """Has the log release all that the head doesn't need, since a publish has found no room."""
+        await self._log.change(supersede_compaction)
+        await self._release_older_chain(await self._reader.read())
+
+    def shortfall_bytes(self, state: LogState) -> int:
+        """What this disk lacks for the next compaction, even if the older chain is released."""
+        if not state.keyframes:
+            return 0
+        attempt = state.folding.attempt if state.folding else None
+        short_bytes = self._archive.shortfall_bytes(state.keyframes[-1].size_bytes, attempt)
+        return max(short_bytes - older_chain_bytes(state), 0)
+
+    async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
+        """The compaction would release the older chain anyway, so that may as well go first."""
+        if older_chain_bytes(state):
+            try:
+                await self._stores.check_room(size_bytes)
+            except NoSpace:
+                await self._release_older_chain(state)
+
+    def _check_room_for_older(self, state: LogState, route: Route, missing: list[Item]) -> None:
+        """The head doesn't need the older chain, so copying that is optional work."""
+        steps = {step.manifest.attempt: step for step in route.steps}
+        names = (item for item in missing if isinstance(item, PieceName))
+        size_bytes = sum(steps[name.attempt].size_bytes(name.index) for name in names)
+        if self._archive.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
+            raise NoSpace("the disk has no room to spare for the older chain")
+
+    async def _release_older_chain(self, state: LogState) -> None:
+        if state.head and older_chain_bytes(state):
+            newest = state.keyframes[-1]
+            await self._stores.secure(Secure(state.head.attempt, newest))
+            await self._log.change(lambda latest: release_older_chain(latest, newest))
+            logger.warning("the disks are short of room, so versions before %d go", newest.version)

@@ -50,8 +50,6 @@ from weightrelay.store.vault import BucketVault, DiskVault, Vault
 
 _LOOK_AGAIN_S = 5.0
 _BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
-# The trainer may fill only this share of the disk limit. The rest is for the fold that frees it.
-_TRAINER_SHARE = 0.7
 # A piece is read only once there is room, however many ranks send and however slow the disk.
 _WRITING_BYTES = 96 << 20
 _STALLED_S = 2.0  # A frozen trainer must not keep that room from the next one.
@@ -98,6 +96,7 @@ class Store:
         self._writing = Budget(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: vault.whole_version)
+        metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
 
     async def run(self) -> None:
         disk, keeper = self._disk, self._keeper
@@ -153,9 +152,14 @@ class Store:
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
             "disk_bytes": self._depot.archive.used_bytes,
+            "disk_free_bytes": self._depot.archive.free_bytes(),
+            "compaction_shortfall_bytes": self._shortfall_bytes(),
             "members_tag": self._client.cluster.members_tag,
             **(self._bucket.status() if self._bucket else {}),
         }
+
+    def _shortfall_bytes(self) -> int:
+        return self._keeper.shortfall_bytes(self._witness.seen)
 
     async def check_ready(self) -> None:
         self._errands.check_staying()
@@ -174,10 +178,14 @@ class Store:
                 web.get("/report", self._heads.get_report),
                 web.get(HISTORY_PATH, self._history),
             ],
-            (Role.TRAINER, Role.STORE): [web.post("/secure", errand(self._secure))],
+            (Role.TRAINER, Role.STORE): [
+                web.post("/secure", errand(self._secure)),
+                web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
+            ],
             (Role.STORE,): self._bucket.uploads.routes() if self._bucket else [],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
+                web.post("/room", errand(self._make_room)),
                 web.put("/draft", self._drafts.put),
                 web.put("/history", self._put_publication),
                 web.put("/pieces/{attempt}/{leaf}", errand(self._put_piece)),
@@ -213,18 +221,36 @@ class Store:
 
     async def _keep_piece(self, name: PieceName, data: bytes) -> None:
         await in_thread(None, open_signed_piece, self._keys, name, data)
-        try:
-            await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
-        except NoSpace:  # What a trainer left when it died may not have been collected yet.
-            await self._keeper.collect(self._disk, await self._reader.read())
-            await in_thread(None, self._depot.archive.put, name, data, _TRAINER_SHARE)
+        await self._keep(name, data)
         self._note(name, len(data))
+
+    async def _keep(self, item: Item, data: bytes) -> None:
+        try:
+            await in_thread(None, self._depot.archive.put, item, data)
+        except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
+            await self._collect_now()
+            await in_thread(None, self._depot.archive.put, item, data)
+
+    async def _collect_now(self) -> None:
+        await self._keeper.collect(self._disk, await self._reader.read())
+
+    async def _get_room(self, request: web.Request) -> web.Response:
+        await self._collect_now()
+        size_bytes, folding = int(request.match_info["size_bytes"]), self._witness.seen.folding
+        if self._depot.archive.shortfall_bytes(size_bytes, folding.attempt if folding else None):
+            raise NoSpace(f"there is no room to spare for {size_bytes} bytes")
+        return web.Response(text=self._name)
+
+    async def _make_room(self, _: web.Request) -> web.Response:
+        await self._keeper.make_room()
+        await self._collect_now()
+        return web.Response(text=self._name)
 
     async def _put_manifest(self, request: web.Request) -> web.Response:
         attempt = Attempt.parse(request.match_info["attempt"])
         data = await read_body(request, MAX_MANIFEST_BYTES)
         await in_thread(None, open_manifest, self._keys, attempt, data)
-        await in_thread(None, self._depot.archive.put, attempt, data)
+        await self._keep(attempt, data)
         self._note(attempt, 0)
         return web.Response(text=self._name)
 

@@ -15,7 +15,7 @@ from typing import TypeVar
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, Piece
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.keys.keyring import Keyring
 from weightrelay.io.net.access import Handler
@@ -36,7 +36,7 @@ from weightrelay.protocol.catchup import Route, Step, newest_keyframe
 from weightrelay.protocol.fanout import RESTED_S
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.retention import is_garbage
+from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 
 T = TypeVar("T")
 
@@ -143,9 +143,16 @@ class Depot:
 
     # Upkeep.
 
+    async def reserve(self, step: Step) -> None:
+        """Sets room aside for a step, if it is optional here. Raises NoSpace."""
+        if step.folded and self._is_optional(step.piece(0)):
+            size_bytes = compaction_bytes(self._state(), step.manifest)
+            await in_thread(None, self.archive.reserve, step, size_bytes)
+
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
         await self._remove(lambda attempt: is_garbage(attempt, state, None))
+        await in_thread(None, self._remove_superseded, state)
         if chain := await self.chain(state):
             await self._remove(lambda attempt: is_garbage(attempt, state, chain))
 
@@ -171,6 +178,20 @@ class Depot:
         for attempt in list(filter(is_doomed, self._manifests)):
             del self._manifests[attempt]
 
+    def _remove_superseded(self, state: LogState) -> None:
+        archive = self.archive
+        for attempt in archive.attempts():
+            if is_superseded(attempt, state) and (
+                archive.is_reserved(attempt) or archive.holds(PieceName(attempt, 0, folded=True))
+            ):
+                archive.remove_compacted(attempt)
+
+    def _is_optional(self, name: PieceName) -> bool:
+        """A relay needs no compacted keyframe. A store needs one once the log has recorded it."""
+        keyframes = self._state().keyframes
+        is_recorded = not keyframes or name.attempt.version <= keyframes[-1].version
+        return name.folded and not (self.archive.durable and is_recorded)
+
     # Getting what is missing.
 
     def _holds(self, item: Item) -> bool:
@@ -178,7 +199,10 @@ class Depot:
 
     def _keep(self, item: Item, data: bytes | bytearray) -> None:
         try:
-            self.archive.put(item, data)
+            if isinstance(item, PieceName) and self._is_optional(item):
+                self.archive.put_reserved(item, data)
+            else:
+                self.archive.put(item, data)
         except (NoSpace, OSError):
             if self._spill is None:
                 raise
@@ -215,6 +239,10 @@ class Depot:
             step = Step(await self.manifest(item.attempt), item.folded)
             if item.index >= len(step.piece_chunks):
                 raise Missing(f"there is no piece {item}")
+            if not self.archive.is_reserved(item.attempt):
+                # A relay that has no room passes the piece on, and keeps none.
+                with contextlib.suppress(*([NoSpace] if self._spill else [])):
+                    await self.reserve(step)
             if item.folded and (route := await self._fold_route(step, item.index)):
                 await self._folding.fold(route, step, item.index, self._keep)
                 return

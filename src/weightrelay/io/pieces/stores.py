@@ -5,6 +5,7 @@ release before names none, and is taken to be the store that was asked.
 """
 
 import asyncio
+import contextlib
 import math
 import secrets
 from collections import deque
@@ -80,11 +81,25 @@ class Stores:
             name = await self._client.transfer(address, "PUT", path_of(item), data)
             return name.decode(errors="replace")
 
-        await self._on_two(lambda at: retry(lambda: write(at), self._timeout_s), len(data))
+        await self._on_two_making_room(
+            lambda at: retry(lambda: write(at), self._timeout_s), len(data)
+        )
 
     async def secure(self, wish: Secure) -> None:
         """Returns once two stores have the version and its whole chain in their vaults."""
-        await self._on_two(lambda address: self._secure_on(address, wish))
+        on_two = self._on_two if wish.keyframe else self._on_two_making_room
+        await on_two(lambda address: self._secure_on(address, wish))
+
+    async def check_room(self, size_bytes: int) -> None:
+        """Raises NoSpace unless two machines can take this much optional work."""
+
+        async def ask(at: str) -> str:
+            asked = self._client.request(
+                at, "GET", f"/room/{size_bytes}", timeout_s=_READ_TIMEOUT_S
+            )
+            return (await asked).decode(errors="replace")
+
+        await self._on_two(ask)
 
     async def witness_log(self, timeout_s: float) -> LogState:
         """Has two machines read the log. They remember it, and refuse one that has gone back."""
@@ -143,6 +158,22 @@ class Stores:
             elif now_s() > deadline_s:
                 raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
         return progress.store
+
+    async def _on_two_making_room(
+        self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0
+    ) -> None:
+        """One full disk should not cost every store its older versions, so no store gives those up
+        by itself. They do so when too few have room for a publish, which only the writer sees."""
+
+        async def make_room(address: str) -> str:
+            return (await self._client.transfer(address, "POST", "/room")).decode(errors="replace")
+
+        try:
+            await self._on_two(work, size_bytes)
+        except NoSpace:
+            with contextlib.suppress(WeightRelayError):  # The second try tells what is wrong.
+                await self._on_two(make_room)
+            await self._on_two(work, size_bytes)
 
     async def _on_two(self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0) -> None:
         """`work` takes an address, and gives the name of the store that did it."""

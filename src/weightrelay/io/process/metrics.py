@@ -31,6 +31,12 @@ HEAD_VERSION = _gauge("weightrelay_head_version", "The newest version heard of."
 SENT_BYTES = _counter("weightrelay_sent_bytes", "Pieces and manifests served.")
 
 DISK_BYTES = _gauge("weightrelay_disk_used_bytes", "Pieces and manifests kept.")
+DISK_FREE_BYTES = _gauge(
+    "weightrelay_disk_free_bytes", "The less of what the limit and the file system still allow."
+)
+SHORTFALL_BYTES = _gauge(
+    "weightrelay_compaction_shortfall_bytes", "The room that the next compaction lacks, or 0."
+)
 DISK_LIMIT_BYTES = _gauge("weightrelay_disk_limit_bytes", "The setting of that name.")
 DAMAGED_FILES = _counter("weightrelay_damaged_files", "Found rotten on disk or in the bucket.")
 
@@ -74,11 +80,11 @@ def _registry(*own: Collector) -> CollectorRegistry:
 
 
 _OF_PIECES = (HEAD_VERSION, SENT_BYTES)
-_OF_DISK = (*_OF_PIECES, DISK_BYTES, DISK_LIMIT_BYTES, DAMAGED_FILES)
+_OF_DISK = (*_OF_PIECES, DISK_BYTES, DISK_FREE_BYTES, DISK_LIMIT_BYTES, DAMAGED_FILES)
 
 # By the role whose keys the process holds. See also monitor/metrics.py and publisher/metrics.py.
 REGISTRIES = {
-    "store": _registry(*_OF_DISK, WHOLE_VERSION, UPLOADED_BYTES),
+    "store": _registry(*_OF_DISK, SHORTFALL_BYTES, WHOLE_VERSION, UPLOADED_BYTES),
     "relay": _registry(*_OF_DISK, LINK_BYTES, KEYFRAME_LANE_BYTES, VERSION_BYTES),
     "worker": _registry(*_OF_PIECES, ACTIVE_VERSION, ROLLOUTS, CUT_ROLLOUTS, BAD_CHUNKS),
     "operator": _registry(),
