@@ -17,8 +17,8 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A store, a member of etcd or the bucket is out, so publishing may stop.
-          action: "`weightrelay status` names it. Start it, or replace it by docs/operations.md."
+          summary: A store, a member of etcd or the bucket is out or short of room, so publishing may stop.
+          action: "`weightrelay status` names it. Start it, give it room, or replace it by docs/operations.md."
       # A store is up only while it can read the log.
       - alert: WeightrelayCannotPublish
         expr: sum(weightrelay_fleet_nodes{role="store", state="up"}) < 2
@@ -143,14 +143,36 @@ groups:
 
   - name: 8. Everything is bounded
     rules:
-      # A store takes no more from the trainer at 0.7.
+      # The earliest warning: without compaction the disk will fill, however empty it is now.
+      - alert: WeightrelayNoRoomToCompact
+        expr: weightrelay_compaction_shortfall_bytes > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} lacks {{ $value | humanize }}B for its next compaction."
+          action: Free that much, or raise disk_limit_bytes, before the deltas fill the disk.
+      # What is free is the less of what disk_limit_bytes and the file system allow.
       - alert: WeightrelayDiskFilling
-        expr: weightrelay_disk_used_bytes > 0.6 * weightrelay_disk_limit_bytes
+        expr: |
+          weightrelay_disk_free_bytes
+            < 0.25 * (weightrelay_disk_used_bytes + weightrelay_disk_free_bytes)
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} is nearing disk_limit_bytes."
-          action: Raise the limit, or lower keyframe_every. Its log says if folding has failed.
+          summary: The disk of {{ $labels.node }} is over three quarters full.
+          action: Free some space, raise disk_limit_bytes, or lower keyframe_every.
+      # A relay evicts its oldest versions, and publishing needs only two stores.
+      - alert: WeightrelayStoresNearlyFull
+        expr: |
+          count(
+            weightrelay_disk_free_bytes{role="store"}
+              <= 0.1 * (weightrelay_disk_used_bytes + weightrelay_disk_free_bytes)
+          ) >= 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Two stores' disks are nine tenths full. When they fill, publishing stops.
+          action: "`weightrelay status` shows each disk. Free some space, or raise disk_limit_bytes."
       - alert: WeightrelayOutOfSpace
         expr: sum by (node) (rate(weightrelay_failures_total{error="NoSpace"}[2m])) > 0
         for: 2m

@@ -178,8 +178,36 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: weightrelay_disk_limit_bytes, values: 100x60}
-      - {series: weightrelay_disk_used_bytes, values: 55x19 65x19 30x19}
+      - {series: weightrelay_compaction_shortfall_bytes, values: 0x4 9x1 0x2 9x9 0x9}
+    promql_expr_test:
+      - {eval_time: 6m, expr: *firing}
+      - eval_time: 18m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayNoRoomToCompact"}', value: 1}]
+      - {eval_time: 25m, expr: *firing}
+
+  # At first a store and a relay are full, which doesn't stop publishing.
+  - interval: 1m
+    input_series:
+      - {series: 'weightrelay_disk_used_bytes{role="store",node="a"}', values: 95x8 30x9}
+      - {series: 'weightrelay_disk_free_bytes{role="store",node="a"}', values: 5x8 70x9}
+      - {series: 'weightrelay_disk_used_bytes{role="relay",node="r"}', values: 95x8 30x9}
+      - {series: 'weightrelay_disk_free_bytes{role="relay",node="r"}', values: 5x8 70x9}
+      - {series: 'weightrelay_disk_used_bytes{role="store",node="b"}', values: 30x18}
+      - {series: 'weightrelay_disk_free_bytes{role="store",node="b"}', values: 70x3 0x4 70x9}
+    promql_expr_test:
+      - {eval_time: 3m, expr: *firing}
+      - eval_time: 8m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayStoresNearlyFull"}', value: 1}]
+      - {eval_time: 15m, expr: *firing}
+
+  # The limit is far off, and something else fills the file system.
+  - interval: 1m
+    input_series:
+      - {series: weightrelay_disk_limit_bytes, values: 1000x60}
+      - {series: weightrelay_disk_used_bytes, values: 70x60}
+      - {series: weightrelay_disk_free_bytes, values: 30x19 20x19 70x19}
     promql_expr_test:
       - {eval_time: 15m, expr: *firing}
       - eval_time: 35m

@@ -73,6 +73,8 @@ def test_a_version_is_seen_spreading_and_trouble_explained(
         expect(page.locator("#verdict")).to_have_text("No promise is at risk")
         expect(page.locator("#times .bar:not(.open)")).to_have_count(2)
         expect(page.locator("#bytes-note")).to_contain_text("% of the model")
+        expect(page.locator("#disks li")).to_have_count(5)
+        expect(page.locator("#disks .warning")).to_have_count(0)
 
         for store in local.cluster.stores:
             local.kill(store.name)
@@ -89,6 +91,17 @@ def test_a_version_is_seen_spreading_and_trouble_explained(
         local.start("monitor")
         expect(page.locator("#age")).to_have_text("Live")
         page.close()
+
+
+def test_a_disk_with_no_room_for_a_compaction_is_marked(browser: Browser, tmp_path: Path) -> None:
+    settings = Settings(disk_limit_bytes=5_000_000)
+    with LocalCluster(tmp_path, 1, 1, settings, monitor=True) as local:
+        trainer = Trainer(local)
+        with trainer.publisher, new_page(browser, api_key(local)) as page:
+            trainer.publish()
+            page.goto(local.url("monitor"))
+            expect(page.locator("#disks .warning")).to_contain_text(["compaction needs"] * 3)
+            expect(page.locator("#publishable")).to_contain_text("short of disk space")
 
 
 def test_nothing_is_shown_without_the_key(browser: Browser, local: LocalCluster) -> None:

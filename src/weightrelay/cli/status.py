@@ -15,7 +15,7 @@ from rich.text import Text
 from weightrelay.cli.options import AsJson, Config
 from weightrelay.cli.tables import UNKNOWN, console, seconds, show, show_json, size, table
 from weightrelay.config import Cluster, load_cluster
-from weightrelay.monitor.fleet import NodeReport, RegionReport, Survey, WorkerReport
+from weightrelay.monitor.fleet import DiskReport, NodeReport, RegionReport, Survey, WorkerReport
 from weightrelay.monitor.survey import survey, surveying
 
 _WATCH_S = 1.0
@@ -65,7 +65,7 @@ async def _watch(cluster: Cluster, as_json: bool, every: bool) -> None:
 
 
 def screen(found: Survey, every: bool = False) -> Group:
-    parts = [_verdict(found), _summary(found), _regions(found)]
+    parts = [_verdict(found), _summary(found), _disks(found, every), _regions(found)]
     parts += [_every_node(found)] if every else [_notable_nodes(found), _slowest(found)]
     shown = [part for part in parts if not isinstance(part, Table) or part.row_count]
     return Group(*[each for part in shown for each in ("", part)][1:])
@@ -95,6 +95,8 @@ def _summary(found: Survey) -> Table:
     groups = ("etcd", found.etcd), ("stores", found.stores), ("relays", found.relays)
     counts = (f"{kind} {sum(n.state == 'up' for n in its)}/{len(its)}" for kind, its in groups)
     rows.add_row("up", ", ".join(counts))
+    if shares := [f"{node.name} {node.disk_share:.0%}" for node in _with_disks(found)]:
+        rows.add_row("disks", ", ".join(shares))
     return rows
 
 
@@ -119,6 +121,22 @@ def _regions(found: Survey) -> Table:
         is_followed = any(w.is_following for w in found.workers if w.region == region.name)
         lag = _lag(region) if is_followed and found.head else UNKNOWN
         rows.add_row(region.name, *counts, lag, *link)
+    return rows
+
+
+def _with_disks(found: Survey) -> list[DiskReport]:
+    return [node for node in [*found.stores, *found.relays] if node.disk_share is not None]
+
+
+def _disks(found: Survey, every: bool) -> Table:
+    """The summary has each disk's share, so only those with a warning are told in full."""
+    rows, nodes = table("disk", ">used", ">free", "warning"), _with_disks(found)
+    nodes = nodes if every else [node for node in nodes if node.disk_warning]
+    for node in nodes if every else nodes[:_MOST_GROUPS]:
+        sizes = size(node.disk_bytes), size(node.disk_free_bytes)
+        rows.add_row(node.name, *sizes, Text(node.disk_warning or "", "yellow"))
+    if more := len(nodes) - rows.row_count:
+        rows.add_row("...", "", "", f"and {more} more, which --all lists")
     return rows
 
 

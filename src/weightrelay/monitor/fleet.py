@@ -8,12 +8,15 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 
 import msgspec
+from rich.filesize import decimal
 
 from weightrelay.io.pieces.stores import COPIES
+from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import printable
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
 JOINING_S = 90.0  # for one that has just started, or come back
+DISK_WARNING_SHARE = 0.75
 _SETTLING_S = 5.0  # Two machines vouch for a version before its commit, and say so a little after.
 
 # `stopped` has said goodbye. `unknown` has not joined yet, or has no relay to speak for it.
@@ -39,17 +42,30 @@ class NodeReport(msgspec.Struct, kw_only=True):
     members_tag: int | None = None  # of the cluster.toml that it goes by
 
 
-class StoreReport(NodeReport, kw_only=True):
+class DiskReport(NodeReport, kw_only=True):
+    """Of a store or a relay."""
+
+    disk_bytes: Natural = 0  # that it keeps
+    disk_free_bytes: Natural | None = None  # by its limit or its file system, whichever is less
+    disk_warning: str | None = None
+
+    @property
+    def disk_share(self) -> float | None:
+        if self.disk_free_bytes is None:
+            return None
+        return 1 - self.disk_free_bytes / max(self.disk_bytes + self.disk_free_bytes, 1)
+
+
+class StoreReport(DiskReport, kw_only=True):
     machine: str = ""
     oldest: int = 0  # It holds every version from this to `version`.
-    disk_bytes: int = 0
+    compaction_shortfall_bytes: Natural = 0
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
     bucket_trouble: str | None = None
 
 
-class RelayReport(NodeReport, kw_only=True):
+class RelayReport(DiskReport, kw_only=True):
     workers: int = 0  # that are asking it for the head
-    disk_bytes: int = 0
 
 
 class WorkerReport(NodeReport, kw_only=True):
@@ -131,6 +147,8 @@ def conclude(survey: Survey, ages_s: Mapping[int, float]) -> Survey:
     survey.copies = _copies(survey.stores, range(max(1, survey.floor), min(settled, head) + 1))
     if survey.bucket:
         _sum_up_bucket(survey.bucket, survey.stores, min(settled, head))
+    for node in [*survey.stores, *survey.relays]:
+        node.disk_warning = _disk_warning(node)
     survey.risks = risks(survey)
     return survey
 
@@ -170,6 +188,16 @@ def _sum_up_bucket(bucket: BucketReport, stores: list[StoreReport], due: int) ->
         bucket.reason = printable(f"{_names(troubled)}: {troubled[0].bucket_trouble}")
 
 
+def _disk_warning(node: DiskReport) -> str | None:
+    """A store that can't compact will fill, however empty it is now."""
+    warnings = []
+    if (share := node.disk_share) is not None and share > DISK_WARNING_SHARE:
+        warnings.append(f"the disk is {share:.0%} full")
+    if isinstance(node, StoreReport) and node.compaction_shortfall_bytes:
+        warnings.append(f"compaction needs {decimal(node.compaction_shortfall_bytes)} more")
+    return ", and ".join(warnings) or None
+
+
 def _risks_to_versions(survey: Survey) -> Iterator[Risk]:
     if bucket := survey.bucket:
         if bucket.is_behind:
@@ -183,6 +211,9 @@ def _risks_to_versions(survey: Survey) -> Iterator[Risk]:
     for kind, nodes in ("etcd members", survey.etcd), ("stores", survey.stores):
         if down := [node for node in nodes if node.state not in ("up", "unknown")]:
             yield Risk("publishable", f"{len(down)} of {len(nodes)} {kind} are out: {_names(down)}")
+    if filling := [store for store in survey.stores if store.disk_warning]:
+        count = f"{len(filling)} of {len(survey.stores)}"
+        yield Risk("publishable", f"{count} stores are short of disk space: {_names(filling)}")
 
 
 def _risks_to_workers(survey: Survey) -> Iterator[Risk]:

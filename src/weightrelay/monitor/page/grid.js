@@ -81,6 +81,18 @@ export function showRegions({ regions, relays, workers }) {
   });
 }
 
+export function showDisks({ stores, relays }) {
+  const nodes = [...stores, ...relays].filter((node) => node.disk_free_bytes != null);
+  const makeRow = () => element("li", "", ...["b", "progress", "p"].map((tag) => element(tag, "")));
+  fill($("#disks ul"), nodes, makeRow, (row, node) => {
+    const { disk_bytes: used, disk_free_bytes: free, disk_warning: warning } = node;
+    row.className = warning ? "warning" : "";
+    write($("b", row), node.name);
+    $("progress", row).value = 1 - free / Math.max(used + free, 1);
+    write($("p", row), join(`${bytes(used)} used`, `${bytes(free)} free`, warning));
+  });
+}
+
 /** The nodes that need a look, or with none, the slowest workers. */
 export function showList({ etcd, stores, relays, workers }) {
   const looking = (look) => workers.filter((worker) => lookOf(worker) === look);

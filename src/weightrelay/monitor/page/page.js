@@ -1,7 +1,7 @@
 // Asks the monitor for each new survey, and shows it. A hidden tab asks for nothing.
 
 import { showCharts, summary } from "./charts.js";
-import { showList, showNodes, showRegions } from "./grid.js";
+import { showDisks, showList, showNodes, showRegions } from "./grid.js";
 import { $, count, duration, join, plural, showTip, write } from "./text.js";
 
 const OLD_S = 10;
@@ -56,6 +56,7 @@ function show({ cluster, age_s, survey, history }) {
   showHead(survey, history);
   showPromises(survey);
   showRegions(survey);
+  showDisks(survey);
   showList(survey);
   showCharts(history);
   showTip();

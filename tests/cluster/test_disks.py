@@ -1,0 +1,188 @@
+"""Disks that are too small for all that the stores and relays would like to keep."""
+
+import json
+import subprocess
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.cluster.kit import Train, Trainer, cli, files_of, metric, versions_on_disk
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay.config import Settings
+from weightrelay.errors import NoSpace
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol import retention
+
+STORES = ["store-1", "store-2", "store-3"]
+RELAYS = ["us-relay-1", "us-relay-2"]
+KEYFRAME_BYTES = 3_350_000  # about, of the trainer's 5 MB
+SETTINGS = Settings(cutoff_s=1.0, keyframe_every=3)
+
+
+def publish_large(trainer: Trainer) -> int:
+    """A delta of about a twentieth of a keyframe, so that a disk fills in a few seconds."""
+    trainer.synth.step()
+    noise = np.random.default_rng(len(trainer.history)).integers(0, 64, 120_000, np.uint8)
+    trainer.synth.data[-len(noise) :] = noise
+    version = trainer.publisher.publish(trainer.synth.tensors)
+    trainer.history[version.number] = trainer.synth.data.copy()
+    assert version.keyframe == (version.number == 1)
+    return version.number
+
+
+def publish_until_full(trainer: Trainer, advice: str) -> int:
+    with pytest.raises(NoSpace, match=f"is full.*{advice}"):
+        for _ in range(100):
+            publish_large(trainer)
+    return max(trainer.history)
+
+
+def limited(keyframes: float, **others: int) -> Settings:
+    return replace(SETTINGS, disk_limit_bytes=int(keyframes * KEYFRAME_BYTES), **others)
+
+
+def restart(local: LocalCluster, names: list[str], change: Callable[[], object]) -> None:
+    for name in names:
+        local.kill(name)
+    change()
+    for name in names:
+        local.start(name)
+
+
+def set_limit(local: LocalCluster, names: list[str], keyframes: float) -> None:
+    text = local.config_path.read_text()
+    [line] = (line for line in text.splitlines() if line.startswith("disk_limit_bytes"))
+    text = text.replace(line, f"disk_limit_bytes = {int(keyframes * KEYFRAME_BYTES)}")
+    restart(local, names, lambda: local.config_path.write_text(text))
+
+
+def chain_bytes(local: LocalCluster, store: str) -> int:
+    return sum(path.stat().st_size for path in files_of(local, store, "*", "[pm]*"))
+
+
+def assert_a_new_worker_gets(trainer: Trainer, version: int) -> None:
+    trainer.local.wipe("us-worker-1")
+    trainer.local.start("us-worker-1")
+    trainer.assert_served(version)
+
+
+def assert_compacts_again(trainer: Trainer) -> None:
+    while min(versions_on_disk(trainer.local, "store-1")) == 1:
+        assert publish_large(trainer) < 100
+    trainer.assert_served(publish_large(trainer))
+
+
+def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_limit(
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(retention, "_SLACK_VERSIONS", 2)  # The trainer sees compaction as stalled.
+    local = launch(settings=limited(1.7))
+    trainer = train(local)
+    publish_large(trainer)
+
+    wait_until(lambda: all(local.status(store)["version"] == 1 for store in STORES))
+    shown = cli("status", "--config", local.config_path)
+    assert shown.returncode == 1
+    assert "short of disk space" in shown.stdout and "compaction needs" in shown.stdout
+    found = json.loads(cli("status", "--config", local.config_path, "--json").stdout)
+    for node in found["stores"] + found["relays"]:
+        assert node["disk_free_bytes"] > KEYFRAME_BYTES / 2
+    assert metric(local, "store-1", "weightrelay_compaction_shortfall_bytes") > 0
+
+    head = publish_until_full(trainer, "raise disk_limit_bytes")
+    assert sorted(chain_bytes(local, store) for store in STORES)[1] > 1.6 * KEYFRAME_BYTES
+    assert not any(files_of(local, name, "*", "k*") for name in STORES + RELAYS)
+    assert_a_new_worker_gets(trainer, head)
+
+    set_limit(local, STORES, 6)
+    assert publish_large(trainer) == head + 1
+    assert_compacts_again(trainer)
+
+
+def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_file_system(
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    in_own_mounts = ["unshare", "--map-root-user", "--mount", "sh", "-c"]
+    mount = f'mount -t tmpfs -o size={6 * KEYFRAME_BYTES} none "$0" && exec "$@"'
+    if subprocess.run([*in_own_mounts, mount, "/tmp", "true"], check=False).returncode:
+        pytest.skip("this user can't make a mount namespace")
+    local = launch(settings=SETTINGS)
+    command, data_dir = local.node_command, local.data_dir
+
+    def on_a_small_disk(name: str) -> list[str]:
+        prefix = [*in_own_mounts, mount, str(data_dir(name))] if name in STORES else []
+        return [*prefix, *command(name)]
+
+    def as_it_sees_it(name: str) -> Path:
+        return Path(f"/proc/{local.pid(name)}/root{data_dir(name)}")
+
+    restart(local, STORES, lambda: monkeypatch.setattr(local, "node_command", on_a_small_disk))
+    monkeypatch.setattr(local, "data_dir", as_it_sees_it)
+    for store in STORES:
+        (local.data_dir(store) / "ballast").write_bytes(bytes(int(4.2 * KEYFRAME_BYTES)))
+    trainer = train(local)
+
+    head = publish_until_full(trainer, "free some space")
+    assert sorted(chain_bytes(local, store) for store in STORES)[1] > 1.55 * KEYFRAME_BYTES
+    assert not any(files_of(local, store, "*", "k*") for store in STORES)
+    assert "% full" in cli("status", "--config", local.config_path).stdout
+    trainer.assert_served(head)
+
+    for store in STORES:
+        (local.data_dir(store) / "ballast").unlink()
+    assert publish_large(trainer) == head + 1
+    assert_compacts_again(trainer)
+
+
+def test_with_room_for_two_keyframes_the_older_chain_gives_way_to_each_compaction(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=limited(2.9))
+    trainer = train(local)
+    floors = set[int]()
+    while len(floors) < 4:
+        head = publish_large(trainer)
+        assert head < 100
+        floors.add(min(versions_on_disk(local, "store-1"), default=1))
+    assert_a_new_worker_gets(trainer, head)
+
+
+def test_the_older_chain_gives_way_to_a_publish(launch: Launch, train: Train) -> None:
+    local = launch(settings=limited(2.6))
+    trainer = train(local)
+    trainer.publish(4)
+    wait_until(lambda: any("folded a keyframe" in local.log_path(s).read_text() for s in STORES))
+    version = trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
+    trainer.history[version.number] = trainer.history[4]
+    trainer.assert_served(5)
+
+
+def test_a_keyframe_that_only_one_store_has_room_for_gives_way_to_a_publish(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=limited(1.9))
+    set_limit(local, ["store-1"], 2.4)
+    set_limit(local, ["store-3"], 1.1)
+    trainer = train(local)
+    trainer.publish(4)
+    wait_until(lambda: local.status("store-1")["disk_bytes"] > 2 * KEYFRAME_BYTES)
+    trainer.assert_served(publish_until_full(trainer, "raise disk_limit_bytes"))
+    assert chain_bytes(local, "store-1") > 1.8 * KEYFRAME_BYTES
+
+
+def test_a_full_relay_evicts_its_oldest_versions_and_keeps_no_part_of_a_keyframe(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=limited(20, keyframe_every=10))
+    set_limit(local, RELAYS, 0.25)
+    trainer = train(local)
+    for _ in range(13):
+        trainer.assert_served(head := publish_large(trainer))
+    for relay in RELAYS:
+        wait_until(lambda relay=relay: files_of(local, relay, head, "p*"))  # type: ignore[misc]
+    assert_a_new_worker_gets(trainer, head)
+    assert not any(files_of(local, relay, "*", "k*") for relay in RELAYS)
