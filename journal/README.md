@@ -21,6 +21,7 @@ is true now.
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
 - [trainers](trainers.md): taking weights as trainers have them
 - [files](files.md): carrying the configuration and tokenizer
+- [disks](disks.md): sharing a small disk between publishing and compaction
 - [bucket](bucket.md): a bucket behind the stores
 - [security](security.md): what a relay or worker in the wrong hands can do
 
