@@ -60,8 +60,10 @@ def set_limit(local: LocalCluster, names: list[str], keyframes: float) -> None:
     restart(local, names, lambda: local.config_path.write_text(text))
 
 
-def chain_bytes(local: LocalCluster, store: str) -> int:
-    return sum(path.stat().st_size for path in files_of(local, store, "*", "[pm]*"))
+def chain_bytes(local: LocalCluster, store: str, head: int) -> int:
+    """Of committed versions only, since the attempt that failed is being deleted."""
+    files = (files_of(local, store, version, "[pm]*") for version in range(1, head + 1))
+    return sum(path.stat().st_size for paths in files for path in paths)
 
 
 def assert_a_new_worker_gets(trainer: Trainer, version: int) -> None:
@@ -94,7 +96,7 @@ def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_lim
     assert metric(local, "store-1", "weightrelay_compaction_shortfall_bytes") > 0
 
     head = publish_until_full(trainer, "raise disk_limit_bytes")
-    assert sorted(chain_bytes(local, store) for store in STORES)[1] > 1.6 * KEYFRAME_BYTES
+    assert sorted(chain_bytes(local, store, head) for store in STORES)[1] > 1.6 * KEYFRAME_BYTES
     assert not any(files_of(local, name, "*", "k*") for name in STORES + RELAYS)
     assert_a_new_worker_gets(trainer, head)
 
@@ -127,7 +129,7 @@ def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_fil
     trainer = train(local)
 
     head = publish_until_full(trainer, "free some space")
-    assert sorted(chain_bytes(local, store) for store in STORES)[1] > 1.55 * KEYFRAME_BYTES
+    assert sorted(chain_bytes(local, store, head) for store in STORES)[1] > 1.55 * KEYFRAME_BYTES
     assert not any(files_of(local, store, "*", "k*") for store in STORES)
     assert "% full" in cli("status", "--config", local.config_path).stdout
     trainer.assert_served(head)
@@ -170,8 +172,9 @@ def test_a_keyframe_that_only_one_store_has_room_for_gives_way_to_a_publish(
     trainer = train(local)
     trainer.publish(4)
     wait_until(lambda: local.status("store-1")["disk_bytes"] > 2 * KEYFRAME_BYTES)
-    trainer.assert_served(publish_until_full(trainer, "raise disk_limit_bytes"))
-    assert chain_bytes(local, "store-1") > 1.8 * KEYFRAME_BYTES
+    head = publish_until_full(trainer, "raise disk_limit_bytes")
+    trainer.assert_served(head)
+    assert chain_bytes(local, "store-1", head) > 1.8 * KEYFRAME_BYTES
 
 
 def test_a_full_relay_evicts_its_oldest_versions_and_keeps_no_part_of_a_keyframe(
