@@ -1,4 +1,4 @@
-"""Files that the first version of the format wrote. They are never made again: add new ones."""
+"""Pieces as each coding's first encoder wrote them. They are never made again: add new files."""
 
 import struct
 from contextlib import closing
@@ -57,16 +57,16 @@ def test_the_specification_is_enough_to_read_a_delta() -> None:
     assert NEW.read_bytes().startswith(zstandard.decompress(unseal(file[header_start:-12])))
 
     manifest = unseal(file[header_start - manifest_bytes : header_start])
-    assert manifest[:4] == b"WRM1"
+    assert manifest[:4] == b"WRM2"
     _, base_entry, _, packed, chunk_hashes, pieces = msgspec.msgpack.decode(manifest[4:])
     layout = zstandard.decompress(packed)
     hashed = struct.pack("<Q", len(layout)) + layout + chunk_hashes
     new_hash = blake3(hashed, derive_key_context="weightrelay 2027-01-04 weights").hexdigest()
     assert (base_entry[1], new_hash) == (HASHES[BASE], HASHES[NEW])
 
-    [(count, size_bytes, _)] = pieces
+    [(index, count, size_bytes, _)] = pieces
     piece = unseal(file[4 : 4 + size_bytes])
-    assert struct.unpack_from("<4sQQQIBII", piece) == (b"WRP1", 1, 0, 0, 0, 0, 0, count)
+    assert struct.unpack_from("<4sQQQIBII", piece) == (b"WRP1", 1, 0, 0, index, 0, 0, count)
     sizes, rest = iter(struct.unpack_from(f"<{count}I", piece, 41)), piece[41 + 4 * count :]
     base, new = (read_with_safetensors(path.read_bytes()) for path in (BASE, NEW))
     for name, dtype, _ in msgspec.msgpack.decode(layout):

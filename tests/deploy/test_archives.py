@@ -108,7 +108,7 @@ def test_what_is_put_is_there_at_once_and_after_a_restart(place: Place, item: It
 
 def test_it_says_what_a_version_lacks(place: Place) -> None:
     layout = Layout([Tensor("w", DTYPES["U8"], (3 * CHUNK_BYTES,))])
-    pieces = [PieceInfo(1, 1096, bytes(32))] * 3
+    pieces = [PieceInfo(index, 1, 1096, bytes(32)) for index in (0, 16, 17)]
     step = Step(Manifest.make(FIRST, None, layout, bytes(96), pieces, {}, envelope.unsigned))
     archive, names = place.open(), step.pieces()
     archive.put(names[1], sealed())

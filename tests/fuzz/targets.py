@@ -236,10 +236,11 @@ def forged_manifest(fuzz: Mutator, real: Manifest) -> bytes:
 
 @raising(Corrupt)
 def manifest(fuzz: Mutator) -> None:
-    pieces = [PieceInfo(1, 200, bytes(32))] * 2
+    pieces = [PieceInfo(index, 1, 200, bytes(32)) for index in (0, 16)]
     real = Manifest.make(ATTEMPT, OLDER, LAYOUT, bytes(64), pieces, {"step": "1"})
     decoded = Manifest(forged_manifest(fuzz, real))
     assert messages.decode(messages.encode(decoded.entry), Entry) == decoded.entry
+    assert list(decoded.pieces) == sorted(decoded.pieces)
     for each in decoded.layout.chunks:
         assert each.index in decoded.piece_chunks[Step(decoded).piece_of(each.index)]
         assert decoded.hash_at(each.key)
@@ -295,7 +296,7 @@ def forged_delta(fuzz: Mutator) -> bytes:
     _, body, real = real_delta()
     part = fuzz.choose(["piece", "manifest", "header", "file"])
     data = envelope.seal([fuzz.edit(body) if part == "piece" else body])
-    info = PieceInfo(LAYOUT.chunk_count, len(data), envelope.checksum_of(data))
+    info = PieceInfo.of(0, range(LAYOUT.chunk_count), data)
     made = Manifest.make(real.attempt, real.base, LAYOUT, real.chunk_hashes, [info], {})
     encoded = forged_manifest(fuzz, made) if part == "manifest" else made.encoded
     header = b""

@@ -114,7 +114,9 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", 2, spare, report=REPORT))
         calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
-    other = Manifest.make(spare, real.base, real.layout, real.chunk_hashes, real.pieces, {})
+    other = Manifest.make(
+        spare, real.base, real.layout, real.chunk_hashes, real.pieces.values(), {}
+    )
     piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
     wish = Secure(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, folded=True))
     calls += [

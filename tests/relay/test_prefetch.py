@@ -45,7 +45,8 @@ class Region:
         self.fold(1, HEAVY_BYTES)
 
     def commit(self, count: int = 1) -> None:
-        hashes, pieces = bytes(HASH_BYTES * PIECES), [PieceInfo(1, 1, b"")] * PIECES
+        hashes = bytes(HASH_BYTES * PIECES)
+        pieces = [PieceInfo(index, 1, 1, b"") for index in range(PIECES)]
         for _ in range(count):
             base = self._manifests[-1].entry if self._manifests else None
             attempt = Attempt(len(self._manifests) + 1, 1, 1)

@@ -201,7 +201,7 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
     [path, *_] = [p for n in (1, 2, 3) for p in files_of(local, f"store-{n}", 1, "manifest")]
     real, piece = Manifest(path.read_bytes()), decode_piece(path.with_name("p0").read_bytes())
     forged = Manifest.make(
-        real.attempt, None, real.layout, real.chunk_hashes, real.pieces, {}, sign
+        real.attempt, None, real.layout, real.chunk_hashes, real.pieces.values(), {}, sign
     )
     for route, body in {
         f"/manifests/{real.attempt}": forged.encoded,

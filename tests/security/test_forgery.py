@@ -103,7 +103,7 @@ def zeroed(
         coded = [encode_chunk(zeros[i], None, layout.chunks[i].tensor.dtype) for i in span]
         name = PieceName(attempt, index)
         data = files[path_of(name)] = encode_piece(name, span.start, coded, sign)
-        infos.append(PieceInfo(len(span), len(data), envelope.checksum_of(data)))
+        infos.append(PieceInfo.of(index, span, data))
     hashes = b"".join(map(hash_chunk, zeros))
     manifest = Manifest.make(attempt, None, layout, hashes, infos, {}, sign)
     return manifest, files | {path_of(attempt): manifest.encoded}

@@ -513,7 +513,7 @@ def _manifest(
     size_bytes: int,
     labels: dict[str, str],
 ) -> Manifest:
-    pieces = [PieceInfo(layout.chunk_count, size_bytes, b"")]
+    pieces = [PieceInfo(0, layout.chunk_count, size_bytes, b"")]
     return Manifest.make(attempt, base, layout, hashes, pieces, labels)
 
 

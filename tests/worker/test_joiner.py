@@ -41,7 +41,7 @@ class Region:
 
     def commit(self) -> None:
         base, version = self.manifests[-1].entry if self.manifests else None, self.version + 1
-        hashes, pieces = bytes([version]) * HASH_BYTES * SPANS, [PieceInfo(SPANS, 1, b"")]
+        hashes, pieces = bytes([version]) * HASH_BYTES * SPANS, [PieceInfo(0, SPANS, 1, b"")]
         made = Manifest.make(Attempt(version, 1, 1), base, LAYOUT, hashes, pieces, {})
         self.manifests.append(made)
         kept = (Keyframe(each.entry, 1, True) for each in self.manifests[::KEYFRAME_EVERY][-2:])

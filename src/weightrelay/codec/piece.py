@@ -2,6 +2,7 @@
 
 import re
 import struct
+from bisect import bisect_left
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
@@ -18,15 +19,22 @@ MAGIC = b"WRP1"
 _HEADER = struct.Struct("<4sQQQIBII")
 
 # A span is a run of chunks that a thread codes at one go. A keyframe's piece holds one, so that it
-# is cheap to keep in memory. A delta's holds several, since each piece costs every node a request.
+# is cheap to keep in memory. A delta is planned in ranges of several spans, since each piece costs
+# every node a request. A range is usually one piece, but see `cut_range`.
 MAX_SPAN_BYTES = 16 << 20
 MAX_SPAN_CHUNKS = 4096
-MAX_PIECE_SPANS = 8
-MAX_PIECE_BYTES = MAX_PIECE_SPANS * MAX_SPAN_BYTES + CHUNK_BYTES
+MAX_RANGE_BYTES = 8 * MAX_SPAN_BYTES  # of the weights
+PIECES_PER_RANGE = 16
+MAX_PIECES = 1 << 18  # Every index is below this.
+# The largest piece is a span that doesn't shrink at all, with its framing. A delta's is at most a
+# sixteenth of a range and one chunk more.
+MAX_PIECE_BYTES = MAX_SPAN_BYTES + CHUNK_BYTES
+# A usual step codes to between 1.1 and 2% of the weights. A range that codes to more is cut.
+_CUT_SHARE = 0.025
 # Each hop stores a whole piece before it forwards it, so even a small model needs many. But a
 # delta's piece must stay large beside the request that fetches it.
 _LEAST_SPANS, _LEAST_SPAN_BYTES = 128, CHUNK_BYTES // 2
-_LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES = 64, 4 * CHUNK_BYTES
+_LEAST_RANGES, _LEAST_RANGE_BYTES = 64, 4 * CHUNK_BYTES
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -65,6 +73,12 @@ class PieceName:
     def leaf(self) -> str:
         return f"{'k' if self.folded else 'p'}{self.index}"
 
+    @property
+    def turn(self) -> int:
+        """For dealing pieces out among nodes, modulo their number. The index won't do, since in a
+        usual delta every index is a multiple of PIECES_PER_RANGE."""
+        return self.index + self.index // PIECES_PER_RANGE
+
     @classmethod
     def parse(cls, attempt: str, leaf: str) -> "PieceName":
         match = re.fullmatch(r"([pk])([0-9]{1,9})", leaf)
@@ -88,7 +102,7 @@ def is_folded(item: Item) -> bool:
 @dataclass(frozen=True, slots=True)
 class Piece:
     name: PieceName
-    span: range  # of chunk indexes: in a delta, several spans' worth
+    span: range  # of chunk indexes: in a delta, not necessarily whole spans
     coded: Sequence[memoryview]
     sealed: envelope.Opened
 
@@ -140,10 +154,45 @@ def all_spans(layout: Layout) -> list[range]:
 
 
 def plan_delta_pieces(layout: Layout) -> list[range]:
-    """Each piece's chunks, which are whole spans."""
-    limit_bytes = max(layout.size_bytes // _LEAST_DELTA_PIECES, _LEAST_DELTA_PIECE_BYTES)
-    limit_bytes = min(limit_bytes, MAX_PIECE_SPANS * MAX_SPAN_BYTES)
-    return _join(layout, all_spans(layout), limit_bytes)
+    """The chunks of each range, which are whole spans. `cut_range` makes a range's pieces."""
+    return _join(layout, all_spans(layout), _range_bytes(layout))
+
+
+def cut_range(
+    layout: Layout, number: int, first_chunk: int, sizes_bytes: Sequence[int]
+) -> dict[int, range]:
+    """The chunks of each piece of a delta's range, by index, given each chunk's coded size.
+
+    Changes may sit in a few tensors, and every hop would then wait for one piece that is most of
+    the delta. So a range is cut into the fewest pieces that are each of a usual size or hold one
+    changed chunk, but no more than PIECES_PER_RANGE, and the largest is made as small as it can be.
+    Each range has indexes of its own, so the ranks that pack them need not agree on anything.
+    """
+    usual_bytes = int(_CUT_SHARE * _range_bytes(layout))
+    starts = _starts(sizes_bytes, usual_bytes)
+    if len(starts) > 1:
+        count, limits = min(len(starts), PIECES_PER_RANGE), range(sum(sizes_bytes) + 1)
+        least_bytes = bisect_left(limits, True, key=lambda n: len(_starts(sizes_bytes, n)) <= count)
+        starts = _starts(sizes_bytes, least_bytes)
+    return {
+        number * PIECES_PER_RANGE + part: range(first_chunk + start, first_chunk + stop)
+        for part, (start, stop) in enumerate(pairwise([*starts, len(sizes_bytes)]))
+    }
+
+
+def _starts(sizes_bytes: Sequence[int], limit_bytes: int) -> list[int]:
+    """Where pieces start if each is filled to the limit. Unchanged chunks never need their own."""
+    starts, filled_bytes = [0], 0
+    for position, size_bytes in enumerate(sizes_bytes):
+        if size_bytes and filled_bytes and filled_bytes + size_bytes > limit_bytes:
+            starts.append(position)
+            filled_bytes = 0
+        filled_bytes += size_bytes
+    return starts
+
+
+def _range_bytes(layout: Layout) -> int:
+    return min(max(layout.size_bytes // _LEAST_RANGES, _LEAST_RANGE_BYTES), MAX_RANGE_BYTES)
 
 
 def _join(layout: Layout, runs: Iterable[range], limit_bytes: int) -> list[range]:

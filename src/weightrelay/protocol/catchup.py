@@ -21,15 +21,17 @@ class Step:
     folded: bool = False
 
     @property
-    def piece_chunks(self) -> list[range]:
-        """Those of each piece. However the trainer cut its own, a folded one holds one span."""
-        return self.manifest.spans if self.folded else self.manifest.piece_chunks
+    def piece_chunks(self) -> dict[int, range]:
+        """Those of each piece, by its index, in order. A delta's indexes have gaps."""
+        return self.manifest.folded_chunks if self.folded else self.manifest.piece_chunks
 
     def piece_of(self, chunk_index: int) -> int:
-        return bisect_right(self.piece_chunks, chunk_index, key=attrgetter("start")) - 1
+        if self.folded:
+            return bisect_right(self.manifest.spans, chunk_index, key=attrgetter("start")) - 1
+        return self.manifest.piece_of(chunk_index)
 
     def pieces(self) -> list[PieceName]:
-        return list(map(self.piece, range(len(self.piece_chunks))))
+        return list(map(self.piece, self.piece_chunks))
 
     def piece(self, index: int) -> PieceName:
         return PieceName(self.manifest.attempt, index, self.folded)

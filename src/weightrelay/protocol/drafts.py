@@ -8,21 +8,20 @@ from typing import Annotated
 
 import msgspec
 
-from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
+from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, PieceName, attempt_of
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Natural
 
 FLOWING_S = 0.5  # While pieces reach a store this often, the next ones are expected.
 
-_MAX_PIECES = 1 << 18
-_Index = Annotated[int, msgspec.Meta(ge=0, lt=_MAX_PIECES)]
+_Index = Annotated[int, msgspec.Meta(ge=0, lt=MAX_PIECES)]
 
 
 class Draft(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     base: Attempt | None  # only if it is a delta, and has the same layout as its base
     # The index of every piece, in the order in which they are expected.
-    order: Annotated[list[_Index], msgspec.Meta(max_length=_MAX_PIECES)]
+    order: Annotated[list[_Index], msgspec.Meta(max_length=MAX_PIECES)]
 
     @property
     def items(self) -> list[Item]:
@@ -44,7 +43,7 @@ class Arrivals(msgspec.Struct, array_like=True):
 
     def add(self, item: Item, size_bytes: int) -> None:
         byte, mask = _bit_of(item)
-        if attempt_of(item) == self.draft.attempt and byte <= _MAX_PIECES and item not in self:
+        if attempt_of(item) == self.draft.attempt and byte <= MAX_PIECES and item not in self:
             self.bitmap.extend(bytes(max(0, byte + 1 - len(self.bitmap))))
             self.bitmap[byte] |= mask
             self.count += 1

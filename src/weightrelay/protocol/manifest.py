@@ -4,9 +4,10 @@ Each manifest names its base's manifest by checksum, so the one that the log nam
 whole chain behind it.
 """
 
-from collections.abc import Sequence
+from bisect import bisect_right
+from collections.abc import Iterable
 from functools import cached_property, lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, starmap
 from typing import Annotated
 
 import msgspec
@@ -14,6 +15,8 @@ import msgspec
 from weightrelay.codec import envelope, packing
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
+    MAX_PIECES,
+    MAX_RANGE_BYTES,
     MAX_SPAN_CHUNKS,
     Attempt,
     all_spans,
@@ -22,8 +25,8 @@ from weightrelay.errors import Corrupt
 from weightrelay.weights.hashing import HASH_BYTES, hash_weights
 from weightrelay.weights.layout import ChunkKey, Layout
 
-MAGIC = b"WRM1"
-MAX_MANIFEST_BYTES = 128 << 20  # enough for 3 TB of weights
+MAGIC, _OLDER_MAGIC = b"WRM2", b"WRM1"
+MAX_MANIFEST_BYTES = 128 << 20  # for 3 TB of weights, which is more than MAX_PIECES allows
 MAX_LAYOUT_BYTES = 32 << 20
 
 # JSON, in which etcd keeps the log, can spell numbers that no message could carry.
@@ -45,9 +48,14 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
 
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
+    index: int  # A delta's indexes have gaps.
     chunk_count: int
     size_bytes: int
     checksum: bytes
+
+    @classmethod
+    def of(cls, index: int, chunks: range, sealed: bytes) -> "PieceInfo":
+        return cls(index, len(chunks), len(sealed), envelope.checksum_of(sealed))
 
 
 class _Body(msgspec.Struct, frozen=True, array_like=True):
@@ -66,6 +74,8 @@ class Manifest:
         self.sealed = envelope.unseal(encoded, "a manifest")
         if verify:  # First, since parsing costs many times a manifest's size.
             verify(self.sealed.body_hash, self.sealed.signature)
+        if self.sealed.body[:4] == _OLDER_MAGIC:
+            raise Corrupt("a manifest is in the older format WRM1, which is no longer read")
         if self.sealed.body[:4] != MAGIC:
             raise Corrupt("not a manifest, or one in a newer format: upgrade weightrelay")
         try:
@@ -78,10 +88,14 @@ class Manifest:
         self.labels = body.labels
         self.layout: Layout = _decompress_layout(body.layout)
         self.chunk_hashes = body.chunk_hashes
-        self.pieces = body.pieces
-        edges = accumulate((piece.chunk_count for piece in self.pieces), initial=0)
-        self.piece_chunks: list[range] = [range(start, end) for start, end in pairwise(edges)]
-        self.size_bytes = sum(piece.size_bytes for piece in self.pieces)
+        self._indexes = [piece.index for piece in body.pieces]
+        self._edges = list(accumulate((piece.chunk_count for piece in body.pieces), initial=0))
+        # Both are by index, in the order of the chunks.
+        self.pieces: dict[int, PieceInfo] = dict(zip(self._indexes, body.pieces, strict=True))
+        self.piece_chunks: dict[int, range] = dict(
+            zip(self._indexes, starmap(range, pairwise(self._edges)), strict=True)
+        )
+        self.size_bytes = sum(piece.size_bytes for piece in body.pieces)
         self._check()
 
     @classmethod
@@ -91,7 +105,7 @@ class Manifest:
         base: Entry | None,
         layout: Layout,
         chunk_hashes: bytes,
-        pieces: Sequence[PieceInfo],
+        pieces: Iterable[PieceInfo],
         labels: dict[str, str],
         sign: envelope.Sign = envelope.unsigned,
     ) -> "Manifest":
@@ -112,6 +126,15 @@ class Manifest:
     def spans(self) -> list[range]:
         return all_spans(self.layout)
 
+    @cached_property
+    def folded_chunks(self) -> dict[int, range]:
+        """However the trainer cut its own pieces, a folded one holds one span."""
+        return dict(enumerate(self.spans))
+
+    def piece_of(self, chunk_index: int) -> int:
+        """The index of the trainer's piece that holds this chunk."""
+        return self._indexes[bisect_right(self._edges, chunk_index) - 1]
+
     def chunk_hash(self, index: int) -> bytes:
         return self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES]
 
@@ -124,13 +147,15 @@ class Manifest:
         return None if chunk is None else self.chunk_hash(chunk.index)
 
     def _check(self) -> None:
-        count, covered = self.layout.chunk_count, sum(piece.chunk_count for piece in self.pieces)
+        if not all(one < later for one, later in pairwise([-1, *self._indexes, MAX_PIECES])):
+            raise Corrupt(f"malformed manifest: its pieces' indexes must rise, below {MAX_PIECES}")
+        count, covered = self.layout.chunk_count, self._edges[-1]
         if len(self.chunk_hashes) != count * HASH_BYTES or covered != count:
             raise Corrupt("malformed manifest: its chunks do not match its layout")
         if not all(
             0 < piece.chunk_count <= MAX_SPAN_CHUNKS and 0 < piece.size_bytes <= MAX_PIECE_BYTES
-            for piece in self.pieces
-        ) or any(self.layout.span_bytes(chunks) > MAX_PIECE_BYTES for chunks in self.piece_chunks):
+            for piece in self.pieces.values()
+        ) or any(self.layout.span_bytes(it) > MAX_RANGE_BYTES for it in self.piece_chunks.values()):
             raise Corrupt("malformed manifest: a piece is empty or too large")
         if self.base and not (self.base.version < self.version and self.base.total_bytes < 1 << 62):
             raise Corrupt("malformed manifest: its base does not come before it")

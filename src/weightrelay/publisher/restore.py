@@ -131,10 +131,10 @@ async def _upload_again(
 ) -> Manifest:
     """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
-    for index, span in enumerate(old.piece_chunks):
+    for index, span in old.piece_chunks.items():
         name = PieceName(attempt, index)
         data = encode_piece(name, span.start, [UNCHANGED] * len(span), sign)
-        pieces.append(PieceInfo(len(span), len(data), envelope.checksum_of(data)))
+        pieces.append(PieceInfo.of(index, span, data))
         await stores.put(name, data)
         stage.done_bytes += old.layout.span_bytes(span)
     labels = {**old.labels, "restored_from": str(old.version)}

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
-from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_delta_pieces
+from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.client import Client
@@ -19,7 +19,8 @@ from weightrelay.io.process.tasks import each
 from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
 from weightrelay.weights.layout import Chunk
 
@@ -47,7 +48,7 @@ async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
 
 @dataclass(frozen=True)
 class _Undo:
-    """The delta from `head` to `good`. Each thread makes one piece's worth of both at a time."""
+    """The delta from `head` to `good`. Each thread makes one range's worth of both at a time."""
 
     stores: Stores
     sign: envelope.Sign
@@ -60,31 +61,28 @@ class _Undo:
 
     async def upload(self, attempt: Attempt) -> Manifest:
         good, head, runs = self.good, self.head, plan_delta_pieces(self.good.layout)
-        infos: dict[int, PieceInfo] = {}
+        packer = Packer(self.stores, self.sign, attempt, good.layout, self.threads)
         stage = progress.begin("rolling back", good.layout.size_bytes)
 
-        async def put(index: int) -> None:
-            name, run = PieceName(attempt, index), runs[index]
-            coded = await retry(lambda: self._code(run, pool), self.timeout_s)
-            data = await in_thread(pool, encode_piece, name, run.start, coded, self.sign)
-            infos[index] = PieceInfo(len(run), len(data), envelope.checksum_of(data))
-            await self.stores.put(name, data)
-            stage.done_bytes += good.layout.span_bytes(run)
+        async def put(number: int) -> None:
+            coded = await retry(lambda: self._code(runs[number], pool), self.timeout_s)
+            await packer.put_range(number, coded)
+            stage.done_bytes += good.layout.span_bytes(runs[number])
 
-        order = list(range(len(runs)))
+        order = [number * PIECES_PER_RANGE for number in range(len(runs))]
         draft_base = head.attempt if head.layout == good.layout else None
         self.stores.announce(Draft(attempt, draft_base, order))
         with ThreadPoolExecutor(self.threads) as pool:
-            await each(order, put, width=self.threads)
+            await each(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}
-        pieces = [infos[index] for index in order]
+        pieces = [packer.stored[index] for index in sorted(packer.stored)]
         manifest = Manifest.make(
             attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign
         )
         await self.stores.put(attempt, manifest.encoded)
         return manifest
 
-    async def _code(self, run: range, pool: ThreadPoolExecutor) -> list[bytes]:
+    async def _code(self, run: range, pool: ThreadPoolExecutor) -> dict[int, bytes]:
         good, head, rebuilder = self.good, self.head, Rebuilder(self.stores.supply, pool)
         chunks = good.layout.chunks[run.start : run.stop]
         wanted = [_slot(it) for it in chunks if head.hash_at(it.key) != good.chunk_hash(it.index)]
@@ -96,12 +94,12 @@ class _Undo:
         }
         await rebuilder.fill(self.to_head, head, list(bases.values()))
 
-        def encode() -> list[bytes]:
+        def encode() -> dict[int, bytes]:
             coded = dict.fromkeys(run, UNCHANGED)
             for slot in wanted:
                 base, dtype = bases.get(slot.chunk.key), slot.chunk.tensor.dtype
                 coded[slot.chunk.index] = encode_chunk(slot.out, base.out if base else None, dtype)
-            return list(coded.values())
+            return coded
 
         return await in_thread(pool, encode)
 

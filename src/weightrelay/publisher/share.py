@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName, encode_piece, plan_spans
+from weightrelay.codec.piece import Attempt, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.io.pieces.chain import find_route, named_manifest
 from weightrelay.io.pieces.rebuild import Rebuilder
@@ -17,9 +17,10 @@ from weightrelay.io.process.tasks import each, together
 from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step, newest_keyframe
-from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.outbox import Outbox
+from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.ranks.edges import Edges
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.letters import Codings, Ready, Recall, Uploaded
@@ -40,7 +41,7 @@ class Share:
         self._base = Base()
         self._assignment = Assignment(b"", [], [])
         self._layout = Layout([])
-        self._spans: dict[int, list[range]] = {}  # that it codes, by piece
+        self._spans: dict[int, list[range]] = {}  # that it codes, by task
         # The attempt whose bits the base is, in every chunk. None unless that is known.
         self._holds: Attempt | None = None
         self._is_delta = False  # as of the last `recall`
@@ -67,12 +68,13 @@ class Share:
         """Returns once each piece is on two stores. The tensors are released before that."""
         self._holds = None
         outbox = Outbox(self._layout, self._spans, delta=self._is_delta)
-        uploaded = Uploaded({}, {}, 0)
+        packer = Packer(self._stores, self._sign, attempt, self._layout, _PIECES_AT_ONCE)
+        uploaded = Uploaded(packer.stored, {}, 0)
 
         async def dispatch(task: Task) -> None:
             async with outbox.take(task.index) as codings:
                 if task.packer == self._group.rank:
-                    uploaded.pieces[task.index] = await self._pack(attempt, task, codings)
+                    await self._pack(packer, task, codings)
                 else:
                     letter = messages.encode(Codings(codings))
                     await self._group.send(task.packer, letter, f"piece-{task.index}")
@@ -85,23 +87,21 @@ class Share:
         self._holds = attempt
         return uploaded
 
-    async def _pack(
-        self, attempt: Attempt, task: Task, codings: dict[int, list[bytes]]
-    ) -> PieceInfo:
-        """Joins this rank's codings and its helpers' into a piece, and stores that."""
+    async def _pack(self, packer: Packer, task: Task, codings: dict[int, list[bytes]]) -> None:
+        """Joins this rank's codings and its helpers', and stores them."""
         for helper in task.helpers:
             letter = await self._group.receive(helper, f"piece-{task.index}")
             codings |= messages.decode(letter, Codings).by_first_chunk
-        name, first = PieceName(attempt, task.index), min(codings)
-        coded = [one for start in sorted(codings) for one in codings.pop(start)]
-        data = await in_thread(None, encode_piece, name, first, coded, self._sign)
-        info = PieceInfo(len(coded), len(data), envelope.checksum_of(data))
-        del coded  # The stores may take long, and `data` has it all.
+        coded = {
+            i: one for start in list(codings) for i, one in enumerate(codings.pop(start), start)
+        }
         try:
-            await self._stores.put(name, data)
+            if self._is_delta:
+                await packer.put_range(task.index, coded)
+            else:
+                await packer.put_piece(task.index, range(min(coded), max(coded) + 1), coded)
         except Missing as error:  # It would be taken to mean that the head is lost.
             raise Unavailable(str(error)) from None
-        return info
 
     async def _code(self, tensors: Tensors, outbox: Outbox, uploaded: Uploaded) -> None:
         """Threads share the spans of one piece, so that pieces are finished one after another."""

@@ -67,8 +67,8 @@ class Uploads:
             items -= {item for item in items.copy() if is_doomed(attempt_of(item))}
 
     def _uploaders(self, item: Item) -> list[str]:
-        index = 0 if isinstance(item, Attempt) else item.index + 1
-        return rotated(addresses_of(self._client.cluster.stores), attempt_of(item).nonce + index)
+        turn = 0 if isinstance(item, Attempt) else item.turn + 1
+        return rotated(addresses_of(self._client.cluster.stores), attempt_of(item).nonce + turn)
 
     async def _post_upload(self, request: web.Request) -> web.Response:
         await self._upload(item_of(request))

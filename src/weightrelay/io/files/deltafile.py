@@ -62,9 +62,9 @@ def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None 
         out.write(MAGIC)
         code = partial(_code_piece, base, new, spans)
         with _in_order("coding", code, layout, spans, threads) as coded:
-            for span, piece in zip(spans, coded, strict=True):
+            for index, piece in enumerate(coded):
                 out.write(piece)
-                pieces.append(PieceInfo(len(span), len(piece), envelope.checksum_of(piece)))
+                pieces.append(PieceInfo.of(index, spans[index], piece))
         base_entry = Entry(_BASE_ATTEMPT, base.hash(threads), b"", 0)
         hashes = new.chunk_hashes(threads)
         manifest = Manifest.make(_ATTEMPT, base_entry, layout, hashes, pieces, {}).encoded
@@ -83,7 +83,7 @@ def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None
         base = _Source(base_files)
         write_at(fd, delta.header.encoded, 0)
         apply = partial(_apply_piece, base, delta, fd)
-        layout, spans = delta.manifest.layout, delta.manifest.piece_chunks
+        layout, spans = delta.manifest.layout, list(delta.manifest.piece_chunks.values())
         with _in_order("applying", apply, layout, spans, threads) as outcomes:
             exact = all(outcomes)
         # A chunk that comes out wrong doesn't say whose fault it is. The base's hash does.
@@ -107,7 +107,7 @@ class DeltaFile:
         except BaseException:
             self.close()
             raise
-        sizes = (piece.size_bytes for piece in self.manifest.pieces)
+        sizes = (piece.size_bytes for piece in self.manifest.pieces.values())
         self._starts_bytes = list(accumulate(sizes, initial=len(MAGIC)))
 
     def close(self) -> None:
@@ -128,7 +128,7 @@ class DeltaFile:
 
     def count_codings(self) -> Counter[Coding]:
         """Reads, and so checks, every piece."""
-        pieces = map(self.piece, range(len(self.manifest.pieces)))
+        pieces = map(self.piece, self.manifest.pieces)
         return Counter(coding_of(coded) for piece in pieces for coded in piece.coded)
 
     def _read_end(self) -> tuple[Manifest, Header]:
@@ -144,6 +144,8 @@ class DeltaFile:
         manifest = Manifest(read(start, manifest_bytes))
         if len(MAGIC) + manifest.size_bytes != start:
             raise Corrupt("its pieces do not add up to its size")
+        if list(manifest.pieces) != list(range(len(manifest.pieces))):
+            raise Corrupt("its pieces are not numbered from 0 without gaps")
         if manifest.layout.files:
             raise Corrupt("it carries more than weights")
         return manifest, _unpack_header(read(start + manifest_bytes, header_bytes), manifest.layout)

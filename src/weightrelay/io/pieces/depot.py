@@ -237,7 +237,7 @@ class Depot:
             size_bytes, check = self._draft_piece_bytes(), partial(self._open_signed_piece, item)
         else:
             step = Step(await self.manifest(item.attempt), item.folded)
-            if item.index >= len(step.piece_chunks):
+            if item.index not in step.piece_chunks:
                 raise Missing(f"there is no piece {item}")
             if not self.archive.is_reserved(item.attempt):
                 # A relay that has no room passes the piece on, and keeps none.

@@ -2,8 +2,9 @@
 
 A chunk goes to the rank that holds most of it, and the others lend that rank their *edges* of it.
 Ranks that hold the same rows are replicas, and take turns. A delta has the same pieces however the
-trainer is sharded: of the ranks that code for one, the *packer* is handed the others' codings. A
-keyframe is too large to hand round, so its pieces end where the owner changes.
+trainer is sharded: of the ranks that code for one of its ranges, the *packer* is handed the others'
+codings, and cuts them into pieces. A keyframe is too large to hand round, so its pieces end where
+the owner changes.
 """
 
 from bisect import bisect_right
@@ -42,9 +43,9 @@ class Edge(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Task(msgspec.Struct, frozen=True, array_like=True):
-    """What one rank does for one piece."""
+    """What one rank does for one range of a delta, or one piece of a keyframe."""
 
-    index: int
+    index: int  # the range's number, or the piece's index
     runs: list[tuple[int, int]]  # the starts and stops of the chunks that it codes
     packer: int
     helpers: list[int]  # if it is the packer, the ranks that code the rest
@@ -62,7 +63,7 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
 class Plan:
     layout: Layout
     assignments: list[Assignment]  # by rank
-    order: list[int]  # of the pieces' indexes, as they will be finished if ranks keep pace
+    order: list[int]  # of the tasks' indexes, as they will be finished if ranks keep pace
 
 
 class _Shard(NamedTuple):
@@ -180,7 +181,7 @@ def _parts_of(chunk: Chunk, shards: list[_Shard]) -> list[_Shard]:
 
 
 def _choose_owners(layout: Layout, parts: list[list[_Shard]], rank_count: int) -> list[list[_Run]]:
-    """For each piece of a delta, its runs of chunks and the rank that codes each."""
+    """For each range of a delta, its runs of chunks and the rank that codes each."""
 
     def holders(index: int) -> tuple[int, ...]:
         turn = index % len(parts[index])  # or the first rank would win every tie

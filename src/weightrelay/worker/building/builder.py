@@ -212,7 +212,7 @@ class Builder:
             if not any(b.has(step.manifest, step.piece_chunks[index]) for b in (standby, active)):
                 await self._stage_piece(await self._swarm.piece(step, index), active, standby)
 
-        await each(range(len(step.piece_chunks)), take, width=_WIDTH)
+        await each(step.piece_chunks, take, width=_WIDTH)
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
