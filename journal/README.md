@@ -28,6 +28,7 @@ is true now.
 **Getting it there**
 
 - [streaming](streaming.md): from the sum of the stages to the slowest
+- [pieces](pieces.md): cutting a delta by its coded size
 - [once-over-the-link](once-over-the-link.md): two relays, one crossing
 - [link](link.md): filling a long link, and sharing it
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
