@@ -15,6 +15,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.io.files import deltafile
 from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -63,7 +64,7 @@ def chunks_of(tensors: list[slice]) -> list[slice]:
 
 
 def synthetic_pair(size_bytes: int, changed: float, seed: int) -> Pair:
-    synth = Synth(size_bytes, changed, seed)
+    synth = Synth(size_bytes, changed, seed, precision=Precision.BF16)
     words = synth.data.view(np.uint16)
     base = words.copy()
     synth.step()

@@ -15,6 +15,7 @@ from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 
 Figures = dict[str, Any]
 Tensors = Mapping[str, Any]
@@ -24,7 +25,7 @@ PATIENCE_S = 180.0
 
 
 def make_synth(size_bytes: int, changed: float = 0.03) -> Synth:
-    return Synth(size_bytes, changed, secrets.randbits(32))
+    return Synth(size_bytes, changed, secrets.randbits(32), precision=Precision.BF16)
 
 
 class Rig:

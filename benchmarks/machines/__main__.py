@@ -17,6 +17,7 @@ from benchmarks.machines.report import Figures, Run
 from benchmarks.machines.watcher import Watcher
 from weightrelay.config import load_cluster
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
 
 Config = Annotated[Path, Option(help="cluster.toml")]
@@ -61,11 +62,22 @@ def train(
     seed: Annotated[int, Option(min=0, default_factory=lambda: secrets.randbits(32))],
     size: str = "700MB",
     changed: float = 0.03,
+    precision: Precision = Precision.MIXED,
+    concentrated_every: int = 5,
+    dense_every: int = 0,
     every_s: float = 10.0,
 ) -> None:
     """Publishes a first version, waits for SIGUSR1, and then publishes until it is stopped."""
     print(f"seed {seed}", flush=True)
-    trainer.train(config, Synth(parse_size(size), changed, seed), every_s, clock, record)
+    synth = Synth(
+        parse_size(size),
+        changed,
+        seed,
+        precision=precision,
+        concentrated_every=concentrated_every,
+        dense_every=dense_every,
+    )
+    trainer.train(config, synth, every_s, clock, record)
 
 
 @app.command()
@@ -84,7 +96,7 @@ def shard(
     wide: Annotated[bool, Option(help="A few large tensors, in place of 723 small ones.")] = True,
 ) -> None:
     """Publishes as one machine of a sharded trainer. Kill any that the later jobs don't need."""
-    synth = Synth(parse_size(size), changed, seed)
+    synth = Synth(parse_size(size), changed, seed, precision=Precision.BF16)
     layout = widened(synth.layout) if wide else synth.layout
     Machine(config, host, index, clock, record).run(synth, layout, [Job.parse(j) for j in plan])
 

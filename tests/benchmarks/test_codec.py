@@ -12,6 +12,7 @@ from benchmarks.codec.pairs import synthetic_pair
 from benchmarks.codec.race import WrongBytes, race
 from benchmarks.codec.results import INDEX, OURS, Results
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 
 
 def test_a_tiny_run_needs_neither_zipnn_nor_matplotlib(
@@ -19,7 +20,7 @@ def test_a_tiny_run_needs_neither_zipnn_nor_matplotlib(
 ) -> None:
     for package in ("zipnn", "matplotlib"):
         monkeypatch.setitem(sys.modules, package, None)
-    synth = Synth(400_000, changed=0.03, seed=1)
+    synth = Synth(400_000, changed=0.03, seed=1, precision=Precision.BF16)
     for step in (8, 9, 10):
         save_file(synth.tensors, tmp_path / f"step-{step}.safetensors")
         synth.step()

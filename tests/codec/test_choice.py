@@ -8,6 +8,7 @@ from benchmarks.alternatives.baseline import encode_baseline
 from tests.codec.odd_updates import CHANGES, PLACES, WEIGHTS, odd_update
 from weightrelay.codec.chunk import UNCHANGED, Coding, coding_of, decode_chunk, encode_chunk
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import CHUNK_BYTES
 
@@ -81,7 +82,7 @@ def test_an_unchanged_chunk_costs_nothing_however_small(name: str) -> None:
 
 @pytest.mark.parametrize("changed", [0.001, 0.03, 0.3, 0.8])
 def test_ordinary_training_is_coded_by_class(changed: float) -> None:
-    synth = Synth(4 * CHUNK_BYTES, changed, seed=1)
+    synth = Synth(4 * CHUNK_BYTES, changed, seed=1, precision=Precision.BF16)
     base = synth.data.copy()
     synth.step()
     for start in range(0, len(base), CHUNK_BYTES):

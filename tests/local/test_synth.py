@@ -25,10 +25,11 @@ from benchmarks.update_statistics import (
 )
 from weightrelay.errors import BadConfig
 from weightrelay.local.synth import Synth
-from weightrelay.local.synth_model import model_layout
+from weightrelay.local.synth_model import Precision, model_layout
 from weightrelay.local.units import parse_size
 
 MB = 10**6
+BF16 = Precision.BF16  # as the real run was
 
 
 def snapshot(synth: Synth) -> Weights:
@@ -36,7 +37,7 @@ def snapshot(synth: Synth) -> Weights:
 
 
 def train(changed: float, steps: int, size_bytes: int = 8 * MB) -> list[Weights]:
-    synth = Synth(size_bytes, changed, seed=1, threads=2)
+    synth = Synth(size_bytes, changed, seed=1, threads=2, precision=BF16)
     versions = [snapshot(synth)]
     for _ in range(steps):
         synth.step()
@@ -53,7 +54,7 @@ def first_step(changed: float) -> Step:
 class TestStatistics:
     @pytest.mark.parametrize("changed", [0.003, 0.03, 0.24, 0.8])
     def test_the_share_changed_is_the_one_asked_for_at_every_step(self, changed: float) -> None:
-        synth = Synth(4 * MB, changed, seed=2, threads=2)
+        synth = Synth(4 * MB, changed, seed=2, threads=2, precision=BF16)
         for _ in range(20):
             base = snapshot(synth)
             assert synth.step() == share_changed(base, snapshot(synth))
@@ -113,7 +114,7 @@ class TestStatistics:
 
     def test_no_random_numbers_are_used_twice(self) -> None:
         # Rows that shared a stream would have the same signs, whatever their scales.
-        synth = Synth(8 * MB, 0.8, seed=3)
+        synth = Synth(8 * MB, 0.8, seed=3, precision=BF16)
         values = synth.data.view(ml_dtypes.bfloat16)
         signs = [values > 0]
         for _ in range(2):
@@ -143,9 +144,10 @@ class TestModel:
         assert b"".join(tensor.tobytes() for tensor in tensors) == synth.data.tobytes()
         assert [t.shape for t in tensors] == [t.shape for t in synth.layout.tensors]
 
-    def test_the_seed_alone_decides_the_versions(self) -> None:
+    @pytest.mark.parametrize("precision", Precision)
+    def test_the_seed_alone_decides_the_versions(self, precision: Precision) -> None:
         def third_version(seed: int, threads: int) -> bytes:
-            synth = Synth(4 * MB, 0.03, seed, threads)
+            synth = Synth(4 * MB, 0.03, seed, threads, precision=precision, concentrated_every=2)
             synth.step()
             synth.step()
             return synth.data.tobytes()
@@ -161,6 +163,63 @@ class TestModel:
     ) -> None:
         with pytest.raises(BadConfig):
             Synth(size_bytes, changed, seed)
+
+
+def step_by_tensor(synth: Synth) -> dict[str, float]:
+    """Takes a step, and returns the share of each tensor's elements that it changed."""
+    bits = {name: t.view(f"u{t.itemsize}") for name, t in synth.tensors.items()}
+    base = {name: tensor.copy() for name, tensor in bits.items()}
+    share = synth.step()
+    counts = {name: np.count_nonzero(bits[name] != base[name]) for name in bits}
+    assert share == sum(counts.values()) / sum(tensor.size for tensor in bits.values())
+    return {name: float(counts[name] / bits[name].size) for name in bits}
+
+
+class TestPrecision:
+    def test_by_default_norms_and_routers_are_fp32_and_change_throughout(self) -> None:
+        synth = Synth(28 * MB, 0.03, seed=1, threads=2)
+        shares = step_by_tensor(synth)
+        fp32 = [t for t in synth.layout.tensors if t.dtype.name == "F32"]
+        assert {t.name for t in fp32} == {n for n in shares if "norm" in n or "router" in n}
+        assert 0.001 < sum(t.size_bytes for t in fp32) / synth.layout.size_bytes < 0.005
+        assert min(shares[t.name] for t in fp32) > 0.95
+        assert synth.step() == pytest.approx(0.031, rel=0.07)
+
+    def test_each_block_of_fp8_is_scaled_to_fill_its_range(self) -> None:
+        synth = Synth(8 * MB, 0.03, seed=1, threads=2, precision=Precision.FP8)
+        name = "model.layers.0.mlp.up_proj.weight"
+        codes, scales = synth.tensors[name].astype(np.float32), synth.tensors[f"{name}_scale_inv"]
+        assert synth.tensors[name].dtype == ml_dtypes.float8_e4m3fn
+        for row, column in np.ndindex(scales.shape):
+            assert np.abs(codes[128 * row :, 128 * column :][:128, :128]).max() == 448
+        assert 0.002 < (codes[:128, :128] * scales[0, 0]).std() < 0.03
+
+    def test_fp8_changes_about_a_tenth_as_often_as_bf16(self) -> None:
+        synth = Synth(28 * MB, 0.014, seed=1, threads=2, precision=Precision.FP8)
+        shares = step_by_tensor(synth)
+        fp8 = [shares[t.name] for t in synth.layout.tensors if t.dtype.name == "F8_E4M3"]
+        assert 0.014 / 20 < np.mean(fp8) < 0.014 / 4
+
+
+class TestUnevenSteps:
+    def test_a_concentrated_step_puts_as_many_changes_in_a_few_neighbouring_tensors(self) -> None:
+        synth = Synth(28 * MB, 0.03, seed=1, threads=2, concentrated_every=2)
+        firsts = set()
+        for _ in range(4):
+            assert synth.step() == pytest.approx(0.031, rel=0.07)
+            shares = step_by_tensor(synth)
+            changed = [index for index, share in enumerate(shares.values()) if share]
+            assert changed == list(range(changed[0], changed[-1] + 1))
+            assert len(changed) < len(shares) / 15
+            changes = sum(share * synth.tensors[name].size for name, share in shares.items())
+            assert changes / (14 * MB) == pytest.approx(0.03, rel=0.3)
+            firsts.add(changed[0])
+        assert len(firsts) > 1
+
+    def test_ordinary_steps_follow_a_dense_one(self) -> None:
+        synth = Synth(4 * MB, 0.03, seed=1, threads=2, dense_every=3)
+        shares = [synth.step() for _ in range(7)]
+        assert shares == pytest.approx([0.03, 0.03, 0.8, 0.03, 0.03, 0.8, 0.03], rel=0.15)
 
 
 class TestSizes:
@@ -180,20 +239,27 @@ def run_synth(folder: Path, *options: str) -> subprocess.CompletedProcess[str]:
 
 
 class TestCommand:
-    def test_writes_each_version_as_a_safetensors_file(self, tmp_path: Path) -> None:
+    @pytest.mark.parametrize("precision", Precision)
+    def test_writes_each_version_as_a_safetensors_file(
+        self, tmp_path: Path, precision: Precision
+    ) -> None:
         folder = tmp_path / "new" / "run"
-        result = run_synth(folder, "--versions", "3", "--changed", "0.1", "--seed", "4")
+        options = "--versions 4 --changed 0.1 --seed 4 --concentrated-every 2 --dense-every 3"
+        result = run_synth(folder, *options.split(), "--precision", precision)
         assert result.returncode == 0, result.stderr
         paths = sorted(folder.iterdir())
-        assert [path.name for path in paths] == [f"v00{n}.safetensors" for n in range(3)]
-        synth, shares = Synth(MB, 0.1, seed=4), []
+        assert [path.name for path in paths] == [f"v00{n}.safetensors" for n in range(4)]
+        synth = Synth(MB, 0.1, 4, precision=precision, concentrated_every=2, dense_every=3)
+        shares = []
         for path in paths:
             tensors = safetensors.deserialize(path.read_bytes())  # type: ignore[no-untyped-call]
             assert {name: (t["dtype"], t["shape"], t["data"]) for name, t in tensors} == {
-                name: ("BF16", list(t.shape), t.tobytes()) for name, t in synth.tensors.items()
+                t.name: (t.dtype.name, list(t.shape), synth.tensors[t.name].tobytes())
+                for t in synth.layout.tensors
             }
             shares.append(synth.step())
-        assert report(folder)["changed"] == f"{shares[1]:.2%}"
+        if precision == BF16:  # The report leaves out other dtypes.
+            assert report(folder)["changed"] == f"{shares[2]:.2%}"
 
     def test_never_mixes_two_runs_in_a_folder(self, tmp_path: Path) -> None:
         (tmp_path / "v007.safetensors").touch()

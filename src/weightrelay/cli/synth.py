@@ -8,15 +8,26 @@ from weightrelay.errors import BadConfig
 from weightrelay.io.files.writing import output_file, write_at
 from weightrelay.io.process import progress
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
 from weightrelay.weights.header import encode_header
 
 
 def run(
     folder: Annotated[Path, typer.Argument(metavar="DIR", help="Gets v000.safetensors and on.")],
-    size: Annotated[str, typer.Option(help="Of a version. Needs 2.5 times the memory.")] = "2.8GB",
+    size: Annotated[str, typer.Option(help="In BF16. Needs 2.5 times the memory.")] = "2.8GB",
     versions: Annotated[int, typer.Option(min=1, help="How many files to write.")] = 5,
-    changed: Annotated[float, typer.Option(help="The share of elements a step changes.")] = 0.03,
+    changed: Annotated[float, typer.Option(help="The share that a step changes in BF16.")] = 0.03,
+    precision: Annotated[
+        Precision,
+        typer.Option(help="mixed has FP32 norms and routers. fp8 adds FP8 matrices with scales."),
+    ] = Precision.MIXED,
+    concentrated_every: Annotated[
+        int, typer.Option(min=0, metavar="N", help="Each Nth step changes only a few tensors.")
+    ] = 0,
+    dense_every: Annotated[
+        int, typer.Option(min=0, metavar="N", help="Each Nth step changes 80% of the elements.")
+    ] = 0,
     seed: Annotated[int, typer.Option(help="The same seed gives the same files.")] = 1,
     threads: Annotated[int | None, typer.Option(min=1, show_default="the cores, up to 8")] = None,
 ) -> None:
@@ -32,7 +43,15 @@ def run(
         raise BadConfig(f"{folder} is not a folder: name one")
 
     with showing_progress():
-        synth = Synth(parse_size(size), changed, seed, threads)
+        synth = Synth(
+            parse_size(size),
+            changed,
+            seed,
+            threads,
+            precision=precision,
+            concentrated_every=concentrated_every,
+            dense_every=dense_every,
+        )
         folder.mkdir(parents=True, exist_ok=True)
         _write(synth, paths[0])
     typer.echo(f"{paths[0]}  {synth.layout.size_bytes:,} bytes in {len(synth.tensors)} tensors")

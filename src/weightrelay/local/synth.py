@@ -3,6 +3,7 @@
 Each element has an FP32 master that takes a small step with momentum, and a version is the masters
 rounded to BF16. Nothing chooses which elements change: rounding does, so small weights change often
 and large ones seldom. The learning rate is steered to give the share of changes asked for.
+FP32 tensors are the masters themselves, and FP8 ones are quantised from the BF16.
 
 The matrices are cut into bands of rows, each with a random stream of its own. So a seed gives the
 same versions on any number of threads, and no random number is used twice.
@@ -14,7 +15,7 @@ import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from typing import Any, TypeVar
+from typing import Any, NamedTuple
 
 import ml_dtypes
 import numpy as np
@@ -23,13 +24,24 @@ from numpy.typing import NDArray
 from weightrelay.errors import BadConfig
 from weightrelay.io.process import progress
 from weightrelay.io.process.threads import core_count
-from weightrelay.local.synth_model import Floats, Profile, Scale, draw_profile, model_layout
-
-T = TypeVar("T")
+from weightrelay.local.synth_model import (
+    FP8_BLOCK,
+    SCALES_SUFFIX,
+    Floats,
+    Precision,
+    Profile,
+    Scale,
+    draw_profile,
+    model_layout,
+)
+from weightrelay.weights.arrays import as_array
 
 MIN_SIZE_BYTES = 100_000
 MIN_CHANGED, MAX_CHANGED = 0.0001, 0.9
+# Such a delta is a quarter of the model, which is the most that the 30 s promise covers.
+DENSE_CHANGED = 0.8
 _MEMORY_PER_BYTE = 2.5  # BF16, the master's other 16 bits, and 8 bits of momentum
+_FP8_MAX = 448.0
 
 # Too large for the cache, but with smaller bands threads spend their time waiting for the GIL.
 _BAND_ELEMENTS = 1 << 20
@@ -51,32 +63,48 @@ _MAX_DRIFT = 0.001
 class Synth:
     """A model in training. `data` and `tensors` are its current version, and `step` overwrites it.
 
-    Takes 2.5 times `size_bytes` of memory.
+    An ordinary step changes the share `changed` of the BF16 elements, and nearly every FP32 one.
+    A concentrated step changes about as many, but all in a few neighbouring tensors. A dense step
+    changes `DENSE_CHANGED` of the whole model. A step that is due to be both is dense.
+
+    Takes 2.5 times `size_bytes` of memory, and 3 times with FP8.
     """
 
     def __init__(
-        self, size_bytes: int, changed: float, seed: int, threads: int | None = None
+        self,
+        size_bytes: int,
+        changed: float,
+        seed: int,
+        threads: int | None = None,
+        *,
+        precision: Precision = Precision.MIXED,
+        concentrated_every: int = 0,  # steps, or 0 for never
+        dense_every: int = 0,
     ) -> None:
-        _check(size_bytes, changed, seed)
-        self.layout = model_layout(size_bytes)
+        _check(size_bytes, changed, seed, precision)
+        self.layout = model_layout(size_bytes, precision)
         self.data = np.empty(self.layout.size_bytes, np.uint8)
         self.tensors: dict[str, NDArray[Any]] = {}
         for tensor in self.layout.tensors:
             data = self.data[self.layout.starts_bytes[tensor.name] :][: tensor.size_bytes]
-            self.tensors[tensor.name] = data.view(ml_dtypes.bfloat16).reshape(tensor.shape)
+            self.tensors[tensor.name] = as_array(tensor, data)
         self._changed = changed
+        self._concentrated_every, self._dense_every = concentrated_every, dense_every
+        self._steps = 0
         self._threads = threads or min(core_count(), _USEFUL_THREADS)
 
-        rng = np.random.Generator(np.random.SFC64(seed))
-        profiles = [draw_profile(tensor, rng) for tensor in self.layout.tensors]
+        self._rng = rng = np.random.Generator(np.random.SFC64(seed))
+        trained = [t for t in self.layout.tensors if not t.name.endswith(SCALES_SUFFIX)]
+        profiles = [draw_profile(tensor, rng) for tensor in trained]
         self._rate_for = partial(_first_rate, profiles, rng=rng)
         self._rate = self._rate_for(changed)
-        self._bands = [
-            band
-            for array, profile in zip(self.tensors.values(), profiles, strict=True)
-            for band in _cut(np.atleast_2d(array.view(np.uint16)), profile, rng)
+        self._dense_rate = self._rate_for(DENSE_CHANGED) if concentrated_every or dense_every else 0
+        self._parameters = [
+            _Parameter(self.tensors[t.name], self.tensors.get(t.name + SCALES_SUFFIX), profile, rng)
+            for t, profile in zip(trained, profiles, strict=True)
         ]
-        self._each_band(lambda band: band.start(self._rate))
+        self._elements = sum(parameter.elements for parameter in self._parameters)
+        self._train(self._parameters, lambda band: band.start(self._rate))
 
     def aim(self, changed: float) -> None:
         """Sets the share of the elements that later steps change."""
@@ -85,19 +113,93 @@ class Synth:
 
     def step(self) -> float:
         """Advances one version, and returns the share of the elements that changed."""
-        share = sum(self._each_band(lambda band: band.step(self._rate))) / (self.data.size // 2)
-        # Left alone the share creeps up, as large weights reach the ends of their intervals.
-        # Half the correction is enough for that, and doesn't chase a small model's noise.
-        self._rate *= math.sqrt(_correction(share, self._changed))
-        return share
+        self._steps += 1
+        if self._is_due(self._dense_every):
+            changes = self._train(self._parameters, lambda band: band.step(self._dense_rate))
+        elif self._is_due(self._concentrated_every):
+            few = self._draw_neighbours(self._changed / DENSE_CHANGED)
+            changes = self._train(few, lambda band: band.step(self._dense_rate))
+        else:
+            changes = self._train(self._parameters, lambda band: band.step(self._rate))
+            # Left alone the share creeps up, as large weights reach the ends of their intervals.
+            # Half the correction is enough for that, and doesn't chase a small model's noise.
+            self._rate *= math.sqrt(_correction(changes.in_bf16 / self._elements, self._changed))
+        return changes.published / sum(tensor.size for tensor in self.tensors.values())
 
-    def _each_band(self, work: Callable[["_Band"], T]) -> list[T]:
-        stage, results = progress.begin("training", self.data.size), []
+    def _is_due(self, every: int) -> bool:
+        return every > 0 and self._steps % every == 0
+
+    def _draw_neighbours(self, share: float) -> list["_Parameter"]:
+        """Matrices that lie side by side, and hold about this share of the elements."""
+        matrices = [p for p in self._parameters if p.is_matrix]
+        starts = np.cumsum([0, *(matrix.elements for matrix in matrices)])
+        wanted = min(share * self._elements, starts[-1])
+        first = int(self._rng.integers(np.searchsorted(starts, starts[-1] - wanted, "right")))
+        count = 1 + int(np.abs(starts[first + 1 :] - starts[first] - wanted).argmin())
+        return matrices[first : first + count]
+
+    def _train(self, parameters: list["_Parameter"], work: Callable[["_Band"], None]) -> "_Changes":
+        bands = [band for parameter in parameters for band in parameter.bands]
+        sizes = [band.elements * p.element_bytes for p in parameters for band in p.bands]
+        stage = progress.begin("training", sum(sizes))
         with ThreadPoolExecutor(self._threads, "synth") as pool:
-            for band, result in zip(self._bands, pool.map(work, self._bands), strict=True):
-                stage.done_bytes += band.size_bytes
-                results.append(result)
-        return results
+            for size_bytes, _ in zip(sizes, pool.map(work, bands), strict=True):
+                stage.done_bytes += size_bytes
+            published = sum(pool.map(_Parameter.export, parameters))
+        return _Changes(sum(band.changes for band in bands), published)
+
+
+class _Changes(NamedTuple):
+    in_bf16: int  # the elements that would have changed, were the whole model published as BF16
+    published: int
+
+
+class _Parameter:
+    """One tensor's masters, and the array in which they are published."""
+
+    def __init__(
+        self,
+        array: NDArray[Any],
+        scales: Floats | None,
+        profile: Profile,
+        rng: np.random.Generator,
+    ) -> None:
+        self.elements, self.element_bytes = array.size, array.itemsize
+        self.is_matrix = array.ndim == 2 and array.dtype != np.float32  # so not a router
+        self._array, self._scales = np.atleast_2d(array), scales
+        if array.dtype == ml_dtypes.bfloat16:
+            self._rounded = self._array.view(np.uint16)
+        else:
+            self._rounded = np.empty(self._array.shape, np.uint16)
+        self.bands = _cut(self._rounded, profile, rng)
+
+    def export(self) -> int:
+        """Brings the published array up to date, and returns how many elements changed."""
+        if self._scales is not None:
+            return _quantise(self._rounded.view(ml_dtypes.bfloat16), self._array, self._scales)
+        if self._array.dtype == np.float32:
+            return _overwrite(self._array, np.concatenate([band.masters() for band in self.bands]))
+        return sum(band.changes for band in self.bands)
+
+
+def _quantise(weights: NDArray[Any], out: NDArray[Any], scales: Floats) -> int:
+    """Scales each block so that its largest weight is FP8's largest. Returns the changes."""
+    changes, width = 0, weights.shape[1]
+    for index, row in enumerate(range(0, len(weights), FP8_BLOCK)):
+        strip = weights[row : row + FP8_BLOCK].astype(np.float32)
+        largest = np.maximum.reduceat(np.abs(strip).max(axis=0), range(0, width, FP8_BLOCK))
+        changes += _overwrite(scales[index], largest / np.float32(_FP8_MAX))
+        strip /= np.repeat(scales[index], FP8_BLOCK)[:width]
+        changes += _overwrite(out[row : row + FP8_BLOCK], strip.astype(out.dtype))
+    return changes
+
+
+def _overwrite(old: NDArray[Any], new: NDArray[Any]) -> int:
+    """Returns how many elements' bits changed."""
+    bits = f"u{old.itemsize}"
+    changes = np.count_nonzero(old.view(bits) != new.view(bits))
+    old[:] = new
+    return int(changes)
 
 
 class _Scratch(threading.local):
@@ -120,7 +222,8 @@ class _Band:
     def __init__(
         self, rounded: NDArray[np.uint16], profile: Profile, rng: np.random.Generator
     ) -> None:
-        self.size_bytes = rounded.nbytes
+        self.elements = rounded.size
+        self.changes = 0  # of the rounded halves, in the last step
         self._rounded = rounded
         self._residue = np.empty(rounded.shape, np.int16)
         self._momentum = np.empty(rounded.shape, np.int8)
@@ -143,8 +246,7 @@ class _Band:
         self._fill_bell(values, spare, _MOMENTUM_STD)
         self._keep_momentum(values)
 
-    def step(self, rate: float) -> int:
-        """Returns how many elements changed."""
+    def step(self, rate: float) -> None:
         update, spare = _SCRATCH.pair(self._rounded.shape)
         # Gradients are uniform, which is cheap. The momentum sums enough of them to be normal.
         self._fill_uniform(update, _GRADIENT_STD)
@@ -152,7 +254,10 @@ class _Band:
         self._keep_momentum(update)
         self._profile.updates.apply(update, rate / _MOMENTUM_STD)
         update += self._master(spare)
-        return self._round(update)
+        self.changes = self._round(update)
+
+    def masters(self) -> Floats:
+        return self._master(np.empty(self._rounded.shape, np.float32))
 
     def _master(self, out: Floats) -> Floats:
         bits = np.left_shift(self._rounded, 16, dtype=np.int32, out=out.view(np.int32))
@@ -200,7 +305,8 @@ def _first_rate(profiles: list[Profile], changed: float, rng: np.random.Generato
     rate = 1e-5 * changed / (1 - changed)
     for _ in range(4):
         probe.start(rate)
-        rate *= _correction(probe.step(rate) / _PROBE_ELEMENTS, changed)
+        probe.step(rate)
+        rate *= _correction(probe.changes / _PROBE_ELEMENTS, changed)
     return rate
 
 
@@ -226,12 +332,13 @@ def _correction(share: float, wanted: float) -> float:
     return wanted / (1 - wanted) * (1 - share) / share
 
 
-def _check(size_bytes: int, changed: float, seed: int) -> None:
+def _check(size_bytes: int, changed: float, seed: int, precision: Precision) -> None:
     if size_bytes < MIN_SIZE_BYTES:
         raise BadConfig(f"{size_bytes} bytes is too small for a model: ask for 100kB or more")
     memory_bytes = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE")
-    if size_bytes * _MEMORY_PER_BYTE > memory_bytes:
-        most_gb = memory_bytes / _MEMORY_PER_BYTE / 1e9
+    per_byte = _MEMORY_PER_BYTE + (0.5 if precision == Precision.FP8 else 0)
+    if size_bytes * per_byte > memory_bytes:
+        most_gb = memory_bytes / per_byte / 1e9
         raise BadConfig(
             f"this machine's memory can't make that model: ask for under {most_gb:.1f}GB"
         )

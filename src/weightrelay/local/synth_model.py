@@ -1,7 +1,8 @@
 """The model that synthetic weights belong to: Llama 70B's tensors, scaled down to a given size."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from enum import StrEnum
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,10 +21,51 @@ _VOCABULARY_PER_HIDDEN_AND_LAYER = 128256 / 8192 / _LAYERS
 _LAYER_AREA = 2 + 2 / _HIDDEN_PER_KEY + 3 * _MLP_PER_HIDDEN + 2 * _VOCABULARY_PER_HIDDEN_AND_LAYER
 # A small model gives up layers to stay this wide, or it would be hundreds of tiny tensors.
 _NARROW_HIDDEN = 256
+# With a row for each expert, this makes routers 0.04% of the elements, as in Qwen3-30B-A3B.
+_HIDDEN_PER_EXPERT = 192
+
+FP8_BLOCK = 128  # the rows, and the columns, that share a scale
+SCALES_SUFFIX = "_scale_inv"
 
 
-def model_layout(size_bytes: int) -> Layout:
-    """BF16 tensors that add up to `size_bytes`, or to a few rows less."""
+class Precision(StrEnum):
+    """The dtypes in which a trainer publishes its model."""
+
+    BF16 = "bf16"  # BF16 throughout
+    MIXED = "mixed"  # BF16, with norms and a router for each layer in FP32
+    FP8 = "fp8"  # as mixed, but the layers' matrices are FP8, with an FP32 scale for each block
+
+
+def model_layout(size_bytes: int, precision: Precision = Precision.BF16) -> Layout:
+    """`size_bytes` is the size in BF16. Mixed precision adds a little, and FP8 nearly halves it."""
+    tensors = _bf16_tensors(size_bytes)
+    if precision != Precision.BF16:
+        tensors = [each for tensor in tensors for each in _with_fp32(tensor)]
+    if precision == Precision.FP8:
+        tensors = [each for tensor in tensors for each in _with_fp8(tensor)]
+    return Layout(tensors)
+
+
+def _with_fp32(tensor: Tensor) -> list[Tensor]:
+    if len(tensor.shape) == 1:
+        return [replace(tensor, dtype=DTYPES["F32"])]
+    if "gate_proj" not in tensor.name:
+        return [tensor]
+    hidden = tensor.shape[1]
+    shape = (max(2, hidden // _HIDDEN_PER_EXPERT), hidden)
+    return [tensor, Tensor(tensor.name.replace("gate_proj", "router"), DTYPES["F32"], shape)]
+
+
+def _with_fp8(tensor: Tensor) -> list[Tensor]:
+    if "_proj" not in tensor.name:
+        return [tensor]
+    blocks = tuple(-(-size // FP8_BLOCK) for size in tensor.shape)
+    scales = Tensor(tensor.name + SCALES_SUFFIX, DTYPES["F32"], blocks)
+    return [replace(tensor, dtype=DTYPES["F8_E4M3"]), scales]
+
+
+def _bf16_tensors(size_bytes: int) -> list[Tensor]:
+    """They add up to `size_bytes`, or to a few rows less."""
     elements = size_bytes // 2
     layers = min(_LAYERS, max(2, int(elements / _LAYER_AREA / _NARROW_HIDDEN**2)))
     keys = int(math.sqrt(elements / layers / _LAYER_AREA)) // _HIDDEN_PER_KEY
@@ -52,7 +94,7 @@ def model_layout(size_bytes: int) -> Layout:
             f"{prefix}.mlp.up_proj": (mlp, hidden),
             f"{prefix}.mlp.down_proj": (hidden, mlp),
         }
-    return Layout(Tensor(f"{name}.weight", DTYPES["BF16"], shape) for name, shape in shapes.items())
+    return [Tensor(f"{name}.weight", DTYPES["BF16"], shape) for name, shape in shapes.items()]
 
 
 @dataclass(frozen=True, slots=True)
