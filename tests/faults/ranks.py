@@ -50,7 +50,8 @@ def _shard(arrays: dict[str, Any], rank: int, count: int) -> dict[str, Any]:
 
     def rows(array: Any) -> weightrelay.Rows:
         each = -(-len(array) // count)
-        return weightrelay.Rows(array[rank * each :][:each], start=rank * each, total=len(array))
+        start = min(rank * each, len(array))  # A router may have fewer rows than there are ranks.
+        return weightrelay.Rows(array[start:][:each], start=start, total=len(array))
 
     names = sorted(arrays)
     cut, dealt = names[: len(names) // 3], names[len(names) // 3 :]

@@ -17,7 +17,13 @@ CHUNK_BYTES = 1_048_576
 HASH_CONTEXT = "weightrelay 2027-01-04 weights"
 WINDOWS = 128
 WINDOW_BYTES = 128
-DTYPES = {"bfloat16": "BF16", "float16": "F16", "float32": "F32", "uint8": "U8"}
+DTYPES = {
+    "bfloat16": "BF16",
+    "float16": "F16",
+    "float32": "F32",
+    "float8_e4m3fn": "F8_E4M3",
+    "uint8": "U8",
+}
 
 
 class Tensor(NamedTuple):

@@ -7,6 +7,7 @@ import sys
 import threading
 from collections import deque
 from contextlib import ExitStack
+from functools import partial
 from typing import Any, Literal, NamedTuple
 
 import numpy as np
@@ -26,10 +27,14 @@ from tests.faults.history import (
     now,
 )
 from weightrelay.local.synth import Synth
+from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
 
 BURST = 8
 CHECKPOINT_EVERY = 4
+# A dense delta is a quarter of the model: of 50 MB, a sixth of a second on the campaigns' links.
+CONCENTRATED_EVERY, DENSE_EVERY = 3, 7
+DRAFT_BYTES = 500_000
 RETRY_S = 0.5
 # A trainer that has been fenced off tries this often, as one that had not noticed would.
 FENCED_TRIES = 3
@@ -46,16 +51,28 @@ class Truth(NamedTuple):
 
 
 class Model:
-    """Every step's weights are its own, whatever the seed, so a hash tells which call sent them."""
+    """Every step's weights are its own, whatever the seed, so a hash tells which call sent them.
+
+    A policy in BF16 and FP32 comes with a small draft model in FP8.
+    """
 
     def __init__(self, size_bytes: int, changed: float, seed: int) -> None:
-        self._synth = Synth(size_bytes, changed, seed, threads=2)
+        make = partial(
+            Synth, threads=2, concentrated_every=CONCENTRATED_EVERY, dense_every=DENSE_EVERY
+        )
+        self._policy = make(size_bytes, changed, seed, precision=Precision.MIXED)
+        self._draft = make(DRAFT_BYTES, changed, seed, precision=Precision.FP8)
         self._checkpoints: deque[Arrays] = deque(maxlen=2)
         self.steps = 0
 
     def step(self) -> Arrays:
-        self._synth.step()
-        arrays = {**self._synth.tensors, "stamp": np.frombuffer(os.urandom(16), np.uint8)}
+        self._policy.step()
+        self._draft.step()
+        arrays = {
+            **self._policy.tensors,
+            **{f"draft.{name}": array for name, array in self._draft.tensors.items()},
+            "stamp": np.frombuffer(os.urandom(16), np.uint8),
+        }
         if self.steps % CHECKPOINT_EVERY == 0:
             self._checkpoints.append({name: array.copy() for name, array in arrays.items()})
         self.steps += 1
