@@ -59,7 +59,8 @@ from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
 from weightrelay.worker.node import Worker
 
-_ELEMENTS = 1024
+_ELEMENTS = 1024  # of 16 bits, whatever a tensor's dtype
+_DENSE_SHARE = _CONCENTRATED_SHARE = 0.1  # of the versions
 
 
 class RealFleet(Fleet):
@@ -309,6 +310,8 @@ class RealFleet(Fleet):
                 while self.publishing:
                     for name in self.rng.sample(self.tensors, self.rng.choice((0, 1, 2, 5))):
                         bits[name] ^= draws.random(_ELEMENTS) < self.rng.choice((0.03, 0.5))
+                    for name in self._draw_rewritten(draws):
+                        bits[name] = draws.integers(0, 1 << 16, _ELEMENTS, np.uint16)
                     usual = self.rng.random() < 0.85
                     names = self.tensors[:-1] if usual else self.tensors[1] + self.tensors[3:]
                     await self._publish(leader, {name: bits[name].copy() for name in names})
@@ -316,9 +319,22 @@ class RealFleet(Fleet):
             await leader.close()
             await asyncio.sleep(self.shape.cutoff_s * self.rng.random())
 
+    def _draw_rewritten(self, draws: np.random.Generator) -> str:
+        """The tensors that become noise, which no codec can shrink: all, one or none."""
+        chance = draws.random()
+        if chance < _DENSE_SHARE:
+            return self.tensors
+        one = self.tensors[draws.integers(len(self.tensors))]
+        return one if chance < _DENSE_SHARE + _CONCENTRATED_SHARE else ""
+
+    def _dtype_of(self, name: str) -> Any:
+        first, *_, last_but_one, last = list(self.tensors)
+        others = {first: np.float32, last_but_one: ml_dtypes.float8_e4m3fn, last: np.uint8}
+        return others.get(name, ml_dtypes.bfloat16)
+
     async def _publish(self, leader: Leader, bits: dict[str, Any]) -> None:
         draw = self.ledger.offered({name: array.tobytes() for name, array in bits.items()})
-        weights = Arrays({name: array.view(ml_dtypes.bfloat16) for name, array in bits.items()})
+        weights = Arrays({name: array.view(self._dtype_of(name)) for name, array in bits.items()})
         try:
             options = Options({"draw": draw}, self.rng.random() < 0.04, new_layout=True)
             version = await leader.publish(weights, options)
