@@ -26,6 +26,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces, has_netem
 from weightrelay.local.network import Network, ShapedProxy
+from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
 
 T = TypeVar("T")
@@ -42,6 +43,10 @@ FRUGAL_MALLOC = {
 def main(
     name: Annotated[str, Option("--profile", help=", ".join(PROFILES))] = "standin",
     changed: Annotated[float | None, Option(help="The share of elements, as 0.03.")] = None,
+    precision: Annotated[Precision | None, Option(help="By default mixed.")] = None,
+    concentrated_every: Annotated[
+        int | None, Option(min=0, help="Each Nth step changes only a few tensors; 0 for none.")
+    ] = None,
     versions: Annotated[int | None, Option(min=2, help="The first is a keyframe.")] = None,
     seed: Annotated[int | None, Option(min=0, help="By default a fresh one.")] = None,
     replay: Annotated[Path | None, Option(help="A folder of safetensors files.")] = None,
@@ -56,8 +61,11 @@ def main(
     results: Annotated[Path, Option(help="The nodes' disks are here too.")] = Path("results"),
 ) -> None:
     """Measures time-to-fleet, and writes RESULTS/fleet-PROFILE[-SCENARIO].json."""
-    if replay and (size or changed is not None):
-        raise BadConfig("replayed files have their own size and changes: drop --size and --changed")
+    if replay and {size, changed, precision, concentrated_every} != {None}:
+        raise BadConfig(
+            "replayed files have their own size and changes:"
+            " drop --size, --changed, --precision and --concentrated-every"
+        )
     scenario, machine = _named(SCENARIOS, story, "scenario"), report.machine()
     profile = _override(_named(PROFILES, name, "profile"), workers=workers, bucket=bucket)
     if regions:
@@ -72,8 +80,13 @@ def main(
         profile = profile.resized(source.weights.capacity_bytes)
         versions = versions or (len(source.paths) if story == "steady" else None)
     else:
-        profile = _override(profile.resized(parse_size(size)) if size else profile, changed=changed)
-        source = Synthetic(profile.size_bytes, profile.changed, seed)
+        profile = _override(
+            profile.resized(parse_size(size)) if size else profile,
+            changed=changed,
+            precision=precision,
+            concentrated_every=concentrated_every,
+        )
+        source = Synthetic(profile, seed)
     profile = _override(
         profile, link_bits_per_s=link_mbit and link_mbit * 1e6, rest_s=rest, versions=versions
     )
@@ -111,7 +124,7 @@ def _named(choices: Mapping[str, T], name: str, kind: str) -> T:
     return choices[name]
 
 
-def _override(profile: Profile, **values: float | None) -> Profile:
+def _override(profile: Profile, **values: object) -> Profile:
     given: report.Figures = {key: value for key, value in values.items() if value is not None}
     return replace(profile, **given)
 

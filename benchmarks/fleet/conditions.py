@@ -13,6 +13,7 @@ from benchmarks.fleet.weights import Replay, SharedWeights, Synthetic
 from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces
 from weightrelay.local.network import Host, ShapedProxy
+from weightrelay.local.synth_model import Precision
 from weightrelay.local.topology import plan_hosts
 
 _RECORDED = ("size_bytes", "link_bits_per_s", "round_trips_s", "relays", "workers", "rest_s")
@@ -38,6 +39,8 @@ class Conditions:
         profile = replace(
             PROFILES[recorded["name"]],
             changed=recorded["changed"] or 0.0,
+            precision=Precision(recorded["precision"]),
+            concentrated_every=recorded["concentrated_every"],
             **{key: recorded[key] for key in _RECORDED},
         )
         return cls(
@@ -75,11 +78,7 @@ class Conditions:
     def versions(self) -> Iterator[Iterator[SharedWeights]]:
         """Loads each version in turn, always into the same memory."""
         profile, count = self.profile, len(self.hashes)
-        source = (
-            Replay(self.replay, count)
-            if self.replay
-            else Synthetic(profile.size_bytes, profile.changed, self.seed, count)
-        )
+        source = Replay(self.replay, count) if self.replay else Synthetic(profile, self.seed, count)
 
         def checked() -> Iterator[SharedWeights]:
             for expected, _ in zip(self.hashes, source, strict=True):

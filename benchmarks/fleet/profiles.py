@@ -7,6 +7,7 @@ import msgspec
 
 from weightrelay.config import Settings
 from weightrelay.local.network import ROUND_TRIPS_S, Role
+from weightrelay.local.synth_model import Precision
 
 # Each NIC's rate, as a multiple of a link's. At full size they are 25 and 100 Gbps.
 NIC_LINKS: dict[Role, float] = {
@@ -39,6 +40,8 @@ class Profile:
     cores: Mapping[Role, int] = field(default_factory=dict)  # for each process; by default one
     versions: int = 26
     changed: float = 0.03
+    precision: Precision = Precision.MIXED
+    concentrated_every: int = 5  # steps; in those, all the changes are in a few tensors
     rest_s: float = 10.0  # from the fleet's convergence to the next publish
     # Between one worker's short rollouts, and so the resolution of time-to-fleet.
     short_every_s: float = 0.05

@@ -11,6 +11,8 @@ from dataclasses import dataclass
 from itertools import chain
 from typing import Self
 
+import numpy as np
+
 from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.gauges import Counters, read_counters, read_log
 from benchmarks.fleet.load import Load
@@ -121,6 +123,15 @@ class Run:
                 raise BadConfig("this scenario needs more versions: replay more files") from None
             self.load.expect(number, self.source.weights)
 
+    def overwrite_next(self, spans: Iterable[slice]) -> None:
+        """The next version is the last, with noise in these bytes. No codec can shrink it."""
+        data, rng = self.source.weights.data, np.random.default_rng(self.random.getrandbits(64))
+        for span in spans:
+            data[span] = rng.integers(0, 256, data[span].size, np.uint8)
+        self._changed = None
+        with borrowing(self._trainer_cpus):
+            self.load.expect(self.head + 1, self.source.weights)
+
     def publish(
         self,
         event: str | None = None,
@@ -129,16 +140,18 @@ class Run:
         workers: list[str] | None = None,
         last: bool = False,
         rest: bool = True,
+        wait: bool = True,
     ) -> Round:
         """Times one version, checks it and rests. `during` ends once the fleet serves it.
 
         The fleet is whoever is connected, unless `workers` says. The next version is made during
         the rest, unless this is the `last`. Without one, the next may find its buffers pinned.
+        Without `wait` the fleet is nobody, so only the answers from this version are checked.
         """
         number, changed, before = self.head + 1, self._changed, self.read_counters()
         with during or nullcontext():
             published = self.trainer.publish()
-            fleet = self._wait_for_fleet(published, workers)
+            fleet = self._wait_for_fleet(published, workers) if wait else []
         serving_since = {name: self.roll.serving_since(name, number) for name in fleet}
         inexact, pause_s = self._inexact(fleet, number), self._swap_pause_s(fleet)
         if (published.number, published.hash) != (number, self.load.truths[number].hash):

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
+from benchmarks.fleet.profiles import Profile
 from weightrelay.errors import BadConfig
 from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
@@ -73,10 +74,14 @@ def tensors_of(layout: Layout, data: NDArray[np.uint8]) -> dict[str, NDArray[Any
 
 
 class Synthetic:
-    def __init__(
-        self, size_bytes: int, changed: float, seed: int, count: int = sys.maxsize
-    ) -> None:
-        self._synth = Synth(size_bytes, changed, seed)
+    def __init__(self, profile: Profile, seed: int, count: int = sys.maxsize) -> None:
+        self._synth = Synth(
+            profile.size_bytes,
+            profile.changed,
+            seed,
+            precision=profile.precision,
+            concentrated_every=profile.concentrated_every,
+        )
         self._count = count
         self.weights = SharedWeights(self._synth.layout.size_bytes)
 

@@ -31,7 +31,7 @@ def keep_our_cores() -> Iterator[None]:
 def write_result(path: Path, name: str = "slice", seed: int = 1, kernel: bool = False) -> Path:
     """As much of a run's result as a comparison reads."""
     profile = replace(PROFILES[name], size_bytes=SIZE_BYTES, link_bits_per_s=LINK_BITS_PER_S)
-    source = Synthetic(SIZE_BYTES, profile.changed, seed, count=2)
+    source = Synthetic(profile, seed, count=2)
     result = {
         "profile": msgspec.to_builtins(profile),
         "seed": seed,

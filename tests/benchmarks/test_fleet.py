@@ -22,7 +22,7 @@ from weightrelay.weights.header import encode_header
 
 
 def test_one_flipped_bit_or_a_missing_byte_is_not_exact(tmp_path: Path) -> None:
-    source = Synthetic(3_000_000, changed=0.03, seed=1)
+    source = Synthetic(PROFILES["standin"].resized(3_000_000), seed=1)
     next(iter(source))
     weights, path = source.weights, tmp_path / "served.safetensors"
     right = encode_header(weights.layout) + weights.data.tobytes()
@@ -120,3 +120,18 @@ def test_workers_that_are_replaced_all_join_and_are_checked(tmp_path: Path) -> N
     assert result["churn"]["workers"] == 1
     assert (result["versions"][1]["workers"], result["versions"][-1]["workers"]) == (2, 3)
     assert result["relay_copies"]["served"]["worst"] > 0
+
+
+def test_each_uneven_delta_is_timed_against_its_own_time_on_the_wire(tmp_path: Path) -> None:
+    options = "--scenario uneven --regions 1 --workers 1 --size 6MB --link-mbit 20 --rest 0.1"
+    command = [sys.executable, "-m", "benchmarks.fleet", *options.split(), f"--results={tmp_path}"]
+    subprocess.check_output(command, cwd=REPOSITORY)
+    result = json.loads((tmp_path / "fleet-standin-uneven.json").read_text())
+    sizes = {name: case["size_bytes"] / 6e6 for name, case in result["uneven"].items()}
+    assert result["all_exact"]
+    assert sizes["small_spread"] == pytest.approx(1 / 30, rel=0.25)
+    assert sizes["small_in_the_middle"] == pytest.approx(1 / 30, rel=0.25)
+    assert sizes["dense_80_percent"] == pytest.approx(1 / 4, rel=0.25)
+    for name, case in result["uneven"].items():
+        assert case["link_bytes_ratio"] > 0.9
+        assert result["limits"][f"{name}_time_to_fleet_s"]["limit"] >= 1.5 * case["wire_s"] + 3

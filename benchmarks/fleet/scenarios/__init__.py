@@ -7,7 +7,7 @@ from functools import partial
 from benchmarks.fleet.profiles import Profile
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.run import Run
-from benchmarks.fleet.scenarios import catch_up, failures, steady
+from benchmarks.fleet.scenarios import catch_up, failures, steady, uneven
 from weightrelay.local.launcher import LocalCluster
 
 
@@ -27,6 +27,9 @@ SCENARIOS = {
     ),
     "folds": Scenario("workers join while keyframes are folded", steady.steady, steady.for_folds),
     "curve": Scenario("from 0.5% to 80% changed", steady.curve),
+    "uneven": Scenario(
+        "concentrated deltas, dense ones, and dense ones in a row", uneven.uneven, uneven.for_uneven
+    ),
     "soak": Scenario("500 quick versions of 50 MB: what grows?", steady.soak, steady.for_soak),
     "paused": Scenario("a worker sleeps through 15 versions", catch_up.paused),
     "many-paused": Scenario("a sixth of the workers do", catch_up.many_paused),

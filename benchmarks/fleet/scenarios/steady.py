@@ -20,9 +20,10 @@ GROWTH_SUMS = {"memory_bytes": 5e6, "disk_bytes": 5e6, "descriptors": 8, "thread
 
 
 def undisturbed(profile: Profile) -> Profile:
-    """Without churn or a sent keyframe, so that whatever happens is the scenario's doing."""
+    """Every version is like the last, so that whatever happens is the scenario's doing."""
     usual = Settings()
-    return replace(profile, churn=0.0, versions=4, worst_over_median=None).with_settings(
+    calm = replace(profile, churn=0.0, concentrated_every=0, versions=4, worst_over_median=None)
+    return calm.with_settings(
         keyframe_every=usual.keyframe_every, send_keyframe_every=usual.send_keyframe_every
     )
 
