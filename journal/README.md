@@ -8,6 +8,7 @@ is true now.
 
 - [research](research.md): published work, and a study of real updates
 - [synth](synth.md): synthetic weights that are as hard to compress as real ones
+- [uneven](uneven.md): mixed dtypes, and concentrated and dense changes, in every workload
 - [planes](planes.md): the first codec
 - [classes](classes.md): coding by the base's exponent, which replaced it for most deltas
 - [choosing](choosing.md): which coding a chunk gets
