@@ -123,7 +123,7 @@ async def read_head(cluster: Cluster, client: Client, sources: Sources) -> Manif
         return open_answer(answer, query.nonce, client.keys.verify_store)
 
     if client.keys.role is Role.WORKER:
-        state = await sources.race(ask, hedge_s=0.5)
+        state = await sources.hedged(ask, hedge_s=0.5)
     else:
         state = await Stores(cluster, client).read_head()
     check_follows(state, LogState(cluster.cluster))

@@ -8,7 +8,7 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.recent import Recent
 from weightrelay.io.process.tasks import SingleFlight
-from weightrelay.protocol.fanout import MAX_SEATS
+from weightrelay.protocol.tracker import MAX_WORKERS
 
 T = TypeVar("T")
 
@@ -32,7 +32,7 @@ class AnswerCache:
 
     def __init__(self) -> None:
         self._flights = SingleFlight[Hashable, None]()
-        self._outcomes = Recent[Hashable, _Outcome](MAX_SEATS)
+        self._outcomes = Recent[Hashable, _Outcome](MAX_WORKERS)
 
     async def get(
         self, question: Hashable, ask: Callable[[], Awaitable[T]], good_for_s: float = 0.0

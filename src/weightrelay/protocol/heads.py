@@ -16,12 +16,9 @@ import msgspec
 from blake3 import blake3
 
 from weightrelay.codec.envelope import Sign, Verify
-from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
 from weightrelay.protocol.address import Address
-from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.fanout import Guide
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Ages, Report
 
@@ -36,11 +33,9 @@ class HeadQuery(msgspec.Struct, frozen=True, array_like=True):
     nonce: Nonce
     known_version: int
     urgent: bool  # If not, the relay holds the query until its next read.
-    # The rest is for the fan-out. Without an address, the worker is given no seat.
+    # Without an address, the worker is left out of the relay's reports.
     address: Address | None = None
-    active_version: int = 0
-    known_draft: Attempt | None = None
-    # Word of a later version or of another draft will do for an answer.
+    # Word of a later version will do for an answer.
     takes_news: bool = False
     report: Report | None = None
 
@@ -58,9 +53,6 @@ class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):
     # The way from the asker's nonce up to the root: its place, and its neighbour at each level.
     index: Annotated[int, msgspec.Meta(ge=0)]
     path: Annotated[list[Nonce], msgspec.Meta(max_length=32)]
-    # The relay's own advice, which no signature covers.
-    guide: Guide = Guide()
-    draft: Draft | None = None
     is_news: bool = False  # The way up starts at the public nonce, and not at the asker's.
 
 

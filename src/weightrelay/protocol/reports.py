@@ -10,8 +10,8 @@ from typing import Annotated, Any
 import msgspec
 
 from weightrelay.protocol.address import Address
-from weightrelay.protocol.fanout import MAX_SEATS
 from weightrelay.protocol.manifest import Manifest, Natural
+from weightrelay.protocol.tracker import MAX_WORKERS
 
 MAX_TEXT = 300
 MAX_WORD = 64
@@ -95,7 +95,7 @@ class Row(_Record, frozen=True):
 class RollCall(_Record, frozen=True):
     """A relay's report."""
 
-    rows: Annotated[list[Row], msgspec.Meta(max_length=MAX_SEATS)]
+    rows: Annotated[list[Row], msgspec.Meta(max_length=MAX_WORKERS)]
     running_s: Natural
     link_bytes_per_s: Natural
     head_link_bytes: Natural

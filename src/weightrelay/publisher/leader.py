@@ -7,14 +7,14 @@ check against the last version -> plan who codes what -> recall the base
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
-from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
 from weightrelay.io.net.client import Client
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import first_of, together
 from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import fold_has_stalled
@@ -134,8 +134,7 @@ class Leader:
         plan, stores = self._plan(base), self._session.stores
         # Workers stage a draft only on a base that has the same layout.
         draft_base = base.attempt if base and self._share.has_head_layout else None
-        order = [number * PIECES_PER_RANGE for number in plan.order] if base else plan.order
-        stores.announce(Draft(attempt, draft_base, order))
+        stores.announce(Draft(attempt, draft_base))
         orders = [Upload(attempt) for _ in self._group.followers]
         uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
         pieces = _in_order([upload.pieces for upload in uploads])

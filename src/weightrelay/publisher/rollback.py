@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
-from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt, plan_delta_pieces
+from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.client import Client
@@ -17,8 +17,8 @@ from weightrelay.io.process import progress
 from weightrelay.io.process.retries import retry
 from weightrelay.io.process.tasks import each
 from weightrelay.io.process.threads import in_thread
+from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.catchup import Route
-from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
@@ -69,9 +69,8 @@ class _Undo:
             await packer.put_range(number, coded)
             stage.done_bytes += good.layout.span_bytes(runs[number])
 
-        order = [number * PIECES_PER_RANGE for number in range(len(runs))]
         draft_base = head.attempt if head.layout == good.layout else None
-        self.stores.announce(Draft(attempt, draft_base, order))
+        self.stores.announce(Draft(attempt, draft_base))
         with ThreadPoolExecutor(self.threads) as pool:
             await each(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}

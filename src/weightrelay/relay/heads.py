@@ -1,6 +1,6 @@
 """Passes on the head. One read over the link answers every worker that asked before it was sent.
 
-News of a commit or of a draft needs no read: it goes to the waiting workers as soon as it is here.
+News of a commit needs no read: it goes to the waiting workers as soon as it is here.
 """
 
 import asyncio
@@ -61,9 +61,8 @@ class Heads:
     def round_trip_s(self) -> float:
         return min(self._round_trips_s)
 
-    async def answer(self, query: HeadQuery, *, lacks_draft: bool) -> HeadAnswer:
-        is_behind = lacks_draft or query.known_version < self.state.version
-        if is_behind and query.takes_news and self._news:
+    async def answer(self, query: HeadQuery) -> HeadAnswer:
+        if query.known_version < self.state.version and query.takes_news and self._news:
             return self._news
         answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
         self._waiting[answer] = query
@@ -75,9 +74,7 @@ class Heads:
             self._waiting.pop(answer, None)
 
     def check_ready(self) -> None:
-        """Reads may queue behind pieces. A sibling that gave up then would cross the link too."""
-        is_late = now_s() - self._read_at_s > self._period_s + 3.0
-        if is_late and all(map(self._client.is_quiet, self._stores.addresses)):
+        if now_s() - self._read_at_s > self._period_s + 3.0:
             raise Unavailable(f"cut off from the stores: {self._trouble}")
 
     async def read_once(self) -> None:
@@ -86,7 +83,7 @@ class Heads:
         own = secrets.token_bytes(NONCE_BYTES)  # so that no store can answer with an old read
         batch = Batch([PUBLIC_NONCE, own, *(query.nonce for query in waiting.values())])
         try:
-            head, state = await self._stores.race(
+            head, state = await self._stores.hedged(
                 lambda store: self._ask(store, batch.root), hedge_s=max(0.3, self._period_s / 2)
             )
         except WeightRelayError as error:
@@ -111,18 +108,18 @@ class Heads:
     async def await_news(self) -> None:
         await self.changes.until(lambda: self._news)
         before, batch = self.state, Batch([PUBLIC_NONCE])
-        if reply := await self.listen(f"/news/{before.version}"):
+        if reply := await self._listen(f"/news/{before.version}"):
             head = messages.decode(reply, SignedHead)
             state = open_head(head, batch.root, self._client.keys.verify_store)
             check_follows(state, before)
             self._learn(state, batch.news(head))
 
-    def spread_news(self) -> None:
+    def _spread_news(self) -> None:
         for answer, query in self._waiting.items():
             if query.takes_news and self._news and not answer.done():
                 answer.set_result(self._news)
 
-    async def listen(self, path: str) -> bytearray | None:
+    async def _listen(self, path: str) -> bytearray | None:
         """Leaves a question with the store that answers reads. None if another takes its place."""
         store = self._stores.addresses[0]
         reply = asyncio.ensure_future(
@@ -167,5 +164,5 @@ class Heads:
             has_moved = state.version > self.state.version
             self.state, self._news = state, news
             if has_moved:
-                self.spread_news()
+                self._spread_news()
         self.changes.announce()

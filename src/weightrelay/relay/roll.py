@@ -13,7 +13,6 @@ from msgspec.structs import replace
 from weightrelay.io.node.chronicle import Chronicle, packed
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.recent import Recent
-from weightrelay.protocol.fanout import MAX_SEATS
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.reports import (
     MAX_TEXT,
@@ -28,6 +27,7 @@ from weightrelay.protocol.reports import (
     charged,
     describe,
 )
+from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.heads import Heads
 from weightrelay.relay.traffic import Traffic
 
@@ -98,20 +98,13 @@ class Roll:
             self._record(spread)
         await heads.changes.until(lambda: (heads.state, heads.committed_at_s) != known)
 
-    def take_goodbye(self, condition: Condition) -> str | None:
-        """Gives the address last heard from under that name. If that is another worker's, its next
-        question puts the roll right."""
-        for (name, address), entry in reversed(self._entries.items()):
+    def take_goodbye(self, condition: Condition) -> None:
+        """It is taken for the worker last heard from under that name. If that is another worker,
+        its next question puts the roll right."""
+        for (name, _), entry in reversed(self._entries.items()):
             if name == condition.name:
-                if condition.state == "stopped":  # Otherwise it has moved to another relay.
-                    entry.condition, entry.heard_at_s = condition, now_s()
-                return address
-        return None
-
-    def is_leaving(self, address: str, report: Report | None) -> bool:
-        """By the latest word from the worker that sent this report."""
-        entry = self._entries.get((report.condition.name, address)) if report else None
-        return entry is not None and entry.is_leaving
+                entry.condition, entry.heard_at_s = condition, now_s()
+                return
 
     async def get_report(self, _: web.Request) -> web.Response:
         rows = [self._row(entry) for entry in self._entries.values()]
@@ -148,7 +141,7 @@ class Roll:
     def _make_room(self) -> None:
         while self._entries:
             key, oldest = next(iter(self._entries.items()))
-            if len(self._entries) < MAX_SEATS and oldest.silent_s < _FORGET_S:
+            if len(self._entries) < MAX_WORKERS and oldest.silent_s < _FORGET_S:
                 return
             del self._entries[key]
 

@@ -8,9 +8,9 @@ from typing import TypeVar
 
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
 from weightrelay.config import Cluster
-from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable, WeightRelayError
+from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks
-from weightrelay.io.pieces.upstream import Peers
+from weightrelay.io.pieces.depot import Depot
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.threads import in_thread
 from weightrelay.io.process.waiting import Changes
@@ -49,26 +49,13 @@ class AsyncBucket:
         self.trouble = None
 
 
-class PeersThenBucket:
-    """An `Upstream`. The other stores come first, as they are nearer and cost nothing."""
-
-    def __init__(self, peers: Peers, bucket: AsyncBucket) -> None:
-        self._peers = peers
-        self._bucket = bucket
-
-    async def fetch(self, item: Item, size_bytes: int, take: Callable[[bytearray], None]) -> None:
-        with contextlib.suppress(WeightRelayError):
-            return await self._peers.fetch(item, size_bytes, take)
-        bucket = self._bucket
-        try:
-            async with bucket.reading.claim(size_bytes):
-                await bucket.ask(lambda: take(bytearray(bucket.archive.read(item))))
-        except Corrupt as error:  # Intact in itself, but not what belongs under this name.
-            bucket.archive.discard(item)
-            raise Missing(f"the bucket has no good {item}: {error}") from None
-
-    def fetches_alone(self, item: Item) -> bool:
-        return False
+async def fetch_from_bucket(bucket: AsyncBucket, depot: Depot, item: Item, size_bytes: int) -> None:
+    try:
+        async with bucket.reading.claim(size_bytes):
+            await depot.accept(item, await bucket.ask(bucket.archive.read, item))
+    except Corrupt as error:  # Intact in itself, but not what belongs under this name.
+        bucket.archive.discard(item)
+        raise Missing(f"the bucket has no good {item}: {error}") from None
 
 
 class _AdaptiveBudget:

@@ -4,49 +4,51 @@ It vouches for a version only while its vault holds the whole chain back to a ke
 that comes back old or empty has to catch up before it counts.
 """
 
+import contextlib
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, MAX_SPAN_BYTES, Attempt, Item, PieceName
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import NoSpace
+from weightrelay.errors import NoSpace, WeightRelayError
 from weightrelay.io.keys.keyring import Role
 from weightrelay.io.log.etcd import Log
 from weightrelay.io.log.tethers import Tethers
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.net.access import Routes
-from weightrelay.io.net.bodies import read_body
+from weightrelay.io.net.bodies import read_body, send_blocks
 from weightrelay.io.net.client import Client
-from weightrelay.io.net.sources import Sources
 from weightrelay.io.node.chronicle import HISTORY_PATH, SURVEYORS, Chronicle, packed
 from weightrelay.io.node.running import run_service
 from weightrelay.io.node.stopping import Errands
 from weightrelay.io.pieces.archive import DiskArchive
 from weightrelay.io.pieces.checks import open_manifest, open_signed_piece
 from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.pieces.paths import item_of
+from weightrelay.io.pieces.paths import ITEM_PATHS, item_of
 from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.pieces.upstream import Peers
 from weightrelay.io.process import metrics
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import together
 from weightrelay.io.process.threads import in_thread
 from weightrelay.io.process.waiting import Budget
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Draft, may_commit
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
-from weightrelay.store.async_bucket import AsyncBucket, PeersThenBucket
-from weightrelay.store.drafts import Drafts
+from weightrelay.protocol.scheduler import SERVER, Scheduler
+from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.heads import Heads
 from weightrelay.store.inventory import take_stock
 from weightrelay.store.keeper import Keeper
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
 from weightrelay.store.vault import BucketVault, DiskVault, Vault
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.uploader import Uploader
 
 _LOOK_AGAIN_S = 5.0
 _BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
@@ -62,7 +64,7 @@ async def run_store(cluster: Cluster, name: str) -> None:
 class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
-        self._name, self._client, self._keys = node.name, client, client.keys
+        self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
         log = Log(cluster, client, first=cluster.stores.index(node))
         self._witness = Witness(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
@@ -72,16 +74,21 @@ class Store:
         self._heads = Heads(
             node.name, log, reader, self._witness, client.keys.sign, self._settings.cutoff_s
         )
-        peers = Peers(Sources(client, lambda now: addresses_of(now.stores, but=node)))
-        bucket = AsyncBucket(cluster) if cluster.bucket else None
+        self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
+        self._scheduler = Scheduler()
+        self._fetcher = Fetcher(
+            client,
+            self._scheduler,
+            lambda _, item, data: self._depot.accept(item, data),
+            sources_show_all=True,
+        )
         self._depot = depot = Depot(
             DiskArchive(folder, cluster.settings.disk_limit_bytes, durable=True),
             client.keys,
-            PeersThenBucket(peers, bucket) if bucket else peers,
+            self._fetch,
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than folding.
             may_fold=lambda state, version: version > state.keyframes[-1].version,
-            draft_piece_bytes=lambda: MAX_SPAN_BYTES,
         )
         self._disk = DiskVault(depot, reader)
         self._bucket: BucketVault | None = None
@@ -90,8 +97,9 @@ class Store:
             self._bucket = BucketVault(bucket, uploads, depot, reader, self._witness)
         vault = self._bucket or self._disk
         self._keeper = Keeper(cluster, client, depot, log, reader, vault)
-        self._drafts = Drafts(self._witness)
         self._errands = Errands()
+        self._uploader = Uploader(depot.held, self._errands.counted_blocks(depot.blocks))
+        self._draft: Draft | None = None
         self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
@@ -102,6 +110,9 @@ class Store:
         disk, keeper = self._disk, self._keeper
         await together(
             forever("read the log", self._reader.poll),
+            self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
+            forever("check deadlines", self._fetcher.tick),
+            forever("announce pieces", self._uploader.send_announcements),
             forever("watch etcd's members", self._tethers.keep),
             self._on_change("collect garbage", disk, keeper.collect),
             self._on_change("repair", disk, keeper.repair),
@@ -169,10 +180,10 @@ class Store:
         errand = self._errands.counted
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
-                *self._depot.routes(errand(self._get_item)),
+                *self._depot.routes(),
+                *(web.get(path, errand(self._get_item)) for path in ITEM_PATHS),
                 web.post("/head", self._heads.post_head),
                 web.get(r"/news/{version:[0-9]{1,19}}", self._heads.get_news),
-                web.get("/draft/{mark}", self._drafts.get),
             ],
             SURVEYORS: [
                 web.get("/report", self._heads.get_report),
@@ -182,11 +193,15 @@ class Store:
                 web.post("/secure", errand(self._secure)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
-            (Role.STORE,): self._bucket.uploads.routes() if self._bucket else [],
+            (Role.RELAY,): [web.get("/subscribe/relay", self._uploader.handle)],
+            (Role.STORE,): [
+                web.get("/subscribe/store", self._uploader.handle),
+                *(self._bucket.uploads.routes() if self._bucket else []),
+            ],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.post("/room", errand(self._make_room)),
-                web.put("/draft", self._drafts.put),
+                web.put("/draft", self._put_draft),
                 web.put("/history", self._put_publication),
                 web.put("/pieces/{attempt}/{leaf}", errand(self._put_piece)),
                 web.put("/manifests/{attempt}", errand(self._put_manifest)),
@@ -201,9 +216,35 @@ class Store:
         return web.Response(text=self._name)
 
     async def _get_item(self, request: web.Request) -> web.StreamResponse:
-        if "held" not in request.query:
-            await self._drafts.until_here(item_of(request))
-        return await self._depot.get_item(request)
+        """For the trainer and the command line, which keep no subscription."""
+        item = item_of(request)
+        if isinstance(item, Attempt):
+            return web.Response(body=(await self._depot.manifest(item)).encoded)
+        await self._depot.obtain(item)
+        return await send_blocks(request, self._depot.blocks(item))
+
+    async def _fetch(self, item: Item, size_bytes: int) -> None:
+        """The other stores come before the bucket, as they are nearer and cost nothing."""
+        if self._async_bucket is None:
+            return await self._fetcher.fetch(item)
+        if self._scheduler.is_available(item):
+            with contextlib.suppress(WeightRelayError):
+                return await self._fetcher.fetch(item)
+        try:
+            await fetch_from_bucket(self._async_bucket, self._depot, item, size_bytes)
+        except WeightRelayError as error:
+            try:  # It may have been so new that neither had it yet.
+                await self._fetcher.fetch(item)
+            except WeightRelayError:
+                raise error from None
+
+    async def _put_draft(self, request: web.Request) -> web.Response:
+        draft, last = messages.decode(await request.read(), Draft), self._draft
+        is_live = last is not None and may_commit(last.attempt, self._witness.seen)
+        if not (last and is_live) or _seniority(draft.attempt) > _seniority(last.attempt):
+            self._draft = draft
+            self._uploader.pass_on(draft)
+        return web.Response()
 
     async def _inventory(self, _: web.Request) -> web.Response:
         inventory = messages.Inventory(self._witness.seen, [], [], [], self._name)
@@ -222,7 +263,7 @@ class Store:
     async def _keep_piece(self, name: PieceName, data: bytes) -> None:
         await in_thread(None, open_signed_piece, self._keys, name, data)
         await self._keep(name, data)
-        self._note(name, len(data))
+        self._note(name)
 
     async def _keep(self, item: Item, data: bytes) -> None:
         try:
@@ -251,11 +292,11 @@ class Store:
         data = await read_body(request, MAX_MANIFEST_BYTES)
         await in_thread(None, open_manifest, self._keys, attempt, data)
         await self._keep(attempt, data)
-        self._note(attempt, 0)
+        self._note(attempt)
         return web.Response(text=self._name)
 
-    def _note(self, item: Item, size_bytes: int) -> None:
-        self._drafts.note(item, size_bytes)
+    def _note(self, item: Item) -> None:
+        self._depot.held.add(item)
         if self._bucket:
             self._bucket.uploads.note(item)
 
@@ -263,3 +304,7 @@ class Store:
         wish = messages.decode(await request.read(), messages.Secure)
         progress = replace(await self._keeper.secure(wish), store=self._name)
         return web.Response(body=messages.encode(progress))
+
+
+def _seniority(attempt: Attempt) -> tuple[int, int]:
+    return attempt.fence, attempt.version

@@ -14,15 +14,12 @@ from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.tasks import first_of, together
 from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Draft, may_commit
-from weightrelay.protocol.fanout import Guide, is_current
 from weightrelay.protocol.freshness import Read, read_period_s
 from weightrelay.protocol.heads import NONCE_BYTES, PUBLIC_NONCE, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Condition
 from weightrelay.worker.timeline import Timeline
 
-_DONORS_TIMEOUT_S = 1.0
 _GOODBYE_TIMEOUT_S = 0.5
 _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 
@@ -30,8 +27,6 @@ _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 class _Reply(NamedTuple):
     state: LogState  # checked
     asked_at_s: float
-    relay: str
-    answer: HeadAnswer
 
 
 class Heads:
@@ -41,11 +36,9 @@ class Heads:
         address: str,
         relays: Sources,
         witness: Witness,
-        active_version: Callable[[], int],
         condition: Callable[[], Condition],
     ) -> None:
         self._address = address
-        self._active_version = active_version
         self._condition = condition
         self._relays = relays
         self._witness = witness
@@ -53,7 +46,7 @@ class Heads:
         self._spacing_s = cluster.settings.spacing_s
         self._period_s = read_period_s(cluster.settings.cutoff_s)
         self._timeout_s = max(4.0, 1.5 * cluster.settings.spacing_s)
-        # A worker that changes relays changes seats, so it is patient where the cutoff allows.
+        # A question that is not urgent waits for the relay's next read.
         self._patience_s = max(self._period_s * 1.5 + 0.3, self._cutoff_s / 4)
         self._wanted = False  # A rollout is waiting for a newer read.
         # Both stay None until a read issued by this process returns, whatever is on its disk.
@@ -61,10 +54,6 @@ class Heads:
         self.state: LogState | None = None
         self.trouble = "no relay has answered yet"
         self.changes = Changes()
-        # The latest advice from a relay.
-        self.guide = Guide()
-        self._draft: Draft | None = None
-        self._seated_at: set[str] = set()  # relays whose answers it has taken
         self.timeline = Timeline()
 
     @property
@@ -72,18 +61,8 @@ class Heads:
         return self.state.version if self.state else 0
 
     @property
-    def is_current(self) -> bool:
-        """If not, it is a joiner."""
-        return is_current(self._active_version(), self.version)
-
-    @property
     def is_cut_off(self) -> bool:
         return self.read is not None and now_s() - self.read.asked_at_s >= self.read.cutoff_s
-
-    @property
-    def draft(self) -> Draft | None:
-        live = self._draft and self.state and may_commit(self._draft.attempt, self.state)
-        return self._draft if live else None
 
     async def read_in_turn(self) -> None:
         """The relay answers with its next read, or sooner with news. Even a worker that has just
@@ -110,46 +89,15 @@ class Heads:
         self.changes.announce()
         await self.changes.until(lambda: self.read and self.read.asked_at_s > after_s, timeout_s)
 
-    async def find_donors(self) -> None:
-        """A joiner whose relay is short of donors moves to one that has more to offer."""
-        if self.guide.has_donor_each:
-            return
-        for relay in self._relays.addresses[1:]:
-            query = HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent=True)
-            with contextlib.suppress(WeightRelayError):
-                other = (await self._ask(relay, query, _DONORS_TIMEOUT_S)).guide
-                if other.prospects > self.guide.prospects:
-                    self._relays.prefer(relay)
-                    await self._read(urgent=True)
-                    return
-
-    async def change_relay(self) -> None:
-        self._relays.prefer(self._relays.addresses[-1])
-        with contextlib.suppress(WeightRelayError):
-            await self._read(urgent=True)
-
-    async def give_up_old_seats(self) -> None:
-        """A relay that it has left would go on naming it as a feeder, and then the top of each
-        relay's tree could be waiting for the other's foot."""
-        await self.changes.until(self._former_relays)
-        former = self._former_relays()
-        self._seated_at.difference_update(former)
-        await self._leave(former, self._condition())
-
     async def say_goodbye(self, condition: Condition) -> None:
         """Or the relays would take its silence for a failure."""
-        await self._leave(self._relays.addresses, condition)
 
-    def _former_relays(self) -> list[str]:
-        return [relay for relay in self._relays.addresses[1:] if relay in self._seated_at]
-
-    async def _leave(self, relays: list[str], condition: Condition) -> None:
         async def tell(relay: str) -> None:
             ask, body = self._relays.client.ask, messages.encode(condition)
             with contextlib.suppress(WeightRelayError):
                 await ask(relay, "POST", "/goodbye", body, timeout_s=_GOODBYE_TIMEOUT_S)
 
-        await together(*map(tell, relays))
+        await together(*map(tell, self._relays.addresses))
 
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]
@@ -159,7 +107,7 @@ class Heads:
 
         hedge_s = max(0.3, self._period_s / 2) if urgent else self._patience_s
         try:
-            state, asked_at_s, relay, answer = await self._relays.race(ask, hedge_s=hedge_s)
+            state, asked_at_s = await self._relays.hedged(ask, hedge_s=hedge_s)
         except WeightRelayError as error:
             self.trouble = str(error)
             raise
@@ -170,9 +118,6 @@ class Heads:
         self.read = self.read.merged(read) if self.read else read
         if self.state is None or state.is_after(self.state):
             self.state = state
-        self._seated_at.add(relay)
-        if relay == self._relays.addresses[0]:
-            self.guide, self._draft = answer.guide, answer.draft
         self.trouble = "no relay is answering"
         self.changes.announce()
 
@@ -184,8 +129,6 @@ class Heads:
                 known_version=self.read.version if self.read else 0,
                 urgent=urgent,
                 address=self._address,
-                active_version=self._active_version(),
-                known_draft=self._draft.attempt if self._draft else None,
                 takes_news=not urgent and self._is_fresh(),
                 report=report,
             )
@@ -195,7 +138,7 @@ class Heads:
         state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
         if is_news:  # It may be of any age, so an older one is no sign that the log went back.
             state, asked_at_s = self._witness.seen.or_later(state), -math.inf
-        return _Reply(accept(state), asked_at_s, relay, answer)
+        return _Reply(accept(state), asked_at_s)
 
     def _is_fresh(self) -> bool:
         """If not it wants a true read, or a relay could keep it busy with news and nothing else."""

@@ -1,6 +1,6 @@
 """Puts a worker together: its parts, loops, routes and planned stop.
 
-`heads.py` learns of a version, `fanout/` fetches its pieces, `building/` makes it in one of the
+`heads.py` learns of a version, `swarm.py` fetches its pieces, `building/` makes it in one of the
 `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
 """
 
@@ -33,11 +33,11 @@ from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.reports import Condition
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
-from weightrelay.worker.fanout.swarm import Swarm
 from weightrelay.worker.heads import Heads
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
+from weightrelay.worker.swarm import Swarm
 
 if TYPE_CHECKING:
     from weightrelay.worker.engine import MakeEngine
@@ -100,10 +100,8 @@ class Worker:
         )
         witness = Witness(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
-        self._heads = Heads(
-            cluster, node.address, relays, witness, lambda: self._version, self._condition
-        )
-        self._swarm = Swarm(relays, self._heads, self._buffers)
+        self._heads = Heads(cluster, node.address, relays, witness, self._condition)
+        self._swarm = Swarm(node, settings, relays, self._heads, self._buffers)
         self._builder = Builder(settings, self._swarm, self._heads, witness, self._buffers)
         self.admission = Admission(self._heads, self._buffers, self._builder)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
@@ -118,7 +116,6 @@ class Worker:
         await together(
             forever("read the head", self._heads.read_in_turn),
             forever("confirm the head", self._heads.read_when_wanted),
-            forever("give up old seats", self._heads.give_up_old_seats),
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
@@ -130,7 +127,7 @@ class Worker:
         await first_of(forever("build the head", self._builder.work_once), is_closed)
 
     async def drain(self) -> None:
-        """It feeds its peers to the end. Then it hangs up, which sends them to their spares."""
+        """It feeds its peers to the end. Then it hangs up, and they pick others."""
         self.admission.close()
         await self._drain_rollouts(self._stop_timeout_s)
         await self._errands.drain(_LAST_REPLIES_S)

@@ -126,7 +126,7 @@ class Log:
             return _call(post, verb, arguments, kind)
 
         try:
-            return await self._members.race(ask, hedge_s=_HEDGE_S)
+            return await self._members.hedged(ask, hedge_s=_HEDGE_S)
         except Unavailable as error:
             raise Unavailable(
                 f"etcd has no majority in reach; start its members ({error})"

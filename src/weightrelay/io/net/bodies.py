@@ -2,26 +2,34 @@
 
 import asyncio
 import contextlib
+from collections.abc import AsyncGenerator
 
 from aiohttp import web
 
-from weightrelay.errors import Unavailable
+from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.process import metrics
 
-_BLOCK_BYTES = 256 << 10
 
-
-async def send_bytes(request: web.Request, data: bytes | bytearray) -> web.StreamResponse:
-    """TLS encrypts all that it is given at once, so much is given a block at a time."""
-    metrics.SENT_BYTES.inc(len(data))
-    if len(data) <= _BLOCK_BYTES:
-        return web.Response(body=data)
-    response = web.StreamResponse(headers={"Content-Length": str(len(data))})
-    await response.prepare(request)
-    with contextlib.suppress(OSError):
-        for start in range(0, len(data), _BLOCK_BYTES):
-            await response.write(memoryview(data)[start : start + _BLOCK_BYTES])
-    return response
+async def send_blocks(
+    request: web.Request, blocks: AsyncGenerator[tuple[memoryview, bool], None]
+) -> web.StreamResponse:
+    """An error before the first block is the reply. After that, the reply can only be cut short."""
+    async with contextlib.aclosing(blocks):
+        block, is_last = await anext(blocks)
+        metrics.SENT_BYTES.inc(len(block))
+        if is_last:
+            return web.Response(body=bytes(block))
+        response = web.StreamResponse()
+        await response.prepare(request)
+        try:
+            await response.write(block)
+            async for block, _ in blocks:
+                metrics.SENT_BYTES.inc(len(block))
+                await response.write(block)
+        except (WeightRelayError, OSError):
+            if request.transport:
+                request.transport.abort()
+        return response
 
 
 async def read_body(request: web.Request, limit_bytes: int, stalled_s: float = 60.0) -> bytes:

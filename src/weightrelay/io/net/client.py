@@ -1,14 +1,9 @@
-"""Requests to other nodes, any of which may be dead, frozen, slow or wrong.
-
-                  with a timeout    for as long as the node is alive
-on its own        request, ask      transfer
-on a `Pipeline`   get_in_line       get_through
-"""
+"""Requests to other nodes, any of which may be dead, frozen, slow or wrong."""
 
 import asyncio
 import contextlib
 import ssl
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
 from typing import Any, Self, TypeVar
 
@@ -18,13 +13,15 @@ from aiohttp.http import HttpProcessingError
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.channel import MAX_FRAME_BYTES, Channel, reset_on_close
 from weightrelay.io.net.liveness import Liveness
 from weightrelay.io.net.membership import follow
-from weightrelay.io.net.pipeline import Pace, Pipeline
+from weightrelay.io.net.pipeline import Pipeline
 from weightrelay.io.net.refusals import error_in
 from weightrelay.io.net.transport import make_control_socket, make_socket, take_over_connections
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import cancel, mark_seen
+from weightrelay.io.process.waiting import Changes
 
 T = TypeVar("T")
 Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
@@ -33,7 +30,6 @@ Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
 _SMALL_REPLY_BYTES = 4 << 20
 _LINGER_S, _MOST_LINGERING = 5.0, 16
 _LARGE_BODY_BYTES = 1 << 20
-_LEAST_WINDOW_BYTES = 1 << 20
 
 
 class Client:
@@ -43,11 +39,13 @@ class Client:
         """`node` is the one that this process runs, if any."""
         self.keys = keys
         self.cluster = cluster  # with the members of the moment
+        self.member_changes = Changes()
         self._node = node
         self._roles = _roles_in(cluster)
         self._session = _new_session(make_socket)
         self._control_session = _new_session(make_control_socket)
-        self._sessions = [self._session, self._control_session]
+        self._channel_session = _new_session(make_socket, middlewares=[_refuse_redirects])
+        self._sessions = [self._session, self._control_session, self._channel_session]
         self._liveness = Liveness(self._roles, partial(self.request, method="GET", path="/readyz"))
         self._pipelines: list[Pipeline] = []
         self._idle_uploaders: dict[str, list[Pipeline]] = {}
@@ -74,6 +72,7 @@ class Client:
             self.cluster = cluster
             # Those that left keep their roles, or a worker could answer a retry in their place.
             self._roles |= _roles_in(cluster)
+            self.member_changes.announce()
         await asyncio.Event().wait()  # The configuration came from no file.
 
     def introduce(self, address: str, role: Role) -> None:
@@ -214,54 +213,33 @@ class Client:
         self._pipelines = [*(each for each in self._pipelines if not each.is_closed), made]
         return made
 
-    async def get_through(
-        self, pipeline: Pipeline, path: str, limit_bytes: int, pace: Pace
-    ) -> bytearray:
-        """A `transfer` that shares its connection with those before and after it."""
-        async with self._liveness.watched(pipeline.address):
-            return await self._get_piped(pipeline, path, limit_bytes, None, pace)
-
-    async def get_in_line(
-        self, pipeline: Pipeline, path: str, limit_bytes: int, timeout_s: float
-    ) -> bytearray:
-        """A `request` that shares its connection, and is read as fast as it comes."""
-        if not pipeline.opened_at_s:
-            pipeline.set_window(_LEAST_WINDOW_BYTES, binding=False)
-        body = await self._get_piped(pipeline, path, limit_bytes, timeout_s, None)
-        # The next is read in about four steps, each of which shows that the node isn't quiet.
-        pipeline.set_window(max(_LEAST_WINDOW_BYTES, 4 * len(body)), binding=False)
-        return body
-
-    async def _get_piped(
-        self,
-        pipeline: Pipeline,
-        path: str,
-        limit_bytes: int,
-        timeout_s: float | None,
-        pace: Pace | None,
-    ) -> bytearray:
-        address = pipeline.address
-
-        async def hear_and_pace(size_bytes: int) -> None:
-            self._liveness.hear(address)
-            if pace:
-                await pace(size_bytes)
-
+    @contextlib.asynccontextmanager
+    async def connect(self, address: str, path: str, timeout_s: float) -> AsyncIterator[Channel]:
+        """`timeout_s` is for opening it. Closing it doesn't wait for the other node."""
+        if self._is_closed:
+            raise Unavailable(f"{address}: this client has been closed")
+        peer = self._roles.get(address, Role.WORKER)
+        tls = self.keys.client_context(peer)
         with self._blaming(address):
             async with asyncio.timeout(timeout_s):
-                status, body = await pipeline.get(path, limit_bytes, hear_and_pace)
-        if status != 200:
-            raise error_in(address, status, bytes(body[:2048]))
-        return body
+                connection = await self._channel_session.ws_connect(
+                    self.url(address) + path,
+                    ssl=tls or True,
+                    server_hostname=peer.host_name if tls else None,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=0.001),
+                    autoclose=False,
+                    max_msg_size=MAX_FRAME_BYTES,
+                )
+        try:
+            yield Channel(connection)
+        finally:
+            reset_on_close(connection.get_extra_info("socket"))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0.01):
+                    await connection.close()
 
     def is_suspect(self, address: str) -> bool:
         return self._liveness.is_suspect(address)
-
-    async def reconsider(self, address: str) -> None:
-        await self._liveness.reconsider(address)
-
-    def is_quiet(self, address: str) -> bool:
-        return self._liveness.is_quiet(address)
 
     async def _read(self, address: str, response: aiohttp.ClientResponse, limit: int) -> bytearray:
         body = bytearray()
@@ -304,8 +282,22 @@ def _roles_in(cluster: Cluster) -> dict[str, Role]:
     }
 
 
-def _new_session(sockets: aiohttp.SocketFactoryType) -> aiohttp.ClientSession:
+async def _refuse_redirects(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """`ws_connect` would follow one, to wherever a hostile node pleases."""
+    response = await send(request)
+    if 300 <= response.status < 400:
+        response.close()
+        raise ConnectionAbortedError("it redirects to another address")
+    return response
+
+
+def _new_session(
+    sockets: aiohttp.SocketFactoryType, middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()
+) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
+        middlewares=middlewares,
         connector=_Connector(limit=0, keepalive_timeout=300, socket_factory=sockets),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),

@@ -57,12 +57,6 @@ class Liveness:
             self._probes.start(address, lambda: self._probe(address))
         return address in self._suspects
 
-    async def reconsider(self, address: str) -> None:
-        """Probes a suspect afresh: a probe that is under way may be from before its return."""
-        for _ in range(2):
-            if address in self._suspects:
-                await self._probes.join(address, lambda: self._probe(address))
-
     @contextlib.asynccontextmanager
     async def watched(self, address: str) -> AsyncIterator[None]:
         """All transfers from one node share a watch, and end together if it falls silent."""

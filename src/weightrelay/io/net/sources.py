@@ -1,21 +1,17 @@
-"""Asking one of several nodes that can all answer: in a race, in turn, or the quickest first."""
+"""Hedged requests: asking one of several nodes that can all answer, and another if it is slow."""
 
 import asyncio
-import contextlib
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.io.net.client import Client
-from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.tasks import cancel
-from weightrelay.protocol.patience import Paces
 
 T = TypeVar("T")
 
 Pick = Callable[[Cluster], Sequence[str]]  # some of its members' addresses
-_SECOND_OPINION_S = 2.0
 _ASK_AGAIN_S = 0.25
 
 
@@ -27,8 +23,6 @@ class Sources:
         self._pick = pick
         self._picked_from = client.cluster
         self._order = rotated(pick(client.cluster), first)
-        self._paces = Paces()
-        self._second_opinion = asyncio.Lock()
 
     @property
     def addresses(self) -> list[str]:
@@ -43,14 +37,19 @@ class Sources:
         if address in self.addresses:
             self._order = rotated(self._order, self._order.index(address))
 
-    async def race(self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float) -> T:
-        """For small questions. Asks one more node after each failure and each `hedge_s` of silence.
+    async def hedged(
+        self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float | None, turn: int | None = None
+    ) -> T:
+        """Asks one more node after each failure and each `hedge_s` of silence.
 
-        The first to answer is asked first the next time. One that fails is asked again for as long
-        as another is silent, since a broken connection is quicker to mend than a frozen node.
+        A node that fails is asked again for as long as another is silent, since it may well recover
+        sooner. The first to answer is asked first the next time, unless callers give a `turn`, by
+        which they share a large load among the nodes.
         """
         order = self.addresses
         unasked = list(order)
+        if turn is not None:
+            unasked = sorted(rotated(order, turn), key=self.client.is_suspect)
         first_asks: list[asyncio.Future[T]] = []
         asked: dict[asyncio.Future[T], str] = {}
         errors: list[WeightRelayError] = []
@@ -75,74 +74,15 @@ class Sources:
                     except WeightRelayError as error:
                         if task in first_asks:
                             errors.append(error)
-                        if isinstance(error, Unavailable):
+                        if hedge_s is not None:
                             asked[asyncio.ensure_future(ask_again(address))] = address
                         continue
-                    if self.addresses is order and address != order[0]:
+                    if turn is None and self.addresses is order and address != order[0]:
                         self.prefer(address)
                     return answer
         finally:
             await cancel(asked)
         raise summarize(errors)
-
-    async def in_turn(self, ask: Callable[[str], Awaitable[T]]) -> T:
-        """For large answers, which must not come twice. Asks one node at a time, suspects last."""
-        errors: list[WeightRelayError] = []
-        for address in sorted(self.addresses, key=self.client.is_suspect):
-            try:
-                return await ask(address)
-            except WeightRelayError as error:
-                errors.append(error)
-        raise summarize(errors)
-
-    async def quickest(self, ask: Callable[[str], Awaitable[T]]) -> T:
-        """For large answers from nearby nodes, of which one may be dragging its feet on purpose.
-
-        An answer that is late is asked of the next node too, but only one such at a time, so that
-        nodes that are merely busy get little more to do.
-        """
-        unasked = list(self.addresses)
-        errors: list[WeightRelayError] = []
-
-        async def ask_in_turn() -> T:
-            while unasked:
-                unasked.sort(key=self._rank)
-                try:
-                    return await self._paced(ask, unasked.pop(0))
-                except WeightRelayError as error:
-                    errors.append(error)
-            raise summarize(errors)
-
-        async def ask_too() -> T:
-            await asyncio.wait([first], timeout=_SECOND_OPINION_S)
-            if first.done() or not unasked:
-                return await asyncio.shield(first)
-            async with self._second_opinion:
-                return await ask_in_turn()
-
-        first = asyncio.create_task(ask_in_turn())
-        both = [first, asyncio.create_task(ask_too())]
-        try:
-            for answer in asyncio.as_completed(both):
-                with contextlib.suppress(WeightRelayError):
-                    return await answer
-        finally:
-            await cancel(both)
-        raise summarize(errors)
-
-    def _rank(self, address: str) -> tuple[bool, float]:
-        return self.client.is_suspect(address), self._paces.cost(address, now_s())
-
-    async def _paced(self, ask: Callable[[str], Awaitable[T]], address: str) -> T:
-        began_s, penalty_s = now_s(), 0.0
-        self._paces.begin(address)
-        try:
-            return await ask(address)
-        except WeightRelayError:
-            penalty_s = _SECOND_OPINION_S  # A quick refusal is not a quick answer.
-            raise
-        finally:
-            self._paces.end(address, now_s() - began_s + penalty_s, now_s())
 
 
 def rotated(items: Sequence[T], first: int) -> list[T]:

@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Iterator
 from typing import Protocol, TypeVar
 
 from aiohttp import web
 
+from weightrelay.codec.piece import Item
 from weightrelay.errors import Unavailable
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
@@ -56,17 +57,34 @@ class Errands:
         self, handler: Callable[[web.Request], Awaitable[R]]
     ) -> Callable[[web.Request], Awaitable[R]]:
         async def count(request: web.Request) -> R:
-            self._open += 1
-            try:
-                response = await handler(request)
-                self._done_at_s = now_s()  # Not for a refusal, of which there may be no end.
-                return response
-            finally:
-                self._open -= 1
-                if self._is_draining:
-                    self._changes.announce()
+            with self._counting():
+                return await handler(request)
 
         return count
+
+    def counted_blocks(
+        self, read: Callable[[Item], AsyncGenerator[R, None]]
+    ) -> Callable[[Item], AsyncGenerator[R, None]]:
+        """A subscription never ends by itself, so its replies are counted instead."""
+
+        async def count(item: Item) -> AsyncGenerator[R, None]:
+            with self._counting(), contextlib.suppress(GeneratorExit):
+                async with contextlib.aclosing(read(item)) as blocks:
+                    async for block in blocks:
+                        yield block
+
+        return count
+
+    @contextlib.contextmanager
+    def _counting(self) -> Iterator[None]:
+        self._open += 1
+        try:
+            yield
+            self._done_at_s = now_s()  # Not for a refusal, of which there may be no end.
+        finally:
+            self._open -= 1
+            if self._is_draining:
+                self._changes.announce()
 
     def check_staying(self) -> None:
         if self._is_draining:

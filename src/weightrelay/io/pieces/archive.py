@@ -26,7 +26,7 @@ from weightrelay.io.process.logging import logger
 from weightrelay.protocol.catchup import Step
 
 MANIFEST = "manifest"
-_BLOCK_BYTES = 2 << 20
+BLOCK_BYTES = 2 << 20
 # Optional work leaves this share of the disk free, for the deltas that arrive while it runs.
 _HEADROOM = 0.05
 # No piece may take the last of a file system, where the node must still save the log's state.
@@ -302,10 +302,10 @@ class DiskArchive(Archive):
             with open(self._name(item), "rb") as file:  # noqa: PTH123
                 hasher = blake3()
                 left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
-                while left_bytes > _BLOCK_BYTES:
-                    block = file.read(_BLOCK_BYTES)
+                while left_bytes > BLOCK_BYTES:
+                    block = file.read(BLOCK_BYTES)
                     hasher.update(block)
-                    left_bytes -= _BLOCK_BYTES
+                    left_bytes -= BLOCK_BYTES
                     yield block
                 block = file.read()
                 hasher.update(memoryview(block)[: -envelope.TRAILER_BYTES])

@@ -6,43 +6,39 @@ must reach the disk.
 
 import asyncio
 import contextlib
-import math
 import threading
-from collections.abc import Awaitable, Callable
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator
 from concurrent.futures import Executor
 from functools import partial
+from itertools import filterfalse
 from typing import TypeVar
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, Piece, PieceName
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.io.keys.keyring import Keyring
-from weightrelay.io.net.access import Handler
-from weightrelay.io.net.bodies import send_bytes
 from weightrelay.io.net.filler import Filler
-from weightrelay.io.pieces.archive import Archive, DiskArchive
+from weightrelay.io.pieces.archive import BLOCK_BYTES, Archive, DiskArchive
 from weightrelay.io.pieces.chain import find_route, manifests_after, named_manifest
 from weightrelay.io.pieces.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.io.pieces.folding import Folding, keyframe_before, pieces_under
-from weightrelay.io.pieces.paths import ITEM_PATHS, item_of
-from weightrelay.io.pieces.upstream import Upstream
-from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
 from weightrelay.io.process.tasks import SingleFlight
 from weightrelay.io.process.threads import in_thread
+from weightrelay.protocol.announcements import ItemSet
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe
-from weightrelay.protocol.fanout import RESTED_S
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 
 T = TypeVar("T")
 
+# Given an item and about its size, it has the item fetched and handed to `Depot.accept`.
+Upstream = Callable[[Item, int], Awaitable[None]]
+
 _SPILL_BYTES = 64 << 20
 _SCRUB_DUTY = 0.05
-_RECENT_ITEMS = 512
 
 
 async def scrub(
@@ -83,30 +79,27 @@ class Depot:
         state: Callable[[], LogState],
         *,
         may_fold: Callable[[LogState, int], bool],
-        draft_piece_bytes: Callable[[], int],
     ) -> None:
-        """`may_fold` says whether a version's keyframe may be made here rather than fetched.
-
-        `draft_piece_bytes` guesses the size of a piece that no manifest names yet.
-        """
+        """`may_fold` says whether a version's keyframe may be made here rather than fetched."""
         self.archive = archive
         self._open_manifest = partial(open_manifest, keys)
         self._open_signed_piece = partial(open_signed_piece, keys)
-        self._draft_piece_bytes = draft_piece_bytes
         self._upstream = upstream
         self._state = state
         self._may_fold = may_fold
         self._spill = None if archive.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
-        self._kept_at_s = Recent[Item, float](_RECENT_ITEMS)
         self._removing = asyncio.Lock()
         self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
-        self._flights = SingleFlight[Item, None]()
+        self._flights = SingleFlight[Item, bool]()
         self._folding = Folding(self)
+        # What it announces. Files may go without notice, which `_prune` makes up for.
+        self.held = ItemSet(
+            item for attempt in archive.attempts() for item in archive.items(attempt)
+        )
 
-    def routes(self, get_item: Handler | None = None) -> list[web.RouteDef]:
+    def routes(self) -> list[web.RouteDef]:
         return [
-            *(web.get(path, get_item or self.get_item) for path in ITEM_PATHS),
             web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
             web.get("/filler", Filler().get),
         ]
@@ -132,14 +125,58 @@ class Depot:
 
     async def obtain(self, item: Item, upstream: Upstream | None = None) -> None:
         """Sees that it is held. However many ask at once, it is fetched or folded once."""
-        if not self._holds(item):
-            await self._flights.join(item, lambda: self._acquire(item, upstream or self._upstream))
+        if self._holds(item):
+            self.held.add(item)
+            return
+        self.held.discard(item)
+        size_bytes = 0
+        if isinstance(item, PieceName):
+            step = Step(await self.manifest(item.attempt), item.folded)
+            if item.index not in step.piece_chunks:
+                raise Missing(f"there is no piece {item}")
+            if item.folded and await self._flights.join(item, partial(self._fold, step, item)):
+                return
+            size_bytes = step.size_bytes(item.index)
+        if item not in self.held:
+            await (upstream or self._upstream)(item, size_bytes)
 
-    def has_rested(self, item: Item) -> bool:
-        """Whether it has been here for a while. If it isn't here, it is sent for."""
-        if not (held := self._holds(item)):
-            self._flights.start(item, lambda: self._acquire(item, self._upstream))
-        return held and now_s() - self._kept_at_s.get(item, -math.inf) >= RESTED_S
+    async def accept(self, item: Item, data: bytes | bytearray) -> None:
+        """Checks and keeps what another node has sent."""
+        manifest = self._manifests.get(attempt_of(item))
+
+        def check_and_keep() -> None:
+            if isinstance(item, Attempt):
+                self._open_manifest(item, data)
+            elif manifest is None and item.folded:
+                raise Missing(f"{item} is no longer wanted")
+            elif manifest is None:
+                self._open_signed_piece(item, data)
+            elif item.index in (step := Step(manifest, item.folded)).piece_chunks:
+                prove_piece(step, item.index, data)
+            else:
+                raise Corrupt(f"there is no piece {item}")
+            self._keep(item, data)
+
+        await in_thread(None, check_and_keep)
+        self.held.add(item)
+
+    async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        """A block at a time, so that a slow reader holds little memory. See `uploader.Read`."""
+        try:
+            if spilled := self._spilled(item):
+                blocks, left_bytes = _in_blocks(spilled), len(spilled)
+            else:
+                blocks, left_bytes = self.archive.blocks(item), self.archive.length(item)
+            with contextlib.closing(blocks):
+                while left_bytes > 0:
+                    if not (block := await in_thread(None, next, blocks, b"")):
+                        raise Missing(f"{item} has been replaced on disk")
+                    left_bytes -= len(block)
+                    yield memoryview(block), left_bytes <= 0
+        except Missing:
+            self.held.discard(item)
+            self._prune()
+            raise
 
     # Upkeep.
 
@@ -153,6 +190,7 @@ class Depot:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
         await self._remove(lambda attempt: is_garbage(attempt, state, None))
         await in_thread(None, self._remove_superseded, state)
+        self._prune()
         if chain := await self.chain(state):
             await self._remove(lambda attempt: is_garbage(attempt, state, chain))
 
@@ -177,6 +215,14 @@ class Depot:
                 await in_thread(None, self.archive.remove, attempt)
         for attempt in list(filter(is_doomed, self._manifests)):
             del self._manifests[attempt]
+        self._prune()
+
+    def _prune(self) -> None:
+        """Stops announcing what has been deleted or evicted, which goes a series at a time."""
+        for series in self.held.series:
+            if not self._holds(next(series.items(self.held[series]))):
+                for item in filterfalse(self._holds, series.items(self.held[series])):
+                    self.held.discard(item)
 
     def _remove_superseded(self, state: LogState) -> None:
         archive = self.archive
@@ -229,37 +275,16 @@ class Depot:
                 raise
         return await read()
 
-    async def _acquire(self, item: Item, upstream: Upstream) -> None:
-        check: Callable[[bytearray], object]
-        if isinstance(item, Attempt):
-            size_bytes, check = 0, partial(self._open_manifest, item)
-        elif item.attempt.version > self._state().version and not item.folded:
-            size_bytes, check = self._draft_piece_bytes(), partial(self._open_signed_piece, item)
-        else:
-            step = Step(await self.manifest(item.attempt), item.folded)
-            if item.index not in step.piece_chunks:
-                raise Missing(f"there is no piece {item}")
-            if not self.archive.is_reserved(item.attempt):
-                # A relay that has no room passes the piece on, and keeps none.
-                with contextlib.suppress(*([NoSpace] if self._spill else [])):
-                    await self.reserve(step)
-            if item.folded and (route := await self._fold_route(step, item.index)):
-                await self._folding.fold(route, step, item.index, self._keep)
-                return
-            size_bytes, check = step.size_bytes(item.index), partial(prove_piece, step, item.index)
-        failures: list[Exception] = []
-
-        def take(data: bytearray) -> None:
-            check(data)
-            try:
-                self._keep(item, data)
-            except (NoSpace, OSError) as error:  # Ours, and no reason to ask the next node.
-                failures.append(error)
-
-        await upstream.fetch(item, size_bytes, take)
-        if failures:
-            raise failures[0]
-        self._kept_at_s[item] = now_s()
+    async def _fold(self, step: Step, name: PieceName) -> bool:
+        """Returns whether the piece could be made here. Either way, room is set aside for it."""
+        if not self.archive.is_reserved(name.attempt):
+            # A relay that has no room passes the piece on, and keeps none.
+            with contextlib.suppress(*([NoSpace] if self._spill else [])):
+                await self.reserve(step)
+        if route := await self._fold_route(step, name.index):
+            await self._folding.fold(route, step, name.index, self._keep)
+            self.held.add(name)
+        return route is not None
 
     async def _fold_route(self, step: Step, index: int) -> Route | None:
         """The way to fold this piece from an older keyframe, if that keyframe is held here."""
@@ -272,14 +297,6 @@ class Depot:
 
     # Routes.
 
-    async def get_item(self, request: web.Request) -> web.StreamResponse:
-        item = item_of(request)
-        if "held" not in request.query or self._upstream.fetches_alone(item):
-            if isinstance(item, Attempt):
-                return await send_bytes(request, (await self.manifest(item)).encoded)
-            await self.obtain(item)
-        return await self._send(request, item)
-
     async def _get_chunk(self, request: web.Request) -> web.Response:
         manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
         index = int(request.match_info["index"])
@@ -288,24 +305,7 @@ class Depot:
         route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
         return web.Response(body=await self._folding.code_chunk(route, manifest, index))
 
-    async def _send(self, request: web.Request, item: Item) -> web.StreamResponse:
-        """A block at a time, so that a slow reader holds little memory and delays nobody."""
-        if spilled := self._spilled(item):
-            return await send_bytes(request, spilled)
-        left_bytes = self.archive.length(item)
-        with contextlib.closing(self.archive.blocks(item)) as blocks:
-            block = await in_thread(None, next, blocks)
-            if len(block) == left_bytes:
-                metrics.SENT_BYTES.inc(len(block))
-                return web.Response(body=block)
-            response = web.StreamResponse(headers={"Content-Length": str(left_bytes)})
-            await response.prepare(request)
-            with contextlib.suppress(Missing, OSError):
-                while block:
-                    await response.write(block)
-                    metrics.SENT_BYTES.inc(len(block))
-                    left_bytes -= len(block)
-                    block = await in_thread(None, next, blocks, b"")
-        if left_bytes:  # Once begun, a reply can only be cut short.
-            response.force_close()
-        return response
+
+def _in_blocks(data: bytes) -> Generator[bytes, None, None]:
+    for start in range(0, len(data), BLOCK_BYTES):
+        yield data[start : start + BLOCK_BYTES]

@@ -1,4 +1,4 @@
-"""The paths at which stores, relays and workers all serve pieces and manifests."""
+"""The paths at which the trainer and the command line put and get single pieces and manifests."""
 
 from aiohttp import web
 
@@ -6,16 +6,10 @@ from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 
 ITEM_PATHS = ("/manifests/{attempt}", "/pieces/{attempt}/{leaf}")
-# Would the node send this at once, if it were asked?
-OFFER_PATHS = tuple(f"/offers{path}" for path in ITEM_PATHS)
 
 
 def path_of(item: Item) -> str:
     return f"/manifests/{item}" if isinstance(item, Attempt) else f"/pieces/{item}"
-
-
-def offer_path(item: Item) -> str:
-    return f"/offers{path_of(item)}"
 
 
 def item_of(request: web.Request) -> Item:

@@ -1,13 +1,11 @@
-"""Manifests, pieces and chunks from other nodes. Nothing is returned before it is checked."""
+"""Single requests for a manifest, a piece or a chunk. Nothing is returned before it is checked."""
 
 from collections.abc import Callable
 from functools import partial
 from typing import TypeVar
-from urllib.parse import urlencode
 
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Attempt, Item, Piece, PieceName
 from weightrelay.errors import Corrupt
-from weightrelay.io.net.client import Client
 from weightrelay.io.net.sources import Sources
 from weightrelay.io.pieces.checks import open_chunk, open_manifest, open_piece
 from weightrelay.io.pieces.paths import limit_of, path_of
@@ -19,6 +17,8 @@ from weightrelay.protocol.manifest import Manifest
 T = TypeVar("T")
 
 _RECENT_BYTES = 128 << 20
+# A relay that withholds a chunk still looks healthy, so after this long another is asked too.
+_CHUNK_HEDGE_S = 2.0
 
 
 class Remote:
@@ -54,20 +54,18 @@ class Remote:
             await in_thread(None, open_chunk, manifest, index, coded, bits)
             return bits
 
-        out[:] = await self._sources.quickest(ask)
+        out[:] = await self._sources.hedged(ask, hedge_s=_CHUNK_HEDGE_S, turn=index)
 
     async def _get(self, item: Item, check: Callable[[bytearray], T]) -> T:
-        client = self._sources.client
-        return await self._sources.quickest(lambda address: get_item(client, address, item, check))
+        """A transfer fails within seconds if the store has frozen, so it needs no hedge."""
 
+        async def ask(address: str) -> T:
+            client, path = self._sources.client, path_of(item)
+            data = await client.transfer(address, "GET", path, limit_bytes=limit_of(item))
+            try:
+                return await in_thread(None, check, data)
+            except Corrupt as error:
+                raise Corrupt(f"{address}: {error}") from None
 
-async def get_item(
-    client: Client, address: str, item: Item, check: Callable[[bytearray], T], **query: str
-) -> T:
-    """With `held`, the node answers with what it has or is getting anyway, and asks no peer."""
-    path = path_of(item) + (f"?{urlencode(query)}" if query else "")
-    data = await client.transfer(address, "GET", path, limit_bytes=limit_of(item))
-    try:
-        return await in_thread(None, check, data)
-    except Corrupt as error:
-        raise Corrupt(f"{address}: {error}") from None
+        turn = item.version if isinstance(item, Attempt) else item.turn
+        return await self._sources.hedged(ask, hedge_s=None, turn=turn)

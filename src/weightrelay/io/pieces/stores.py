@@ -34,7 +34,7 @@ from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.retries import retry
 from weightrelay.io.process.tasks import cancel, mark_seen
 from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.messages import Progress, Secure
@@ -132,7 +132,7 @@ class Stores:
     async def read_head(self, *, remember: bool = False) -> LogState:
         """A read of the log for those who have no credentials for etcd."""
         nonce = secrets.token_bytes(NONCE_BYTES)
-        _, state = await self._sources.race(
+        _, state = await self._sources.hedged(
             lambda at: ask_head(self._client, at, nonce, _READ_TIMEOUT_S, remember=remember),
             hedge_s=0.5,
         )

@@ -44,9 +44,6 @@ WHOLE_VERSION = _gauge("weightrelay_whole_version", "The newest version held wit
 UPLOADED_BYTES = _counter("weightrelay_uploaded_bytes", "Put in the bucket, if there is one.")
 
 LINK_BYTES = _counter("weightrelay_link_bytes", "Fetched over the region's link.", ["kind"])
-KEYFRAME_LANE_BYTES = _gauge(
-    "weightrelay_keyframe_lane_bytes", "Arrived on the open connections for sent keyframes."
-)
 VERSION_BYTES = _counter(
     "weightrelay_version_bytes", "One copy of each new version that has arrived."
 )
@@ -85,7 +82,7 @@ _OF_DISK = (*_OF_PIECES, DISK_BYTES, DISK_FREE_BYTES, DISK_LIMIT_BYTES, DAMAGED_
 # By the role whose keys the process holds. See also monitor/metrics.py and publisher/metrics.py.
 REGISTRIES = {
     "store": _registry(*_OF_DISK, SHORTFALL_BYTES, WHOLE_VERSION, UPLOADED_BYTES),
-    "relay": _registry(*_OF_DISK, LINK_BYTES, KEYFRAME_LANE_BYTES, VERSION_BYTES),
+    "relay": _registry(*_OF_DISK, LINK_BYTES, VERSION_BYTES),
     "worker": _registry(*_OF_PIECES, ACTIVE_VERSION, ROLLOUTS, CUT_ROLLOUTS, BAD_CHUNKS),
     "operator": _registry(),
     "trainer": prometheus_client.REGISTRY,

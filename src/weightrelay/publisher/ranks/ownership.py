@@ -8,7 +8,7 @@ the owner changes.
 """
 
 from bisect import bisect_right
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from itertools import groupby
@@ -63,7 +63,6 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True):
 class Plan:
     layout: Layout
     assignments: list[Assignment]  # by rank
-    order: list[int]  # of the tasks' indexes, as they will be finished if ranks keep pace
 
 
 class _Shard(NamedTuple):
@@ -102,7 +101,7 @@ def make_plan(holdings: Sequence[Sequence[Holding]], *, delta: bool = False) -> 
         for edge in (edge for run in piece for edge in _edges(*run, parts)):
             for rank in {edge.lender, edge.owner}:
                 assignments[rank].edges.append(edge)
-    return Plan(layout, assignments, _finishing_order(layout, pieces))
+    return Plan(layout, assignments)
 
 
 def layout_of(holdings: Sequence[Sequence[Holding]]) -> Layout:
@@ -219,13 +218,3 @@ def _edges(span: range, owner: int, parts: list[list[_Shard]]) -> Iterator[Edge]
             for start, stop, ranks in parts[index]:
                 lender = owner if owner in ranks else ranks[owner % len(ranks)]
                 yield Edge(index, lender, owner, start, stop - start)
-
-
-def _finishing_order(layout: Layout, pieces: list[list[_Run]]) -> list[int]:
-    coded_bytes = Counter[int]()  # by rank
-    finishes = []
-    for piece in pieces:
-        for chunks, owner in piece:
-            coded_bytes[owner] += layout.span_bytes(chunks)
-        finishes.append(max(coded_bytes[run.owner] for run in piece))
-    return sorted(range(len(pieces)), key=finishes.__getitem__)

@@ -1,0 +1,185 @@
+"""What nodes say to each other about pieces.
+
+A node that wants pieces subscribes to a few others, which are its sources. A source announces what
+it holds, and the subscriber requests only that. Every request is answered at once, with the item or
+with a refusal, and nobody fetches on a subscriber's behalf. So a source that is silent has failed.
+
+Sets of items are bitmaps, one for each series, and are held as Python integers.
+"""
+
+from collections.abc import Callable, Iterable, Iterator
+from typing import Annotated, NamedTuple
+
+import msgspec
+
+from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, PieceName
+from weightrelay.protocol.address import Address
+from weightrelay.protocol.log import LogState
+
+ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
+
+Bitmap = Annotated[bytes, msgspec.Meta(max_length=MAX_PIECES // 8 + 1)]
+Position = Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES)]
+
+
+class Series(NamedTuple):
+    """One attempt's manifest and the trainer's pieces, or else its snapshot pieces.
+
+    The manifest has position 0 in a bitmap, and piece `i` has position `i + 1`.
+    """
+
+    attempt: Attempt
+    folded: bool = False
+
+    @property
+    def version(self) -> int:
+        return self.attempt.version
+
+    def item_at(self, position: int) -> Item:
+        return PieceName(self.attempt, position - 1, self.folded) if position else self.attempt
+
+    def items(self, bits: int) -> Iterator[Item]:
+        return map(self.item_at, positions(bits))
+
+
+def locate(item: Item) -> tuple[Series, int]:
+    """An item's series, and its position there."""
+    if isinstance(item, Attempt):
+        return Series(item), 0
+    return Series(item.attempt, item.folded), item.index + 1
+
+
+def lowest(bits: int) -> int:
+    return (bits & -bits).bit_length() - 1
+
+
+def positions(bits: int) -> Iterator[int]:
+    while bits:
+        yield lowest(bits)
+        bits &= bits - 1
+
+
+def pack(bits: int) -> bytes:
+    return bits.to_bytes((bits.bit_length() + 7) // 8, "little")
+
+
+def unpack(bitmap: bytes) -> int:
+    return int.from_bytes(bitmap, "little")
+
+
+class ItemSet:
+    """A set of items, kept as bitmaps. Its listeners are told of each series that changes."""
+
+    def __init__(self, items: Iterable[Item] = ()) -> None:
+        self._bits: dict[Series, int] = {}
+        self.listeners: list[Callable[[Series], None]] = []
+        for item in items:
+            self.add(item)
+
+    def __getitem__(self, series: Series) -> int:
+        return self._bits.get(series, 0)
+
+    def __setitem__(self, series: Series, bits: int) -> None:
+        if bits == self[series]:
+            return
+        if bits:
+            self._bits[series] = bits
+        else:
+            del self._bits[series]
+        for listener in self.listeners:
+            listener(series)
+
+    def __contains__(self, item: Item) -> bool:
+        series, position = locate(item)
+        return bool(self[series] >> position & 1)
+
+    @property
+    def series(self) -> list[Series]:
+        return list(self._bits)
+
+    def add(self, item: Item) -> None:
+        series, position = locate(item)
+        self[series] |= 1 << position
+
+    def discard(self, item: Item) -> None:
+        series, position = locate(item)
+        self[series] &= ~(1 << position)
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True):
+    pass
+
+
+class Ping(_Message, frozen=True, tag=0):
+    """A subscriber's heartbeat. The source sends it back."""
+
+
+# From a subscriber to a source.
+
+
+class Hello(_Message, frozen=True, tag=1):
+    """A worker says where it listens. A relay answers with peers, and a peer subscribes back."""
+
+    address: Address
+
+
+class Request(_Message, frozen=True, tag=2):
+    series: Series
+    position: Position
+
+
+class Stalled(_Message, frozen=True, tag=3):
+    """A worker asks a relay for help: it needs these items, and its peers are bringing nothing."""
+
+    series: Series
+    needed: Bitmap
+
+
+# From a source to a subscriber.
+
+
+class Announcement(_Message, frozen=True, tag=4):
+    """It replaces the last one for the series, so an item that has been evicted just drops out."""
+
+    series: Series
+    held: Bitmap
+    crossing: Bitmap = b""  # Between relays: what the sender has requested over the link.
+
+
+class Block(_Message, frozen=True, tag=5):
+    """Part of the reply to a request. The blocks of two replies are never interleaved."""
+
+    series: Series
+    position: Position
+    data: memoryview
+    is_last: bool
+
+
+class Refusal(_Message, frozen=True, tag=6):
+    """The other reply to a request. It may follow some blocks, if the item turns out damaged."""
+
+    series: Series
+    position: Position
+
+
+class PeerList(_Message, frozen=True, tag=7):
+    addresses: Annotated[list[Address], msgspec.Meta(max_length=16)]
+
+
+class Draft(_Message, frozen=True, tag=8):
+    """The trainer has begun this attempt, so its pieces are worth fetching before the commit.
+
+    This is a hint, and nobody signs it. The most that a false one can do is have a worker fill its
+    standby buffer with bits that no manifest will match.
+    """
+
+    attempt: Attempt
+    base: Attempt | None  # only if it is a delta, and has the same layout as its base
+
+
+FromSubscriber = Ping | Hello | Request | Stalled
+FromSource = Ping | Announcement | Block | Refusal | PeerList | Draft
+
+
+def may_commit(attempt: Attempt, state: LogState) -> bool:
+    return attempt.version > state.version and attempt.fence >= state.fence

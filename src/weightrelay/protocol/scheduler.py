@@ -1,0 +1,371 @@
+"""Which item to request from which source, and when to give up on a source.
+
+Workers, relays, stores and the fan-out simulator all run this class. It does no I/O and reads no
+clock: events and the time go in, and requests come out. journal/mesh.md says why it is like this.
+
+1. Only what a source has announced is requested from it, so its silence means failure.
+2. The least busy source is asked for the lowest missing item that it has announced.
+3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
+   are asked for what it owes, and it gets no new request until it replies. If it never does, it is
+   disconnected.
+4. The link is dear, so a relay asks a store only for the items that it owns, and that no other
+   relay of its region holds or is fetching.
+5. If a series is awaited and nothing of it arrives for a while, the series has *stalled*, and the
+   node falls back. A relay then ignores rule 4, and a worker asks its relays for help.
+"""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from enum import Enum
+from typing import NamedTuple
+
+from weightrelay.codec.piece import Item, attempt_of, is_folded
+from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest
+
+
+@dataclass(frozen=True)
+class Timing:
+    """Every duration that has a say in how a node gets its pieces."""
+
+    # Announcements are sent in batches, at least this far apart.
+    announce_s: float = 0.02
+    # Deadlines are looked at this often.
+    tick_s: float = 0.25
+    # A source in the node's own region that owes a reply may be silent for this long,
+    deadline_s: float = 1.0
+    # and a store beyond the link for this long. So may another relay, before it counts as down.
+    link_deadline_s: float = 2.5
+    # A series has stalled when nothing of it has arrived for this long.
+    stall_s: float = 5.0
+    # Subscribers send a heartbeat this often, and give a new connection this long to open.
+    heartbeat_s: float = 5.0
+    # The relays of a region must notice each other's failure quickly, so they send one this often.
+    relay_heartbeat_s: float = 0.5
+    # A connection is closed when its other end has been silent, or overdue, for this long.
+    disconnect_s: float = 15.0
+
+
+TIMING = Timing()
+
+
+def worker_timing(spacing_s: float) -> Timing:
+    """A worker may be only three versions behind, so where they come fast it falls back sooner."""
+    return Timing(stall_s=min(max(spacing_s, TIMING.deadline_s), TIMING.stall_s))
+
+
+# A source is making progress as long as it is at most this many times slower than is usual.
+_SLOWDOWN = 6
+# The weight that the usual pace keeps as each new reply is averaged in.
+_PACE_MEMORY = 0.9
+
+
+class Kind(NamedTuple):
+    """How one kind of source is used."""
+
+    depth: int  # the most requests that it may owe at once
+    is_across_link: bool = False
+
+
+PEER = Kind(depth=2)  # Few, so that an item can still go to a peer that announces it later.
+SERVER = Kind(depth=6)  # a relay or a store in the node's own region
+ACROSS_LINK = Kind(depth=32, is_across_link=True)  # enough to fill a long, fast link
+
+
+class State(Enum):
+    IDLE = "owes nothing"
+    SENDING = "owes replies, and is within its deadline"
+    OVERDUE = "has missed its deadline"
+
+
+class Overdue(NamedTuple):
+    """What a tick has found."""
+
+    to_disconnect: list[str]
+    stalled: list[Series]
+
+
+class _Pace:
+    """The seconds that a byte has lately taken to come from one source."""
+
+    def __init__(self) -> None:
+        self._bytes = self._seconds = 0.0
+
+    def add(self, size_bytes: int, took_s: float) -> None:
+        self._bytes = _PACE_MEMORY * self._bytes + size_bytes
+        self._seconds = _PACE_MEMORY * self._seconds + took_s
+
+    def allowance_s(self, size_bytes: int) -> float:
+        """How long this many bytes may take. Before any have been timed, there is no limit."""
+        return _SLOWDOWN * size_bytes * self._seconds / self._bytes if self._bytes else math.inf
+
+
+@dataclass(eq=False)
+class _Source:
+    name: str
+    kind: Kind
+    state: State = State.IDLE
+    announced: ItemSet = field(default_factory=ItemSet)
+    crossing: ItemSet = field(default_factory=ItemSet)
+    requested: ItemSet = field(default_factory=ItemSet)
+    owed: int = 0  # the number of items in `requested`
+    refusals: int = 0  # since its last delivery
+    deadline_s: float = 0.0
+    reply_began_s: float = 0.0
+    reply_bytes: int = 0  # that have arrived since then
+
+    @property
+    def is_reliable(self) -> bool:
+        return self.state is not State.OVERDUE and not self.refusals
+
+    @property
+    def has_room(self) -> bool:
+        return self.state is not State.OVERDUE and self.owed < self.kind.depth
+
+
+@dataclass
+class _Want:
+    bits: int = 0
+    is_awaited: bool = False  # Otherwise it is only being fetched ahead of need, and can't stall.
+    stalls_at_s: float = math.inf
+    stalled: int = 0  # the items that were wanted when it stalled
+
+
+class Scheduler:
+    def __init__(
+        self, owned: Callable[[Series], int] = lambda _: ALL, timing: Timing = TIMING
+    ) -> None:
+        """`owned` gives the items of a series that this relay should bring over the link."""
+        self._owned = owned
+        self._timing = timing
+        self._sources: dict[str, _Source] = {}
+        self._wants: dict[Series, _Want] = {}
+        self._region_pace, self._link_pace = _Pace(), _Pace()
+        self.crossing = ItemSet()  # what has been requested over the link, for other relays to know
+
+    # Events.
+
+    def want(self, series: Series, bits: int, now_s: float, *, is_awaited: bool) -> None:
+        """Replaces what is wanted of a series. Bits from ALL stand for whatever is announced."""
+        want = self._wants.setdefault(series, _Want())
+        want.bits, want.is_awaited = bits, is_awaited
+        want.stalled &= bits
+        if is_awaited and want.stalls_at_s == math.inf:
+            want.stalls_at_s = now_s + self._timing.stall_s
+
+    def connected(self, name: str, kind: Kind) -> None:
+        self._sources[name] = _Source(name, kind)
+
+    def disconnected(self, name: str, now_s: float) -> None:
+        source = self._sources.pop(name)
+        if source.owed and source.reply_bytes:  # It may be the network that has become slow.
+            self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
+        if source.kind.is_across_link:
+            for series in source.requested.series:
+                self.crossing[series] &= ~source.requested[series]
+
+    def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
+        source = self._sources[name]
+        source.announced[series], source.crossing[series] = held, crossing
+
+    def received(self, name: str, size_bytes: int, now_s: float) -> None:
+        """Bytes have arrived, which puts off the deadline: a large piece may take as long as it
+        needs. In the region they count for their size, so that a trickle doesn't."""
+        source = self._sources[name]
+        source.reply_bytes += size_bytes
+        if size_bytes:
+            is_far, deadline_s = source.kind.is_across_link, self._deadline_for(source, now_s)
+            earned_s = math.inf if is_far else self._region_pace.allowance_s(size_bytes)
+            source.deadline_s = min(deadline_s, source.deadline_s + earned_s)
+
+    def checking(self, name: str, now_s: float) -> None:
+        """This node is still busy with the source's last reply, which is not the source's fault."""
+        source = self._sources[name]
+        source.deadline_s = self._deadline_for(source, now_s)
+
+    def delivered(self, name: str, item: Item, size_bytes: int, now_s: float) -> None:
+        """The item has passed its check."""
+        source, (series, position) = self._sources[name], locate(item)
+        self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
+        self._replied(source, item, now_s)
+        source.refusals = 0
+        if want := self._wants.get(series):
+            want.bits &= ~(1 << position)
+        self._put_off_stalls(item, size_bytes, now_s)
+
+    def refused(self, name: str, item: Item, now_s: float) -> None:
+        source = self._sources[name]
+        self._replied(source, item, now_s)
+        source.refusals += 1
+        source.announced.discard(item)
+
+    def tick(self, now_s: float) -> Overdue:
+        return Overdue(self._check_deadlines(now_s), self._check_stalls(now_s))
+
+    # Decisions.
+
+    def requests(self, now_s: float) -> list[tuple[str, Item]]:
+        """What to request now, and from whom. The caller must send them all."""
+        missing = {series: self._unrequested(series) for series in self._wants}
+        if not (missing := {series: bits for series, bits in missing.items() if bits}):
+            return []
+        ready = [source for source in self._sources.values() if source.has_room]
+        may_cross = (
+            {series: self._may_cross(series) for series in missing}
+            if any(source.kind.is_across_link for source in ready)
+            else {}
+        )
+        requests = []
+        while ready:
+            source = min(ready, key=_preference)
+            offered = {series: bits & source.announced[series] for series, bits in missing.items()}
+            if source.kind.is_across_link:
+                offered = {series: bits & may_cross[series] for series, bits in offered.items()}
+            if item := self._most_urgent(offered):
+                series, position = locate(item)
+                missing[series] &= ~(1 << position)
+                self._request(source, item, now_s)
+                requests.append((source.name, item))
+            if not (item and source.has_room):
+                ready.remove(source)
+        return requests
+
+    def state_of(self, name: str) -> State:
+        return self._sources[name].state if name in self._sources else State.IDLE
+
+    def owes(self, name: str, item: Item) -> bool:
+        return item in self._sources[name].requested
+
+    def announced_by_any(self, series: Series) -> int:
+        return _union([source.announced[series] for source in self._sources.values()])
+
+    def announced_series(self) -> list[Series]:
+        return list({s: None for source in self._sources.values() for s in source.announced.series})
+
+    def is_available(self, item: Item) -> bool:
+        """Whether a reliable source in this region has announced it, or is sending it."""
+        return any(
+            item in source.announced or item in source.requested
+            for source in self._sources.values()
+            if source.is_reliable and not source.kind.is_across_link
+        )
+
+    # Choosing.
+
+    def _unrequested(self, series: Series) -> int:
+        """What an overdue source owes counts as unrequested, so that another is asked too."""
+        if not (bits := self._wants[series].bits):
+            return 0
+        sending = (source for source in self._sources.values() if source.state is State.SENDING)
+        return bits & ~_union([source.requested[series] for source in sending])
+
+    def _may_cross(self, series: Series) -> int:
+        in_region = [
+            source.announced[series] | source.crossing[series]
+            for source in self._sources.values()
+            if source.is_reliable and not source.kind.is_across_link
+        ]
+        return (self._owned(series) & ~_union(in_region)) | self._wants[series].stalled
+
+    def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
+        """Deltas come before snapshots, and versions that are still being published come last.
+
+        A worker takes each span through a whole chain before it begins the next span. So among the
+        deltas of a chain the position counts first, and the worker can build as they arrive.
+        """
+
+        def urgency(series: Series) -> tuple[bool, int, int, int]:
+            turn = series.version if self._wants[series].bits < 0 else 0
+            return series.folded, turn, lowest(offered[series]), series.version
+
+        series = min((series for series in offered if offered[series]), key=urgency, default=None)
+        return series.item_at(lowest(offered[series])) if series else None
+
+    # A source's states.
+
+    def _request(self, source: _Source, item: Item, now_s: float) -> None:
+        source.requested.add(item)
+        source.owed += 1
+        if source.kind.is_across_link:
+            self.crossing.add(item)
+        if source.state is State.IDLE:
+            self._await_reply(source, now_s)
+
+    def _replied(self, source: _Source, item: Item, now_s: float) -> None:
+        source.requested.discard(item)
+        source.owed -= 1
+        if source.kind.is_across_link:
+            self.crossing.discard(item)
+        if source.owed:
+            self._await_reply(source, now_s)
+        else:
+            source.state = State.IDLE
+
+    def _await_reply(self, source: _Source, now_s: float) -> None:
+        source.state, source.deadline_s = State.SENDING, self._deadline_for(source, now_s)
+        source.reply_began_s, source.reply_bytes = now_s, 0
+
+    def _check_deadlines(self, now_s: float) -> list[str]:
+        """An overdue store is disconnected at once, or what it owes could cross the link twice."""
+        to_disconnect = []
+        for source in self._sources.values():
+            if source.owed and (late_s := now_s - source.deadline_s) > 0:
+                source.state = State.OVERDUE
+                if source.kind.is_across_link or late_s > self._timing.disconnect_s:
+                    to_disconnect.append(source.name)
+        return to_disconnect
+
+    def _deadline_for(self, source: _Source, now_s: float) -> float:
+        timing = self._timing
+        return now_s + (timing.link_deadline_s if source.kind.is_across_link else timing.deadline_s)
+
+    def _pace_of(self, source: _Source) -> _Pace:
+        return self._link_pace if source.kind.is_across_link else self._region_pace
+
+    # Stalls.
+
+    def _put_off_stalls(self, item: Item, size_bytes: int, now_s: float) -> None:
+        """A fleet that is merely slow must not fall back, so any delivery counts as progress, and
+        for later versions too, which are queued behind it. It doesn't count for earlier versions:
+        peers may have evicted those. But a snapshot piece does, as it takes their place.
+
+        A relay knows how fast the link is. It counts a delivery for what that would have taken to
+        cross, so that another relay can't hold it up by passing on a piece now and then.
+        """
+        earned_s = self._link_pace.allowance_s(size_bytes)
+        latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
+        for series, want in self._wants.items():
+            counts = is_folded(item) or attempt_of(item).version <= series.version
+            if counts and want.stalls_at_s != math.inf:
+                earned_until_s = min(latest_s, want.stalls_at_s + earned_s)
+                want.stalls_at_s = max(want.stalls_at_s, earned_until_s)
+
+    def _check_stalls(self, now_s: float) -> list[Series]:
+        """A clock is only stopped here, so it runs on from one awaited item to the next."""
+        crossing_version = min(
+            (series.version for series in self.crossing.series), default=math.inf
+        )
+        stalled = []
+        for series, want in list(self._wants.items()):
+            if not want.bits:
+                del self._wants[series]
+            elif not want.is_awaited:
+                want.stalls_at_s = math.inf
+            elif crossing_version <= series.version:  # The link is what it is waiting for.
+                want.stalls_at_s = max(want.stalls_at_s, now_s + self._timing.stall_s)
+            elif now_s >= want.stalls_at_s:
+                want.stalled, want.stalls_at_s = want.bits, now_s + self._timing.stall_s
+                stalled.append(series)
+        return stalled
+
+
+def _preference(source: _Source) -> tuple[int, bool, int]:
+    """Stores come first, since all that they may be asked for is what the region can't supply."""
+    return source.refusals, not source.kind.is_across_link, source.owed
+
+
+def _union(bitmaps: list[int]) -> int:
+    union = 0
+    for bits in bitmaps:
+        union |= bits
+    return union

@@ -1,0 +1,57 @@
+"""A relay as its workers' tracker and source. `protocol/tracker.py` makes the decisions."""
+
+import random
+import secrets
+from collections.abc import Callable
+
+from weightrelay.codec.piece import Item, is_folded
+from weightrelay.io.process.clock import now_s
+from weightrelay.protocol.announcements import Hello, ItemSet, PeerList, Series, Stalled, unpack
+from weightrelay.protocol.tracker import Tracker
+from weightrelay.transfer.uploader import Read, Subscriber, Uploader
+
+
+class Seeder(Uploader):
+    def __init__(
+        self, held: ItemSet, read: Read, stall_s: float, on_lacking: Callable[[Series, int], None]
+    ) -> None:
+        """`on_lacking` is told of the items that a stalled worker needs and this relay lacks."""
+        super().__init__(held, read)
+        self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
+        self._on_lacking = on_lacking
+        held.listeners.append(self._forget_if_deleted)
+
+    def seed(self, item: Item, *, has_crossed: bool) -> None:
+        """Not a compacted keyframe, which no worker needs unless it says so."""
+        if not is_folded(item):
+            self._tracker.seed(item, is_owner=has_crossed)
+
+    def _forget_if_deleted(self, series: Series) -> None:
+        if not self._held[series]:
+            self._tracker.forget(series)
+
+    def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
+        return self._tracker.shown_to(subscriber, series)
+
+    def _on_message(self, subscriber: Subscriber, message: Hello | Stalled) -> None:
+        if isinstance(message, Hello):
+            subscriber.send(PeerList(self._tracker.join(subscriber, message.address)))
+            self._refresh_if_few()
+            return
+        series, needed = message.series, unpack(message.needed)
+        if needed & self._held[series]:
+            subscriber.send(PeerList(self._tracker.help(subscriber, series.version, now_s())))
+            self._announce_all_to(subscriber)
+        if lacking := needed & ~self._held[series]:
+            self._on_lacking(series, lacking)
+
+    def _on_leave(self, subscriber: Subscriber) -> None:
+        self._tracker.leave(subscriber)
+        self._refresh_if_few()
+
+    def _refresh_if_few(self) -> None:
+        """A region's only worker is shown everything, and one may just have become or ceased to be
+        that."""
+        if len(self._tracker) <= 2:
+            for subscriber in self._subscribers:
+                self._announce_all_to(subscriber)

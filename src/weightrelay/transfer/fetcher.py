@@ -1,0 +1,382 @@
+"""A node as a subscriber: it connects the `Scheduler` to sources, and to those who await items."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import dataclass, field
+from enum import Enum
+from functools import partial
+from typing import Generic, NoReturn, TypeVar
+
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.config import Cluster
+from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
+from weightrelay.io.net.channel import Channel
+from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.paths import limit_of
+from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import cancel, together
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol.announcements import (
+    Announcement,
+    Block,
+    Draft,
+    FromSource,
+    FromSubscriber,
+    ItemSet,
+    PeerList,
+    Ping,
+    Refusal,
+    Request,
+    Series,
+    locate,
+    unpack,
+)
+from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler
+
+T = TypeVar("T")
+
+_MAX_ANNOUNCED_BYTES = 16 << 20  # by one source: thousands of versions
+_BYTES_PER_SERIES = 500
+
+
+class Presence(Enum):
+    """What is known of a source that the configuration lists."""
+
+    UNKNOWN = "it has not said what it holds yet"
+    UP = "it has"
+    DOWN = "it can't be reached, or has missed its heartbeats"
+
+
+@dataclass(eq=False)
+class _Subscription:
+    channel: Channel
+    heartbeat_s: float
+    heard_at_s: float
+    outbox: list[FromSubscriber]
+    pinged_at_s: float = field(default_factory=now_s)
+    has_work: asyncio.Event = field(default_factory=asyncio.Event)
+    given_up: str | None = None  # why it is to be disconnected
+    counted_bytes: int = 0
+    announced_bytes: dict[Series, int] = field(default_factory=dict)
+    reply: bytearray = field(default_factory=bytearray)  # its blocks so far
+    is_checking: bool = False
+
+    def send(self, message: FromSubscriber) -> None:
+        self.outbox.append(message)
+        self.has_work.set()
+
+
+@dataclass
+class _Waiters(Generic[T]):
+    since_s: float
+    futures: list[asyncio.Future[T]] = field(default_factory=list)
+
+
+class Fetcher(Generic[T]):
+    def __init__(
+        self,
+        client: Client,
+        scheduler: Scheduler,
+        accept: Callable[[str, Item, bytearray], Awaitable[T]],
+        *,
+        sources_show_all: bool,
+    ) -> None:
+        """`accept` checks and keeps what a source has sent, and raises Corrupt if it is wrong.
+
+        Stores and relays announce all that they hold to each other. If `sources_show_all`, an item
+        that none of them announces is therefore not waited for.
+        """
+        self._client = client
+        self._scheduler = scheduler
+        self._accept = accept
+        self._sources_show_all = sources_show_all
+        self._subscriptions: dict[str, _Subscription] = {}
+        self._presence: dict[str, Presence] = {}
+        self._awaited = ItemSet()
+        self._waiters: dict[Item, _Waiters[T]] = {}
+        self._prefetched = ItemSet()
+        self._is_prefetching = True
+        self._awaited.listeners.append(self._update_want)
+        self._prefetched.listeners.append(self._update_want)
+        self._is_dispatch_due = False
+        self._ticks, self._ticked_at_s = 0, now_s()
+        self.changes = Changes()  # of what is available
+        self.on_message: Callable[[str, Draft | PeerList], None] = lambda *_: None
+        self.on_stalled: Callable[[Series, int], None] = lambda *_: None
+
+    # Items.
+
+    async def fetch(self, item: Item) -> T:
+        """Returns what `accept` made of it. However many await it, it is fetched once."""
+        future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
+        waiters = self._waiters.setdefault(item, _Waiters(self._clock_s()))
+        waiters.futures.append(future)
+        self._awaited.add(item)
+        try:
+            return await future
+        finally:
+            waiters.futures.remove(future)
+            if not waiters.futures and self._waiters.get(item) is waiters:
+                del self._waiters[item]
+                self._awaited.discard(item)
+
+    def prefetch(self, series: Series, bits: int) -> None:
+        """Fetches these items once each, when they are announced. It replaces the last call's."""
+        self._prefetched[series] = bits
+
+    def set_prefetching(self, is_on: bool) -> None:
+        if is_on != self._is_prefetching:
+            self._is_prefetching = is_on
+            for series in self._prefetched.series:
+                self._update_want(series)
+
+    def abandon(self, is_gone: Callable[[Attempt], bool]) -> None:
+        for series in self._prefetched.series:
+            if is_gone(series.attempt):
+                self._prefetched[series] = 0
+        for series in self._awaited.series:
+            if is_gone(series.attempt):
+                for item in series.items(self._awaited[series]):
+                    self._fail(item, Missing(f"{item} is no longer kept"))
+
+    # Sources.
+
+    async def subscribe(
+        self,
+        address: str,
+        kind: Kind,
+        greeting: Sequence[FromSubscriber] = (),
+        heartbeat_s: float = TIMING.heartbeat_s,
+    ) -> NoReturn:
+        """Uses a source until it fails, and then raises the reason."""
+        path = f"/subscribe/{self._client.keys.role}"
+        async with self._client.connect(address, path, TIMING.heartbeat_s) as channel:
+            if address in self._subscriptions:
+                raise Unavailable(f"{address}: it is a source already")
+            subscription = _Subscription(channel, heartbeat_s, self._clock_s(), list(greeting))
+            self._subscriptions[address] = subscription
+            self._scheduler.connected(address, kind)
+            try:
+                await together(self._listen(address, subscription), _speak(subscription))
+            except WeightRelayError as error:
+                raise type(error)(f"{address}: {error}") from None
+            finally:
+                del self._subscriptions[address]
+                self._scheduler.disconnected(address, self._clock_s())
+                self._changed()
+        raise AssertionError("a subscription ends only by an error")
+
+    async def follow(
+        self,
+        pick: Callable[[Cluster], Sequence[str]],
+        kind: Kind,
+        greeting: Sequence[FromSubscriber] = (),
+        heartbeat_s: float = TIMING.heartbeat_s,
+    ) -> NoReturn:
+        """Stays subscribed to these members of the cluster, whichever they are at the moment."""
+
+        async def stay_subscribed(address: str) -> None:
+            try:
+                await self.subscribe(address, kind, greeting, heartbeat_s)
+            finally:  # One that has hung up may be there still. The next try will tell.
+                was_up = self.presence_of(address) is Presence.UP
+                self._presence[address] = Presence.UNKNOWN if was_up else Presence.DOWN
+                self._changed()
+
+        loops: dict[str, asyncio.Task[NoReturn]] = {}
+        try:
+            while True:
+                listed = pick(self._client.cluster)
+                for address in [address for address in loops if address not in listed]:
+                    await cancel([loops.pop(address)])
+                    self._presence.pop(address, None)
+                for address in [address for address in listed if address not in loops]:
+                    self._presence[address] = Presence.UNKNOWN
+                    work = partial(stay_subscribed, address)
+                    loops[address] = asyncio.create_task(forever("reach a source", work))
+                await self._client.member_changes.next()
+        finally:
+            await cancel(loops.values())
+
+    def presence_of(self, address: str) -> Presence:
+        return self._presence.get(address, Presence.UNKNOWN)
+
+    def send(self, address: str, message: FromSubscriber) -> None:
+        if subscription := self._subscriptions.get(address):
+            subscription.send(message)
+
+    @property
+    def sources(self) -> list[str]:
+        return list(self._subscriptions)
+
+    # Time.
+
+    async def tick(self) -> None:
+        await asyncio.sleep(TIMING.tick_s)
+        if self._was_paused():  # What has arrived meanwhile is read before anything is decided.
+            await asyncio.sleep(TIMING.tick_s)
+        self._ticks, self._ticked_at_s = self._ticks + 1, now_s()
+        for address, subscription in self._subscriptions.items():
+            self._count_bytes(address, subscription)
+            self._check_heartbeat(address, subscription)
+        overdue = self._scheduler.tick(self._clock_s())
+        for address in overdue.to_disconnect:
+            _give_up(self._subscriptions[address], "it has not sent what it announced")
+        for series in overdue.stalled:
+            self.on_stalled(series, self._awaited[series])
+        if self._sources_show_all:
+            self._fail_unannounced()
+        self._changed()
+
+    def _clock_s(self) -> float:
+        """It stands still while this node is paused or starved, which is no source's fault."""
+        return self._ticks * TIMING.tick_s + min(now_s() - self._ticked_at_s, TIMING.tick_s)
+
+    def _was_paused(self) -> bool:
+        return now_s() - self._ticked_at_s > TIMING.deadline_s
+
+    def _count_bytes(self, address: str, subscription: _Subscription) -> None:
+        arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.counted_bytes)
+        new_bytes = arrived_bytes - subscription.counted_bytes
+        subscription.counted_bytes = arrived_bytes
+        self._scheduler.received(address, new_bytes, self._clock_s())
+        if subscription.is_checking:
+            self._scheduler.checking(address, self._clock_s())
+        if new_bytes or subscription.is_checking:
+            subscription.heard_at_s = self._clock_s()
+
+    def _check_heartbeat(self, address: str, subscription: _Subscription) -> None:
+        if now_s() - subscription.pinged_at_s >= subscription.heartbeat_s:
+            subscription.pinged_at_s = now_s()
+            subscription.send(Ping())
+        silent_s = self._clock_s() - subscription.heard_at_s
+        if silent_s > TIMING.disconnect_s:
+            _give_up(subscription, "it has fallen silent")
+        if (
+            address in self._presence
+            and silent_s > subscription.heartbeat_s + TIMING.link_deadline_s
+        ):
+            self._presence[address] = Presence.DOWN
+
+    def _fail_unannounced(self) -> None:
+        """It is Missing only if every source has shown that it lacks the item."""
+        is_sure = all(presence is Presence.UP for presence in self._presence.values())
+        for series in self._awaited.series:
+            unannounced = self._awaited[series] & ~self._scheduler.announced_by_any(series)
+            for item in series.items(unannounced):
+                if self._clock_s() - self._waiters[item].since_s > TIMING.deadline_s:
+                    unsure = Unavailable(f"no node that can be reached holds {item}")
+                    self._fail(item, Missing(f"{item} is not held") if is_sure else unsure)
+
+    # Requests.
+
+    def _update_want(self, series: Series) -> None:
+        awaited = self._awaited[series]
+        bits = awaited | (self._prefetched[series] if self._is_prefetching else 0)
+        self._scheduler.want(series, bits, self._clock_s(), is_awaited=bool(awaited))
+        self._dispatch_soon()
+
+    def _changed(self) -> None:
+        self._dispatch_soon()
+        self.changes.announce()
+
+    def _dispatch_soon(self) -> None:
+        """Once for all the events of one turn of the loop."""
+        if not self._is_dispatch_due:
+            self._is_dispatch_due = True
+            asyncio.get_running_loop().call_soon(self._dispatch)
+
+    def _dispatch(self) -> None:
+        self._is_dispatch_due = False
+        if not self._was_paused():
+            for address, item in self._scheduler.requests(self._clock_s()):
+                self._subscriptions[address].send(Request(*locate(item)))
+
+    # Replies.
+
+    async def _listen(self, address: str, subscription: _Subscription) -> None:
+        while True:
+            for message in await subscription.channel.receive(list[FromSource]):
+                match message:
+                    case Announcement():
+                        self._take_announcement(address, subscription, message)
+                    case Block() | Refusal():
+                        await self._take_reply(address, subscription, message)
+                    case Draft() | PeerList():
+                        self.on_message(address, message)
+            if address in self._presence:
+                self._presence[address] = Presence.UP
+            self._changed()
+
+    def _take_announcement(
+        self, address: str, subscription: _Subscription, message: Announcement
+    ) -> None:
+        sizes = subscription.announced_bytes
+        is_new = message.series not in sizes
+        sizes[message.series] = _BYTES_PER_SERIES + len(message.held) + len(message.crossing)
+        if not (message.held or message.crossing):
+            del sizes[message.series]
+        if is_new and sum(sizes.values()) > _MAX_ANNOUNCED_BYTES:
+            raise Corrupt("it announces more than any node holds")
+        held, crossing = unpack(message.held), unpack(message.crossing)
+        self._scheduler.announced(address, message.series, held, crossing)
+
+    async def _take_reply(
+        self, address: str, subscription: _Subscription, message: Block | Refusal
+    ) -> None:
+        item = message.series.item_at(message.position)
+        if not self._scheduler.owes(address, item):
+            raise Corrupt(f"it has sent {item}, which was not requested")
+        if isinstance(message, Refusal):
+            subscription.reply = bytearray()
+            self._scheduler.refused(address, item, self._clock_s())
+            return
+        subscription.reply += message.data
+        if len(subscription.reply) > limit_of(item):
+            raise Corrupt(f"its {item} is too long")
+        if message.is_last:
+            data, subscription.reply = subscription.reply, bytearray()
+            self._count_bytes(address, subscription)
+            subscription.is_checking = True
+            await self._hand_over(address, item, data)
+            subscription.is_checking = False
+            self._scheduler.delivered(address, item, len(data), self._clock_s())
+            self._prefetched.discard(item)
+
+    async def _hand_over(self, address: str, item: Item, data: bytearray) -> None:
+        """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""
+        try:
+            value = await self._accept(address, item, data)
+        except Corrupt:
+            raise
+        except (WeightRelayError, OSError) as error:
+            self._fail(item, error)
+        else:
+            for future in self._end_wait(item):
+                future.set_result(value)
+
+    def _fail(self, item: Item, error: Exception) -> None:
+        for future in self._end_wait(item):
+            future.set_exception(error)
+
+    def _end_wait(self, item: Item) -> list[asyncio.Future[T]]:
+        self._awaited.discard(item)
+        waiters = self._waiters.pop(item, None)
+        return [future for future in waiters.futures if not future.done()] if waiters else []
+
+
+async def _speak(subscription: _Subscription) -> None:
+    while not subscription.given_up:
+        if batch := subscription.outbox:
+            subscription.outbox = []
+            await subscription.channel.send(batch)
+        else:
+            subscription.has_work.clear()
+            await subscription.has_work.wait()
+    raise Unavailable(subscription.given_up)
+
+
+def _give_up(subscription: _Subscription, reason: str) -> None:
+    subscription.given_up = reason
+    subscription.has_work.set()

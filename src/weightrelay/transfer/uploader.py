@@ -1,0 +1,188 @@
+"""A node as a source: it announces what it holds to its subscribers, and answers their requests."""
+
+import asyncio
+import contextlib
+from collections import deque
+from collections.abc import AsyncGenerator, Callable
+
+from aiohttp import web
+
+from weightrelay.codec.piece import Item, is_folded
+from weightrelay.errors import Corrupt, WeightRelayError
+from weightrelay.io.net import channel
+from weightrelay.io.net.channel import Channel
+from weightrelay.io.process import metrics
+from weightrelay.io.process.tasks import together
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol.announcements import (
+    ALL,
+    Announcement,
+    Block,
+    Draft,
+    FromSource,
+    FromSubscriber,
+    Hello,
+    ItemSet,
+    Ping,
+    Refusal,
+    Request,
+    Series,
+    Stalled,
+    locate,
+    pack,
+)
+from weightrelay.protocol.scheduler import ACROSS_LINK, TIMING
+
+# Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
+# is no longer held.
+Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
+
+
+class Subscriber:
+    """What is waiting to be sent on one connection."""
+
+    def __init__(self) -> None:
+        self.announced: dict[Series, Announcement] = {}  # the latest for each series
+        # A later message replaces an earlier one of its kind, which bounds this.
+        self.outbox: dict[object, FromSource] = {}
+        self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
+        self.has_work = asyncio.Event()
+
+    def send(self, message: FromSource) -> None:
+        self.outbox[message.series if isinstance(message, Announcement) else type(message)] = (
+            message
+        )
+        self.has_work.set()
+
+    def take_outbox(self) -> list[FromSource]:
+        messages, self.outbox = list(self.outbox.values()), {}
+        return messages
+
+
+class Uploader:
+    """It announces everything to everyone. A subclass may show each subscriber less."""
+
+    def __init__(self, held: ItemSet, read: Read, crossing: ItemSet | None = None) -> None:
+        self._held = held
+        self._crossing = crossing or ItemSet()
+        self._read = read
+        self._subscribers: dict[Subscriber, None] = {}
+        self._changed: dict[Series, None] = {}  # since the last batch of announcements
+        self._changes = Changes()
+        self._draft: Draft | None = None
+        held.listeners.append(self.announce)
+        self._crossing.listeners.append(self.announce)
+
+    def announce(self, series: Series) -> None:
+        self._changed[series] = None
+        self._changes.announce()
+
+    def pass_on(self, draft: Draft) -> None:
+        self._draft = draft
+        for subscriber in self._subscribers:
+            subscriber.send(draft)
+
+    async def send_announcements(self) -> None:
+        """One batch. The first after a quiet spell goes at once."""
+        await self._changes.until(lambda: self._changed)
+        changed, self._changed = self._changed, {}
+        for subscriber in self._subscribers:
+            for series in changed:
+                self._announce_to(subscriber, series)
+        await asyncio.sleep(TIMING.announce_s)
+
+    async def handle(self, request: web.Request) -> web.StreamResponse:
+        """Serves one subscriber until it leaves, falls silent or breaks the protocol."""
+        response, subscriber = channel.new_response(), Subscriber()
+        async with channel.accept(request, response) as connection:
+            self._subscribers[subscriber] = None
+            try:
+                self._announce_all_to(subscriber)
+                subscriber.send(self._draft or Ping())  # So even an empty node says something.
+                with contextlib.suppress(WeightRelayError, TimeoutError):
+                    await together(
+                        self._listen(connection, subscriber), self._answer(connection, subscriber)
+                    )
+            finally:
+                del self._subscribers[subscriber]
+                self._on_leave(subscriber)
+        return response
+
+    # For subclasses.
+
+    def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
+        return ALL
+
+    def _on_message(self, subscriber: Subscriber, message: Hello | Stalled) -> None:
+        pass
+
+    def _on_leave(self, subscriber: Subscriber) -> None:
+        pass
+
+    # Announcing.
+
+    def _announce_all_to(self, subscriber: Subscriber) -> None:
+        for series in [*self._held.series, *self._crossing.series]:
+            self._announce_to(subscriber, series)
+
+    def _announce_to(self, subscriber: Subscriber, series: Series) -> None:
+        held = self._held[series] & self._shown_to(subscriber, series)
+        announcement = Announcement(series, pack(held), pack(self._crossing[series]))
+        nothing = Announcement(series, b"")
+        if announcement != subscriber.announced.pop(series, nothing):
+            subscriber.send(announcement)
+        if announcement != nothing:
+            subscriber.announced[series] = announcement
+
+    # One connection.
+
+    async def _listen(self, connection: Channel, subscriber: Subscriber) -> None:
+        while True:
+            async with asyncio.timeout(TIMING.disconnect_s):
+                batch = await connection.receive(list[FromSubscriber])
+            for message in batch:
+                if isinstance(message, Request):
+                    _enqueue(subscriber, message.series.item_at(message.position))
+                elif isinstance(message, Ping):
+                    subscriber.send(message)
+                else:
+                    self._on_message(subscriber, message)
+
+    async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
+        while True:
+            await subscriber.has_work.wait()
+            if subscriber.outbox:
+                await connection.send(subscriber.take_outbox())
+            elif queue := subscriber.deltas or subscriber.snapshots:
+                await self._reply(connection, subscriber, queue.popleft())
+            else:
+                subscriber.has_work.clear()
+
+    async def _reply(self, connection: Channel, subscriber: Subscriber, item: Item) -> None:
+        """Announcements go along with the blocks, so they never wait for a whole piece."""
+        series, position = locate(item)
+        async with contextlib.aclosing(self._read(item)) as blocks:
+            is_last = False
+            while not is_last:
+                try:
+                    data, is_last = await anext(blocks)
+                except (WeightRelayError, OSError):
+                    await connection.send([Refusal(series, position)])
+                    return
+                block = Block(series, position, data, is_last)
+                metrics.SENT_BYTES.inc(len(data))
+                await connection.send([*subscriber.take_outbox(), block])
+
+
+def _enqueue(subscriber: Subscriber, item: Item) -> None:
+    if len(subscriber.deltas) + len(subscriber.snapshots) >= ACROSS_LINK.depth:
+        raise Corrupt("it has requested more at once than any node does")
+    (subscriber.snapshots if is_folded(item) else subscriber.deltas).append(item)
+    subscriber.has_work.set()
+
+
+async def in_blocks(data: bytes | bytearray) -> AsyncGenerator[tuple[memoryview, bool], None]:
+    """For a `Read` of an item that is in memory."""
+    block_bytes = 1 << 20
+    for start in range(0, len(data), block_bytes):
+        yield memoryview(data)[start : start + block_bytes], start + block_bytes >= len(data)

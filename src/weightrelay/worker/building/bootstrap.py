@@ -1,0 +1,152 @@
+"""Fills the standby buffer of a worker that has nothing, or is too far behind for deltas.
+
+Each span is taken from a peer's snapshot of the head at that moment, so nothing comes twice however
+many versions the whole takes, and neither the relay nor the link is involved. A span that no peer
+announces is built from the newest keyframe and its chain instead. Finished spans are announced at
+once, so workers that start together feed each other, and they follow the head by deltas.
+"""
+
+from collections.abc import Awaitable, Callable
+from functools import partial
+
+from weightrelay.codec.piece import PieceName
+from weightrelay.errors import Unavailable, WrongBase
+from weightrelay.io.pieces.chain import find_route, named_manifest
+from weightrelay.io.pieces.folding import pieces_under
+from weightrelay.io.process.tasks import each, first_of, together
+from weightrelay.protocol.catchup import Route, Step, newest_keyframe
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.heads import Heads
+from weightrelay.worker.swarm import Swarm
+
+Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
+
+
+class Bootstrap:
+    def __init__(
+        self, swarm: Swarm, heads: Heads, buffers: Buffers, build: Build, width: int
+    ) -> None:
+        self._swarm = swarm
+        self._heads = heads
+        self._buffers = buffers
+        self._build = build
+        self._width = width
+        self._standby: Buffer | None = None
+        self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
+        self.used_peers = False
+
+    async def fill(self) -> Manifest:
+        """Returns the oldest version that a span still holds. After a failure it carries on."""
+        target = await self._head()
+        standby = await self._buffers.claim_standby(target.layout)
+        self._keep_usable_spans(standby)
+        lacking = [number for number in range(len(target.spans)) if number not in self._built]
+        is_full = False
+
+        async def take_all() -> None:
+            nonlocal is_full
+            await each(lacking, partial(self._take, standby), width=self._width)
+            is_full = True
+            self._heads.changes.announce()
+
+        async def follow() -> None:
+            while (
+                await self._heads.changes.until(lambda: is_full or self._behind()) and not is_full
+            ):
+                await self._advance(standby)
+
+        await together(take_all(), follow())
+        return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
+
+    def forget(self) -> None:
+        self._standby, self._built, self.used_peers = None, {}, False
+
+    @property
+    def _state(self) -> LogState:
+        assert self._heads.state is not None
+        return self._heads.state
+
+    async def _head(self, standby: Buffer | None = None) -> Manifest:
+        assert self._state.head is not None
+        head = await named_manifest(self._swarm, self._state.head)
+        if standby and head.layout != standby.layout:
+            raise Unavailable("the layout has changed, so the buffer is to be filled anew")
+        return head
+
+    def _keep_usable_spans(self, standby: Buffer) -> None:
+        built = self._built if standby is self._standby else {}
+        self._standby = standby
+        self._built = {
+            number: manifest
+            for number, manifest in built.items()
+            if manifest.version >= self._state.floor
+            and standby.has(manifest, manifest.spans[number])
+        }
+
+    # Taking a span.
+
+    async def _take(self, standby: Buffer, number: int) -> None:
+        while not await self._try_to_take(standby, await self._head(standby), number):
+            pass
+
+    async def _try_to_take(self, standby: Buffer, target: Manifest, number: int) -> bool:
+        """It gives up if its pieces are out of reach while there is another place to start from."""
+        recent = [target.entry, *filter(None, [target.base])]
+        start = self._best_start(recent, number) or newest_keyframe(self._state, target.version)
+        pieces: list[PieceName] = []
+
+        async def build() -> bool:
+            route = await find_route(self._swarm, start, target)
+            pieces.extend(pieces_under(route, Step(target, folded=True), number))
+            await self._build_span(standby, route, target, number)
+            self.used_peers |= start not in self._state.keyframes
+            return True
+
+        def has_better_start() -> bool:
+            if pieces and all(map(self._swarm.is_within_reach, pieces)):
+                return False
+            assert self._state.head is not None
+            best = self._best_start([self._state.head, *recent], number)
+            return (best or self._state.keyframes[-1]) != start
+
+        async def give_up() -> bool:
+            await self._swarm.changes.next()  # So a retry can't spin.
+            await self._swarm.changes.until(has_better_start)
+            return False
+
+        return await first_of(build(), give_up())
+
+    def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
+        """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
+        that nobody stores."""
+        for entry in versions:
+            name = PieceName(entry.attempt, number, folded=True)
+            if entry.version >= self._state.floor and self._swarm.is_within_reach(name):
+                return Keyframe(entry, 0, folded=True)
+        return None
+
+    # Following the head.
+
+    def _behind(self) -> list[int]:
+        head_version = self._heads.version
+        return [number for number, held in self._built.items() if held.version < head_version]
+
+    async def _advance(self, standby: Buffer) -> None:
+        """Now, while peers still have these deltas. Later they would have to come from a relay."""
+        numbers, target = self._behind(), await self._head(standby)
+        oldest = min((self._built[number] for number in numbers), key=lambda held: held.version)
+        try:
+            route = await find_route(self._swarm, oldest, target)
+        except WrongBase:  # A restore has gone on from another version.
+            self._built.clear()
+            raise
+        await each(numbers, partial(self._build_span, standby, route, target), width=self._width)
+
+    async def _build_span(
+        self, standby: Buffer, route: Route, target: Manifest, number: int
+    ) -> None:
+        await self._build(standby, route, target, target.spans[number])
+        self._built[number] = target
+        self._swarm.offer_span(target, number)

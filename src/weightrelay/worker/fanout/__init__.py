@@ -1,1 +1,0 @@
-"""Takes pieces from feeders, and passes them on to peers."""

@@ -1,0 +1,365 @@
+"""A worker's part in its region's mesh: it fetches pieces, and keeps them a while for its peers.
+
+It fetches a new version's pieces as soon as they are announced, even if it can't build them yet, so
+a worker whose standby buffer is pinned keeps nobody waiting. It also announces a snapshot of the
+version that it holds, and encodes those pieces out of its buffer when they are requested.
+"""
+
+import contextlib
+from collections.abc import AsyncGenerator, Iterable, Iterator
+from dataclasses import dataclass
+
+from aiohttp import web
+
+from weightrelay.codec.chunk import encode_chunk
+from weightrelay.codec.piece import (
+    Attempt,
+    Item,
+    Piece,
+    PieceName,
+    attempt_of,
+    encode_piece,
+    is_folded,
+)
+from weightrelay.config import RegionNode, Settings, addresses_of
+from weightrelay.errors import Corrupt, Missing
+from weightrelay.io.net.sources import Sources
+from weightrelay.io.pieces.checks import check_piece, open_manifest, open_signed_piece, prove_piece
+from weightrelay.io.pieces.remote import Remote
+from weightrelay.io.process.recent import Recent
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import together
+from weightrelay.io.process.threads import background_pool, core_count, in_thread
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol.announcements import (
+    ALL,
+    Draft,
+    ItemSet,
+    PeerList,
+    Series,
+    Stalled,
+    may_commit,
+    pack,
+)
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.uploader import in_blocks
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.heads import Heads
+from weightrelay.worker.peers import Peers
+
+_SNAPSHOT_THREADS = min(4, core_count())
+_INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
+# The cache has room for two or three usual deltas. A part of it may be filled ahead of the builder.
+_CACHE_BYTES, _CACHE_SHARE_OF_MODEL, _PREFETCH_SHARE = 48 << 20, 0.025, 0.75
+_VERSIONS_KEPT = 8  # while they fit, so that a peer that was paused catches up without a relay
+
+
+@dataclass(slots=True)
+class _Cached:
+    data: bytearray  # as it is sent
+    opened: Piece | Manifest
+
+
+class Swarm:
+    def __init__(
+        self, node: RegionNode, settings: Settings, relays: Sources, heads: Heads, buffers: Buffers
+    ) -> None:
+        self._node, self._keys = node, relays.client.keys
+        self._relays, self._heads, self._buffers = relays, heads, buffers
+        self._remote = Remote(relays)
+        self._pool = background_pool(_SNAPSHOT_THREADS)
+        self._scheduler = Scheduler(timing=worker_timing(settings.spacing_s))
+        self._fetcher = Fetcher(
+            relays.client, self._scheduler, self._accept, sources_show_all=False
+        )
+        self._fetcher.on_message, self._fetcher.on_stalled = self._on_message, self._on_stalled
+        self._held = ItemSet()  # what it announces: the cache, and `_snapshots`
+        self._peers = Peers(
+            node.address,
+            lambda: relays.addresses,
+            self._scheduler,
+            self._fetcher,
+            self._held,
+            self._read,
+        )
+        # Both are oldest first. What the builder has taken is the first to be evicted.
+        self._taken: dict[Item, _Cached] = {}
+        self._untaken: dict[Item, _Cached] = {}
+        self._taken_bytes = self._untaken_bytes = 0
+        self._arrivals = Changes()
+        self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
+        self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
+        self._drafts: dict[str, list[Draft]] = {}  # by relay, as one may be inventing them
+        self.changes = self._fetcher.changes
+
+    async def run(self) -> None:
+        region, hello = self._node.region, [self._peers.hello]
+        try:
+            await together(
+                self._fetcher.follow(
+                    lambda now: addresses_of(now.relays_of(region)), SERVER, hello
+                ),
+                forever("check deadlines", self._fetcher.tick),
+                forever("announce pieces", self._peers.send_announcements),
+                forever("find peers", self._peers.keep_enough),
+                forever("drop what the log has", self._abandon_the_deleted),
+            )
+        finally:
+            await self._peers.close()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.get("/subscribe/worker", self._peers.handle)]
+
+    @property
+    def busy_sources(self) -> list[str]:
+        state_of = self._scheduler.state_of
+        return sorted(it for it in self._fetcher.sources if state_of(it) is not State.IDLE)
+
+    # What it supplies to the builder.
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        manifest = self._snapshots.get(attempt) or await self._take(attempt)
+        assert isinstance(manifest, Manifest)
+        return manifest
+
+    async def piece(self, step: Step, index: int) -> Piece:
+        if step.folded:
+            self._awaited_snapshots[step.manifest.attempt] = step.manifest
+        piece = await self._take(step.piece(index))
+        assert isinstance(piece, Piece)
+        try:
+            check_piece(step, index, piece)
+        except Corrupt:
+            self._evict([piece.name])
+            raise
+        return piece
+
+    async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        await self._remote.chunk(manifest, index, out)
+
+    async def until_pending_pieces(self, base: Attempt) -> None:
+        await self._arrivals.until(lambda: self._pending_pieces(base))
+
+    def take_pending_pieces(self, base: Attempt, most: int) -> list[Piece]:
+        """Those that have arrived of a delta from `base`, which may not have been committed yet."""
+        opened = map(self._mark_taken, self._pending_pieces(base)[:most])
+        return [piece for piece in opened if isinstance(piece, Piece)]
+
+    def _pending_pieces(self, base: Attempt) -> list[PieceName]:
+        attempts = [draft.attempt for draft in self._live_drafts() if draft.base == base]
+        pieces = (item for item in self._untaken if isinstance(item, PieceName))
+        return [name for name in pieces if name.attempt in attempts and not name.folded]
+
+    def is_receiving_delta_from(self, base: Attempt) -> bool:
+        return any(draft.base == base for draft in self._live_drafts())
+
+    @contextlib.contextmanager
+    def prefetching(self, steps: Iterable[Step]) -> Iterator[None]:
+        """A piece spreads only through the workers that want it, so they should want it early."""
+        wanted = ItemSet(name for step in steps for name in step.pieces())
+        for series in wanted.series:
+            self._fetcher.prefetch(series, wanted[series] & ~self._held[series])
+        try:
+            yield
+        finally:
+            for series in wanted.series:
+                self._fetcher.prefetch(series, 0)
+
+    def is_within_reach(self, item: Item) -> bool:
+        return self._cached(item) is not None or self._scheduler.is_available(item)
+
+    # What the builder tells it.
+
+    def offer_span(self, manifest: Manifest, index: int) -> None:
+        """The standby buffer now holds this span of this version, and no longer of any other."""
+        for attempt in self._snapshots:
+            if not self._cached(name := PieceName(attempt, index, folded=True)):
+                self._held.discard(name)
+        self._snapshots[manifest.attempt] = manifest
+        self._held.add(manifest.attempt)
+        self._held.add(PieceName(manifest.attempt, index, folded=True))
+
+    def on_swap(self, manifest: Manifest, former_version: int) -> None:
+        """A keyframe's pieces go now, as the buffer can supply the same bits."""
+        state = self._heads.state
+        keyframes = [k.entry.attempt for k in state.keyframes if not k.folded] if state else []
+
+        def is_spent(item: Item) -> bool:
+            is_of_keyframe = isinstance(item, PieceName) and (
+                item.folded or item.attempt in keyframes
+            )
+            return is_of_keyframe or attempt_of(item).version <= former_version - _VERSIONS_KEPT
+
+        for item in [it for it in self._untaken if attempt_of(it).version <= manifest.version]:
+            self._mark_taken(item)
+        former, self._snapshots = self._snapshots, {manifest.attempt: manifest}
+        self._evict(list(filter(is_spent, self._taken)))
+        for attempt in former:
+            self._held[Series(attempt, folded=True)] = 0
+            if not self._cached(attempt):
+                self._held.discard(attempt)
+        self._held.add(manifest.attempt)
+        self._held[Series(manifest.attempt, folded=True)] = (1 << len(manifest.spans)) - 1 << 1
+        self._end_drafts()
+
+    def clear_cache(self) -> None:
+        self._evict([*self._taken, *self._untaken])
+
+    # Fetching.
+
+    async def _take(self, item: Item) -> Piece | Manifest:
+        if self._cached(item):
+            return self._mark_taken(item)
+        opened = await self._fetcher.fetch(item)
+        if self._cached(item):
+            self._mark_taken(item)
+        return opened
+
+    async def _accept(self, source: str, item: Item, data: bytearray) -> Piece | Manifest:
+        """A snapshot piece has no signature. Only what it decodes to can vouch for it."""
+        opened: Piece | Manifest
+        if isinstance(item, PieceName) and item.folded:
+            if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
+                raise Missing(f"{item} is no longer wanted")
+            step = Step(manifest, folded=True)
+            opened = await in_thread(None, prove_piece, step, item.index, data)
+        elif len(data) > _INLINE_BYTES:
+            opened = await in_thread(None, self._open_signed, item, data)
+        else:
+            opened = self._open_signed(item, data)
+        self._heads.timeline.mark_received(attempt_of(item).version, source)
+        self._put(item, _Cached(data, opened))
+        return opened
+
+    def _open_signed(self, item: Item, data: bytearray) -> Piece | Manifest:
+        if isinstance(item, Attempt):
+            return open_manifest(self._keys, item, data)
+        return open_signed_piece(self._keys, item, data)
+
+    def _on_stalled(self, series: Series, needed: int) -> None:
+        self._peers.report_stall(Stalled(series, pack(needed)))
+
+    def _on_message(self, source: str, message: Draft | PeerList) -> None:
+        if source not in self._relays.addresses:
+            return
+        if isinstance(message, PeerList):
+            self._peers.take_list(source, message.addresses)
+        elif message.base and message.attempt.version > self._buffers.version:
+            if not any(message.attempt == draft.attempt for draft in self._live_drafts()):
+                series = Series(message.attempt)
+                self._fetcher.prefetch(series, ALL & ~self._held[series])
+            self._drafts.setdefault(source, []).append(message)
+            self._end_drafts()
+            self._arrivals.announce()
+
+    def _live_drafts(self) -> list[Draft]:
+        return [draft for drafts in self._drafts.values() for draft in drafts]
+
+    def _end_drafts(self) -> None:
+        state, before = self._heads.state, self._live_drafts()
+
+        def is_live(draft: Draft) -> bool:
+            attempt = draft.attempt
+            has_failed = (
+                state and attempt.version > state.version and not may_commit(attempt, state)
+            )
+            return attempt.version > self._buffers.version and not has_failed
+
+        for drafts in self._drafts.values():
+            drafts[:] = list(filter(is_live, drafts))[-MAX_BEHIND:]
+        live = [draft.attempt for draft in self._live_drafts()]
+        for draft in before:
+            if draft.attempt not in live:
+                self._fetcher.prefetch(Series(draft.attempt), 0)
+
+    async def _abandon_the_deleted(self) -> None:
+        """Nobody will announce what is older than the oldest keyframe, or a restore has dropped."""
+        before = self._heads.state
+        await self._heads.changes.until(lambda: self._heads.state is not before)
+        state = self._heads.state
+        assert state is not None
+        is_restored = before is not None and state.epoch != before.epoch
+        self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)
+        self._end_drafts()
+
+    # The cache.
+
+    def _cached(self, item: Item) -> _Cached | None:
+        return self._taken.get(item) or self._untaken.get(item)
+
+    def _put(self, item: Item, cached: _Cached) -> None:
+        if self._cached(item) is None:
+            self._untaken[item] = cached
+            self._untaken_bytes += len(cached.data)
+            self._held.add(item)
+            self._arrivals.announce()
+        while self._taken_bytes + self._untaken_bytes > self._limit_bytes():
+            self._evict([next(iter(self._taken or self._untaken))])
+        self._pace_prefetching()
+
+    def _mark_taken(self, item: Item) -> Piece | Manifest:
+        if cached := self._untaken.pop(item, None):
+            self._taken[item] = cached
+            self._untaken_bytes -= len(cached.data)
+            self._taken_bytes += len(cached.data)
+            self._pace_prefetching()
+        return self._taken[item].opened
+
+    def _evict(self, items: list[Item]) -> None:
+        for item in items:
+            if cached := self._taken.pop(item, None):
+                self._taken_bytes -= len(cached.data)
+            elif cached := self._untaken.pop(item, None):
+                self._untaken_bytes -= len(cached.data)
+            if not self._is_in_buffer(item):
+                self._held.discard(item)
+        self._pace_prefetching()
+
+    def _pace_prefetching(self) -> None:
+        self._fetcher.set_prefetching(self._untaken_bytes < _PREFETCH_SHARE * self._limit_bytes())
+
+    def _limit_bytes(self) -> float:
+        return _CACHE_BYTES + _CACHE_SHARE_OF_MODEL * self._buffers.size_bytes
+
+    # Serving peers.
+
+    def _is_in_buffer(self, item: Item) -> bool:
+        manifest = self._snapshots.get(attempt_of(item))
+        if manifest is None or isinstance(item, Attempt):
+            return manifest is not None
+        spans = manifest.spans[item.index : item.index + 1] if is_folded(item) else []
+        return any(self._buffers.holding(manifest, span) for span in spans)
+
+    async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        data: bytes | bytearray
+        if cached := self._cached(item):
+            data = cached.data
+        elif not self._is_in_buffer(item):
+            self._held.discard(item)
+            raise Missing(f"{item} is no longer held")
+        elif isinstance(item, Attempt):
+            data = self._snapshots[item].encoded
+        else:
+            data = await self._encode_snapshot(self._snapshots[item.attempt], item)
+        async for block in in_blocks(data):
+            yield block
+
+    async def _encode_snapshot(self, manifest: Manifest, name: PieceName) -> bytes:
+        span = manifest.spans[name.index]
+        buffer = self._buffers.holding(manifest, span)
+        assert buffer is not None
+
+        def encode() -> bytes:
+            chunks = manifest.layout.chunks[span.start : span.stop]
+            coded = [encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in chunks]
+            return encode_piece(name, span.start, coded)
+
+        data = await in_thread(self._pool, encode)
+        # Nothing is pinned, since a peer must never hold up a build. One may have begun meanwhile.
+        if not buffer.has(manifest, span):
+            raise Missing(f"{name} has just been overwritten")
+        return data
