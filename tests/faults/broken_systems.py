@@ -78,8 +78,8 @@ BROKEN = {
                 " path_of(item), data) and None",
             ),
             before(
-                "io/pieces/upstream.py",
-                "        client = self._sources.client",
+                "store/node.py",
+                "        if self._async_bucket is None:",
                 "from weightrelay.errors import Missing; raise Missing('no copy')",
             ),
         ],
@@ -174,7 +174,7 @@ BROKEN = {
         stage.calm,
         promises.once,
         "link carried",
-        [Patch("relay/siblings.py", "for sibling in siblings:", "for sibling in []:")],
+        [before("protocol/scheduler.py", "        in_region = [", "return ALL")],
     ),
     "stops without draining": Broken(
         stage.worker_stopped,
@@ -186,7 +186,10 @@ BROKEN = {
         stage.crowd_under_one_relay,
         promises.forwarded,
         "us-relay-1 sent",
-        [Patch("protocol/fanout.py", "TOP_ROWS = 2", "TOP_ROWS = 99\nSTRIPES = 1")],
+        [
+            Patch("protocol/tracker.py", "_LISTED_PEERS = 6", "_LISTED_PEERS = 0"),
+            Patch("protocol/tracker.py", "ALL if is_unchoked else", "ALL if True else"),
+        ],
     ),
     "gives the tensors back too soon": Broken(
         stage.three_versions,
@@ -201,9 +204,11 @@ BROKEN = {
         [
             Patch(
                 "worker/building/builder.py",
-                ".items, take, width=_WIDTH)\n",
-                ".items, take, width=_WIDTH);"
-                " self._buffers.swap(await self._swarm.manifest(draft.attempt))\n",
+                "await each(pieces, stage, width=len(pieces))\n",
+                "await each(pieces, stage, width=len(pieces));"
+                " draft = await self._swarm.manifest(pieces[0].name.attempt);"
+                " await self._stage_the_rest(await find_route(self._swarm, base, draft), standby);"
+                " self._buffers.swap(draft); return\n",
             )
         ],
     ),

@@ -50,7 +50,7 @@ class Kind:
     moment: Moment | None = None  # None is drawn at random.
     # Its injector waits for the cluster to make progress, which a second fault could stop.
     alone: bool = False
-    in_crowd: bool = False  # It needs several rows of workers.
+    in_crowd: bool = False  # It needs workers that are several hops from their relay.
 
 
 def _one(rng: Random, *roles: str) -> str:
@@ -268,7 +268,7 @@ def _lying(lie: str, worker: str) -> Fault:
 
 
 def _parted_from_peers(worker: str) -> Fault:
-    """It still reaches its relays, so it keeps its seat, and nobody is excused."""
+    """It still reaches its relays, which go on listing it, and nobody is excused."""
     others = [name for name in FLEET.having("worker") if name != worker]
     inject = partial(network.severed, victim=worker, peers=others, ways=["in", "out"])
     return Fault([worker], Damage(severed=_pairs([worker], others)), inject)

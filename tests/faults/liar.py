@@ -1,66 +1,103 @@
-"""A worker in an attacker's hands. It takes a real one's place and seat, and lies to its peers."""
+"""A worker in an attacker's hands. It takes a real one's place, and lies to its peers.
+
+A peer requests only what has been announced. So that it is asked for as much as possible, the liar
+announces each item as soon as it hears of it, without waiting to have it.
+"""
 
 import asyncio
 import contextlib
 import select
+from collections.abc import AsyncGenerator
 from typing import Any
 from unittest.mock import patch
 
-from aiohttp import web
 from msgspec.structs import replace
 
 from tests.faults import client
 from weightrelay.cli import worker
-from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
+from weightrelay.codec.piece import Item, PieceName, decode_piece, encode_piece, is_folded
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, Missing
 from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.pieces.paths import item_of
-from weightrelay.protocol.heads import HeadQuery
-from weightrelay.worker.fanout.swarm import Swarm
+from weightrelay.io.net.channel import Channel
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import together
+from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.transfer.uploader import Subscriber, in_blocks
+from weightrelay.worker.peers import Peers
+from weightrelay.worker.swarm import Swarm
 
 LIES = ("withholds", "corrupts", "trickles", "refuses", "boasts", "sends_a_failed_attempt")
 READY, LIED = "ready to lie", "lied to a peer"
+
+_EVERY_ITEM = (1 << 4096) - 1  # far more than a test's model has
+
+
+class LyingPeers(Peers):
+    async def _reply(self, connection: Channel, subscriber: Subscriber, item: Item) -> None:
+        """One that never replies still announces, and answers heartbeats, so that it looks well."""
+        print(LIED, flush=True)
+        has_no_forgery = Liar.lie == "sends_a_failed_attempt" and not isinstance(item, PieceName)
+        if not (Liar.lie in ("withholds", "boasts") or has_no_forgery):
+            await super()._reply(connection, subscriber, item)
 
 
 class Liar(Swarm):
     lie: str
     trainer: Keyring  # A failed attempt's pieces have the trainer's signature.
 
-    async def _get_offer(self, request: web.Request) -> web.Response:
-        return web.Response() if self.lie == "boasts" else await super()._get_offer(request)
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
+        self._claimed = ItemSet()
+        self._peers = LyingPeers(
+            self._node.address,
+            lambda: self._relays.addresses,
+            self._scheduler,
+            self._fetcher,
+            self._claimed,
+            self._read_falsely,
+        )
 
-    async def _get_item(self, request: web.Request) -> web.StreamResponse:
-        print(LIED, flush=True)
-        item = item_of(request)
+    async def run(self) -> None:
+        await together(super().run(), forever("claim pieces", self._claim))
+
+    async def _claim(self) -> None:
+        await self.changes.next()
+        claims = {series: self._held[series] for series in self._held.series}
+        for series in self._scheduler.announced_series():
+            if not series.folded:
+                claims[series] = self._held[series] | self._scheduler.announced_by_any(series)
+        if self.lie == "boasts":  # Even of what nobody has yet, and of what will never exist.
+            attempts = [it.attempt for it in claims] + [it.attempt for it in self._live_drafts()]
+            every_series = (Series(it, folded) for it in attempts for folded in (False, True))
+            claims = dict.fromkeys(every_series, _EVERY_ITEM)
+        for series in {*claims, *self._claimed.series}:
+            self._claimed[series] = claims.get(series, 0)
+
+    async def _read_falsely(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         if self.lie == "refuses":
             raise Missing("no")
-        data = bytearray((await self._obtain(item)).data)
+        if item not in self._held and not is_folded(item):
+            await self._fetcher.fetch(item)
+        data = bytearray().join([block async for block, _ in self._read(item)])
+        if self.lie == "trickles":
+            for count in range(1, len(data) + 1):
+                yield memoryview(data)[count - 1 : count], count == len(data)
+                await asyncio.sleep(0.3)
+            return
         if self.lie == "corrupts":
             data[len(data) // 2] ^= 1
-            return web.Response(body=data)
-        if self.lie == "trickles":
-            return await _trickle(request, data)
-        if self.lie == "sends_a_failed_attempt" and isinstance(item, PieceName):
-            failed = PieceName(replace(item.attempt, nonce=item.attempt.nonce ^ 1), item.index)
-            span = decode_piece(memoryview(data)).span
-            unchanged = [b""] * len(span)
-            return web.Response(body=encode_piece(failed, span.start, unchanged, self.trainer.sign))
-        return await asyncio.Future[web.Response]()
+        else:
+            data = bytearray(self._of_a_failed_attempt(data))
+        async for block in in_blocks(data):
+            yield block
 
-
-async def _trickle(request: web.Request, data: bytearray) -> web.StreamResponse:
-    response = web.StreamResponse(headers={"Content-Length": str(len(data))})
-    await response.prepare(request)
-    with contextlib.suppress(ConnectionError):
-        for byte in data:
-            await response.write(bytes([byte]))
-            await asyncio.sleep(0.3)
-    return response
-
-
-def _claiming_to_be_current(*fields: Any, **named: Any) -> HeadQuery:
-    return replace(HeadQuery(*fields, **named), active_version=1 << 40)
+    def _of_a_failed_attempt(self, data: bytearray) -> bytes:
+        piece = decode_piece(memoryview(data))
+        attempt, span = piece.name.attempt, piece.span
+        failed = PieceName(replace(attempt, nonce=attempt.nonce ^ 1), piece.name.index)
+        unchanged = [b""] * len(span)
+        return encode_piece(failed, span.start, unchanged, self.trainer.sign)
 
 
 def main() -> None:
@@ -71,10 +108,7 @@ def main() -> None:
     cluster = load_cluster(options.config)
     Liar.lie, Liar.trainer = options.lie, Keyring(cluster, Role.TRAINER)
     print(READY, flush=True)
-    with (
-        patch("weightrelay.worker.node.Swarm", Liar),
-        patch("weightrelay.worker.heads.HeadQuery", _claiming_to_be_current),
-    ):
+    with patch("weightrelay.worker.node.Swarm", Liar):
         while True:  # until the real one has let go of its folder and port
             with contextlib.suppress(BadConfig):
                 return worker.run(options.config, options.worker)  # with its engine, if any

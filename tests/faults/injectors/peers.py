@@ -86,12 +86,12 @@ def _donor_lost(rig: Rig, joiner: str, how: str | None, before: dict[str, int]) 
 
 
 def _busiest_donor(rig: Rig, before: dict[str, int]) -> str:
-    """A gift is many times a delta."""
-    gift_bytes = rig.publishes.of(Publishing)[-1].weights_bytes / 16
+    """A snapshot is many times a delta."""
+    enough_bytes = rig.publishes.of(Publishing)[-1].weights_bytes / 16
 
     def gains() -> dict[str, int]:
         return {name: sent - before[name] for name, sent in rig.sent_bytes(before).items()}
 
-    within(2, lambda: max(gains().values()) > gift_bytes, 0.2)
+    within(2, lambda: max(gains().values()) > enough_bytes, 0.2)
     gained = gains()
     return max(gained, key=gained.__getitem__)
