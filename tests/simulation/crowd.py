@@ -1,48 +1,80 @@
-"""The real roles, with enough workers for several rows, and with peers and advice that lie."""
+"""The real roles, with enough workers for a mesh of several hops, and with nodes that lie."""
 
 import asyncio
+import contextlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 
-from msgspec.structs import replace
-
-from tests.simulation.disks import flipped
 from tests.simulation.fleet import TRAINERS, Shape
+from tests.simulation.forger import item_in
 from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule, Undo
-from tests.simulation.wire import Reply, Request, Server
+from tests.simulation.wire import Reply, Request, Server, Socket
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.io.pieces.paths import path_of
-from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Draft
-from weightrelay.protocol.fanout import STRIPES, Guide, is_of_keyframe
-from weightrelay.protocol.heads import HeadAnswer
+from weightrelay.errors import Unavailable
+from weightrelay.protocol.announcements import (
+    Announcement,
+    Block,
+    Draft,
+    Hello,
+    PeerList,
+    Ping,
+    Refusal,
+)
 from weightrelay.worker.node import Worker
 
-# What a worker does when a peer asks it for a piece. It still reads the head, so it keeps its seat.
+# How a worker lies. It goes on reading the head and sending heartbeats, so it looks healthy.
 PEER_LIES = (
-    *("withholds", "dawdles", "corrupts", "replays", "denies", "declines"),
-    "boasts",  # It offers everything, and delivers nothing.
-    "pesters",  # It withholds, and asks its victims for pieces that will never exist.
+    # These announce truly, and lie in their replies.
+    *("withholds", "dawdles", "trickles", "corrupts", "replays", "denies"),
+    "declines",  # It hangs up when it is asked for an item, and takes no new subscriber.
+    # These lie in their announcements.
+    "hides",  # It announces nothing.
+    "boasts",  # It announces everything, and delivers nothing.
+    "reneges",  # It announces everything again and again, and refuses it.
+    "flaps",  # It announces everything or nothing by turns, delivers nothing, and often hangs up.
+    # These withhold, and say other things as well.
+    "pesters",  # It asks its victims for pieces that will never exist.
+    "misleads",  # It gives false addresses, and sends its peers the messages of a relay.
+    "whines",  # It tells the relays that it has stalled, for want of anything at all.
     "varies",
 )
-# What a relay adds to a true head. It withholds every piece too.
-FALSE_ADVICE = ("black holes", "rings", "drafts")
+# A worker that withholds, and also joins each relay many times. Promise 9 doesn't cover that.
+SYBIL = "multiplies"
+# What a relay says beside a true head. It withholds every item from its workers too.
+FALSE_ADVICE = (
+    "black holes",  # It lists peers that don't exist.
+    "cliques",  # It lists the same few peers to everyone, and nodes that are no workers.
+    "drafts",  # It invents drafts, and announces their pieces.
+    "plenty",  # It announces everything to every worker.
+    "crossings",  # It tells the other relay that it is bringing everything over the link.
+)
+
+_SYBILS = 8
 
 
 class Crowd(RealFleet):
     tensors = "abcdefghijklmnop"
 
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
-        super().__init__(world, shape, root)
         self.peer_lies: dict[str, str] = {}
         self.false_advice: dict[str, str] = {}
+        super().__init__(world, shape, root)
         self.has_rollouts = True
         self.pieces_to_live: int | None = None  # A trainer dies once stores have taken this many.
         self.sent = Counter[tuple[str, Attempt]]()  # the trainer's pieces, by sender
-        self.keyframe_pieces = Counter[str]()  # likewise, gifts included
+        self.keyframe_pieces = Counter[str]()  # likewise, snapshots included
+
+    def open_requests(self, worker: str) -> int:
+        """All that a liar could make a worker pile up."""
+        swarm = self._workers[worker]._swarm
+        scheduler, fetcher = swarm._scheduler, swarm._fetcher
+        owed = sum(source.owed for source in scheduler._sources.values())
+        return (
+            owed + len(scheduler._wants) + len(fetcher._waiters) + len(self._wire.sockets[worker])
+        )
 
     def busiest_worker(self) -> str:
         def sent_by(worker: str) -> int:
@@ -70,97 +102,157 @@ class Crowd(RealFleet):
 
         return handle
 
-    def _forwarding(self, worker: Server) -> Server:
-        last = Reply(404)
+    def _count(self, end: Socket, block: Block) -> None:
+        super()._count(end, block)
+        name, is_honest = item_in(block), end.name not in self.peer_lies | self.false_advice
+        if isinstance(name, PieceName) and is_honest and end.other.name in self.workers:
+            keyframes = [k.entry.attempt for k in self.ledger.state.keyframes if not k.folded]
+            self.sent[end.name, name.attempt] += not name.folded
+            self.keyframe_pieces[end.name] += name.folded or name.attempt in keyframes
 
+    def _lying(self) -> list[str]:
+        return [*dict.fromkeys([*self.liars, *self.peer_lies, *self.false_advice])]
+
+    def _tamper(self, end: Socket, message: object) -> Iterable[object]:
+        if lie := self._peer_lie(end.name):
+            self.ledger.counts["peers' lies"] += 1
+            return self._lie_to_peer(lie, end, message)
+        advice = self.false_advice.get(end.name)
+        if advice and (end.other.name in self.workers or advice == "crossings"):
+            self.ledger.counts["false advice"] += 1
+            return self._advise(advice, end, message)
+        return super()._tamper(end, message)
+
+    def _speak_unasked(self, name: str) -> None:
+        for end in list(self._wire.sockets[name]):
+            if lie := self._peer_lie(name):
+                end.say(self._peer_says(lie, end))
+            elif (advice := self.false_advice.get(name)) and end.is_server:
+                end.say(self._relay_says(advice, end))
+        if self.peer_lies.get(name) == SYBIL and self.rng.random() < 0.3:
+            self._spawn(self._join_again(name, self.rng.choice(self.relays)))
+
+    # Workers that lie.
+
+    def _peer_lie(self, name: str) -> str | None:
+        lie = self.peer_lies.get(name)
+        return self.rng.choice(PEER_LIES[:-1]) if lie == "varies" else lie
+
+    def _forwarding(self, worker: Server) -> Server:
         async def handle(request: Request) -> Reply:
-            nonlocal last
-            if lie := self.peer_lies.get(request.receiver):
-                self.ledger.counts["peers' lies"] += 1
-                return await self._lie_to_peer(lie, worker, request, last)
-            last = self._counted(request, await worker(request))
-            return last
+            is_declining = self._peer_lie(request.receiver) == "declines"
+            return Reply(503) if is_declining else await worker(request)
 
         return handle
 
-    async def _lie_to_peer(self, lie: str, worker: Server, request: Request, old: Reply) -> Reply:
-        if lie == "varies":
-            lie = self.rng.choice(PEER_LIES[:-1])
-        if request.path.startswith("/offers"):
-            return Reply(200) if lie == "boasts" else await worker(request)
+    def _lie_to_peer(self, lie: str, end: Socket, message: object) -> Iterable[object]:
+        forger = self._forger
+        match lie, message:
+            case "hides", Announcement(series):
+                return [forger.announcement(end, series, "nothing")]
+            case "boasts" | "reneges" | "flaps", Announcement(series):
+                return [forger.announcement(end, series, "held")]
+            case "misleads", Hello():
+                return [Hello(forger.address())]
+            case "denies" | "reneges", Block(series, position) | Refusal(series, position):
+                return [Refusal(series, position)]
+            case "dawdles", Block():
+                delay_s = self.rng.choice((0.6, 0.9, 1.4, 5))
+                self.world.after(delay_s, end.process, forger.deliver, end, message)
+            case "trickles", Block():
+                forger.trickle(end, message)
+            case "corrupts", Block():
+                forger.corrupt(end, message)
+            case "replays", Block():
+                forger.replay(end, message)
+            case "declines", Block():
+                end.close()
+            case "pesters", Block():
+                self._spawn(self._pester(end.other.name))
+        return [] if isinstance(message, Block | Refusal) else [message]
+
+    def _peer_says(self, lie: str, end: Socket) -> list[object]:
+        forger, is_source = self._forger, end.is_server
+        if lie == "flaps" and self.rng.random() < 0.1:
+            end.close()
         match lie:
-            case "dawdles":
-                await asyncio.sleep(self.rng.choice((0.6, 0.9, 1.4, 5)))
-                return await worker(request)
-            case "corrupts":
-                return Reply(200, flipped(self.rng, (await worker(request)).body or b"?"))
-            case "replays":
-                return old
-            case "denies" | "declines":
-                return Reply(404 if lie == "denies" else 503)
-            case "pesters" if "-ff" not in request.path.replace("0", ""):
-                self._spawn(self._pester(request.sender))
-        return await _never()
+            case "boasts" | "reneges" if is_source:
+                return [*forger.announcements(end, "held")]
+            case "flaps" if is_source:
+                return [*forger.announcements(end, self.rng.choice(("held", "nothing")))]
+            case "misleads" if is_source:
+                return [
+                    forger.black_holes(),
+                    forger.draft(),
+                    *forger.announcements(end, "crossing"),
+                ]
+            case "misleads":
+                return [Hello(forger.address())]
+            case "whines" if not is_source:
+                return [forger.stalled()]
+        return []
 
     async def _pester(self, victim: str) -> None:
-        async def ask(index: int) -> None:
-            name = PieceName(Attempt((1 << 40) + self.rng.randrange(9), 1, 0xFF), index)
-            try:
-                async with self._wire.request("GET", f"http://{victim}:1{path_of(name)}", None):
-                    pass
-            except ConnectionError:
-                pass
+        with contextlib.suppress(Unavailable):
+            async with self._wire.connect(f"{victim}:1", "/subscribe/worker", 5) as end:
+                end.say([self._forger.request() for _ in range(self.rng.choice((8, 40)))])
+                while True:
+                    await end.read()
 
-        await asyncio.gather(*map(ask, range(STRIPES)))
+    async def _join_again(self, name: str, relay: str) -> None:
+        """For long enough that there are usually `_SYBILS` of it at each relay."""
+        with contextlib.suppress(Unavailable):
+            async with self._wire.connect(f"{relay}:1", "/subscribe/worker", 5) as end:
+                end.say([Hello(self.rng.choice((f"{name}:1", self._forger.address())))])
+                for _ in range(_SYBILS):
+                    await asyncio.sleep(len(self.relays))
+                    if self.peer_lies.get(name) == SYBIL:
+                        end.say([Ping(), self._forger.stalled()])
+
+    # Relays that give false advice.
 
     def _corruptible(self, relay: Server) -> Server:
         relay = super()._corruptible(relay)
 
         async def handle(request: Request) -> Reply:
-            advice = self.false_advice.get(request.receiver)
-            if not advice or request.sender not in self.workers:
-                return self._counted(request, await relay(request))
-            if request.path != "/head":
-                return Reply(200) if request.path == "/readyz" else await _never()
-            is_lying = request.receiver in self.liars
-            reply = await relay(request)
-            if reply.status != 200 or is_lying:
-                return reply
-            self.ledger.counts["false advice"] += 1
-            answer = self._advise(advice, messages.decode(reply.body, HeadAnswer))
-            return Reply(200, messages.encode(answer))
+            if request.receiver in self.false_advice and request.sender in self.workers:
+                if request.path == "/readyz":
+                    return Reply(200)
+                if not (request.socket or request.path == "/head"):
+                    await asyncio.Event().wait()
+            return await relay(request)
 
         return handle
 
-    def _advise(self, advice: str, true: HeadAnswer) -> HeadAnswer:
-        rng = self.rng
+    def _advise(self, advice: str, end: Socket, message: object) -> Iterable[object]:
+        match advice, message:
+            case _, Block() | Refusal():
+                return []
+            case "black holes" | "cliques", PeerList():
+                return self._relay_says(advice, end)
+            case "drafts", Draft():
+                return [self._forger.draft()]
+            case "plenty", Announcement(series):
+                return [self._forger.announcement(end, series, "held")]
+            case "crossings", Announcement(series) if end.other.name in self.relays:
+                return [self._forger.announcement(end, series, "crossing")]
+        return [message]
 
-        def guide(address: Callable[[], str]) -> Guide:
-            return Guide([[address() for _ in range(8)] for _ in range(STRIPES)], has_donors=True)
-
-        if advice == "black holes":
-            return replace(true, guide=guide(lambda: f"nowhere:{rng.randrange(2, 60_000)}"))
-        if advice == "rings":
-            return replace(true, guide=guide(lambda: f"{rng.choice(self.workers)}:1"))
-        head = self.ledger.state.head
-        invented = Attempt(self.ledger.head + 1, 1 << 30, rng.getrandbits(60))
-        attempt = rng.choice((invented, true.draft.attempt if true.draft else invented))
-        order = [rng.randrange(30) for _ in range(40)]
-        return replace(
-            true, guide=Guide(), draft=Draft(attempt, head.attempt if head else None, order)
-        )
-
-    def _counted(self, request: Request, reply: Reply) -> Reply:
-        kind, *names = request.path.split("/")[1:]
-        if kind == "pieces" and reply.status == 200 and request.sender in self.workers:
-            name = PieceName.parse(*names)
-            self.sent[request.receiver, name.attempt] += not name.folded
-            self.keyframe_pieces[request.receiver] += is_of_keyframe(name, self.ledger.state)
-        return reply
-
-
-async def _never() -> Reply:
-    return await asyncio.Future[Reply]()
+    def _relay_says(self, advice: str, end: Socket) -> list[object]:
+        forger = self._forger
+        if end.other.name in self.relays:
+            return [*forger.announcements(end, "crossing")] if advice == "crossings" else []
+        match advice:
+            case "black holes":
+                return [forger.black_holes()]
+            case "cliques":
+                names = [*self.workers[:3], end.other.name, "store-0", "etcd-0", *self.relays]
+                return [PeerList([f"{name}:1" for name in self.rng.sample(names, 6)])]
+            case "drafts":
+                return [draft := forger.draft(), forger.pieces_of(end, draft.attempt)]
+            case "plenty":
+                return [*forger.announcements(end, "held")]
+        return []
 
 
 class CrowdSchedule(Schedule):
@@ -171,21 +263,22 @@ class CrowdSchedule(Schedule):
         self._crowd = fleet
 
     def _choose_kinds(self) -> list[Callable[[], Undo | None]]:
-        own = [self._peer_lies, self._freeze_feeder, self._mass_restart, self._false_advice]
+        own = [self._peer_lies, self._freeze_busiest, self._mass_restart, self._false_advice]
         own += [self._lose_relays_disks, self._trainer_dies_streaming]
         kinds = super()._choose_kinds()
         return [*kinds, *self._rng.choices(own, k=len(kinds))]
 
     def _peer_lies(self) -> Undo:
         some = self._rng.sample(self._crowd.workers, self._rng.choice((1, 1, 3)))
-        lies = dict.fromkeys([self._crowd.busiest_worker(), *some], self._rng.choice(PEER_LIES))
+        lie = self._rng.choice((*PEER_LIES, SYBIL))
+        lies = dict.fromkeys([self._crowd.busiest_worker(), *some], lie)
         return _told(self._crowd.peer_lies, lies)
 
     def _false_advice(self) -> Undo:
         lies = {self._pick(self._crowd.relays): self._rng.choice(FALSE_ADVICE)}
         return _told(self._crowd.false_advice, lies)
 
-    def _freeze_feeder(self) -> Undo:
+    def _freeze_busiest(self) -> Undo:
         return self._freeze_one(self._crowd.busiest_worker())
 
     def _mass_restart(self) -> Undo:

@@ -16,6 +16,8 @@ _STATE_KEY = base64.b64encode(b"/weightrelay/sim/state").decode()
 
 
 async def answer(fleet: Fleet, request: Request) -> Reply:
+    if request.socket:  # A lie may name any node as a peer.
+        return Reply(404)
     arguments, is_write = json.loads(request.body), request.path.endswith("txn")
     member, agreed = fleet.world.current, asyncio.get_running_loop().create_future()
 

@@ -13,7 +13,7 @@ import os
 import secrets
 import tempfile
 from collections import Counter
-from collections.abc import Coroutine, Iterator
+from collections.abc import Coroutine, Iterable, Iterator
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -30,11 +30,12 @@ from tests import unexpected
 from tests.simulation import gateway
 from tests.simulation.disks import Disks, flipped
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
+from tests.simulation.forger import Forger, item_in
 from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
-from tests.simulation.wire import Pipeline, Pool, Reply, Request, Server, Wire, serve
+from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
 from tests.simulation.world import World
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
 from weightrelay.io.files.writing import write_file
@@ -44,6 +45,7 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.archive import DiskArchive
 from weightrelay.io.process.logging import logger
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Announcement, Block, Draft, PeerList, Refusal
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.heads import HeadAnswer, HeadQuery
@@ -61,6 +63,7 @@ from weightrelay.worker.node import Worker
 
 _ELEMENTS = 1024  # of 16 bits, whatever a tensor's dtype
 _DENSE_SHARE = _CONCENTRATED_SHARE = 0.1  # of the versions
+_MISCHIEF_S = 0.3  # how often a liar may speak unasked
 
 
 class RealFleet(Fleet):
@@ -69,7 +72,8 @@ class RealFleet(Fleet):
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape)
         self._root = root
-        self._wire = Wire(self)
+        self._wire = Wire(self, self._send)
+        self._forger = Forger(self)
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
@@ -78,11 +82,12 @@ class RealFleet(Fleet):
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
         self._cluster = self._clusters[TRAINERS[0]]
-        self.crossings = Counter[tuple[str, str]]()  # by region and path
+        self.crossings = Counter[tuple[str, str]]()  # by region and item
         self.refusals: dict[str, str] = {}
         self.ambushed: list[str] = []  # Each freezes for good when it is next asked for a piece.
         for name in (*STORES, *self.relays, *self.workers):
             self._folder(name).mkdir(parents=True)
+        self._make_mischief()
 
     @classmethod
     @contextlib.contextmanager
@@ -128,7 +133,9 @@ class RealFleet(Fleet):
             ),
             "weightrelay.io.net.client._Connector": lambda socket_factory, **_: socket_factory,
             f"{web.__name__}.StreamResponse": Reply,
-            "weightrelay.io.net.client.Pipeline": lambda *args: Pipeline(self._wire, *args),
+            "weightrelay.io.net.client.Client.connect": self._wire.connect,
+            "weightrelay.io.net.channel.new_response": Reply,
+            "weightrelay.io.net.channel.accept": accept,
             "os.fsync": self._disks.fsync,
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
@@ -142,8 +149,6 @@ class RealFleet(Fleet):
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.building.builder._THREADS": 1,
             "weightrelay.worker.building.builder._WIDTH": 8,
-            "weightrelay.worker.building.builder._GATHER_WIDTH": 3,
-            "weightrelay.worker.fanout.donor._THREADS": 1,
             "weightrelay.worker.buffers.Pin.__hash__": serial,
         }
 
@@ -250,22 +255,13 @@ class RealFleet(Fleet):
             if request.method == "PUT" and request.path.startswith("/manifests"):
                 self.ledger.uploaded(manifest := Manifest(request.body))
                 self._last_attempted = manifest.entry
-            await self._spring_ambush(request)
-            reply = await store(request)
+            if request.path == "/draft":
+                self._forger.learn(messages.decode(request.body, Draft).attempt)
             is_item = request.path.startswith(("/pieces", "/manifests"))
-            if is_item and request.sender in self.relays and reply.status == 200:
-                self.crossings[self.network.sites[request.sender], request.path] += 1
-            return reply
+            assert not (is_item and request.sender in self.relays), "a crossing that is not counted"
+            return await store(request)
 
         return handle
-
-    async def _spring_ambush(self, request: Request) -> None:
-        is_fetch = request.method == "GET" and request.path.startswith("/pieces")
-        if is_fetch and request.receiver in self.ambushed:
-            self.ambushed.remove(request.receiver)
-            self.ledger.counts["faults"] += 1
-            self.processes[request.receiver].freezes += 1
-            await asyncio.Event().wait()
 
     def _corruptible(self, relay: Server) -> Server:
         said: dict[str, bytes] = {}  # the last true reply of each kind
@@ -274,9 +270,10 @@ class RealFleet(Fleet):
             kind = request.path.split("/")[1]
             if request.sender in self.starved and kind not in ("head", "readyz"):
                 return Reply(503)
+            if request.receiver in self.liars and request.socket and self.rng.random() < 0.3:
+                return Reply(404)
             if request.receiver in self.liars and said.get(kind):
                 return await self._lie(relay, request, said[kind])
-            await self._spring_ambush(request)
             reply = await relay(request)
             if reply.status == 200:
                 said[kind] = reply.body
@@ -296,6 +293,55 @@ class RealFleet(Fleet):
         await asyncio.sleep(8 * self.rng.random() ** 3)
         damaged = Reply(200, flipped(self.rng, truth.body or old))
         return self.rng.choice((truth, truth, damaged, Reply(200, old), Reply(404), Reply(409)))
+
+    # Subscriptions. Faults act on each message as it leaves the real code.
+
+    def _send(self, end: Socket, message: object) -> Iterable[object]:
+        self._forger.note(end, message)
+        if isinstance(message, Block):
+            if end.name in self.ambushed and isinstance(item_in(message), PieceName):
+                self.ambushed.remove(end.name)
+                self.ledger.counts["faults"] += 1
+                end.process.freezes += 1
+                return []
+            if end.other.name in self.starved:
+                return [Refusal(message.series, message.position)]
+            if message.is_last:
+                self._count(end, message)
+        return self._tamper(end, message)
+
+    def _count(self, end: Socket, block: Block) -> None:
+        if end.name in STORES and end.other.name in self.relays:
+            self.crossings[self.network.sites[end.other.name], str(item_in(block))] += 1
+
+    def _tamper(self, end: Socket, message: object) -> Iterable[object]:
+        if end.name not in self.liars:
+            return [message]
+        self.ledger.counts["lies"] += 1
+        forger, rng = self._forger, self.rng
+        match message:
+            case Block():
+                lie = rng.choice((*(forger.deliver,) * 2, *forger.false_replies))
+                self.world.after(8 * rng.random() ** 3, end.process, lie, end, message)
+                return []
+            case Announcement() if rng.random() < 0.5:
+                claim = rng.choice(("nothing", "held", "crossing"))
+                return [forger.announcement(end, message.series, claim)]
+            case Draft() | PeerList() if rng.random() < 0.5:
+                return [rng.choice((forger.draft, forger.black_holes))()]
+        return [message]
+
+    def _make_mischief(self) -> None:
+        for name in self._lying():
+            self.world.after(0, self.processes[name], self._speak_unasked, name)
+        self._forger.recant(but=self._lying())
+        self.world.after(_MISCHIEF_S, self.world.outside, self._make_mischief)
+
+    def _lying(self) -> list[str]:
+        return self.liars
+
+    def _speak_unasked(self, name: str) -> None:
+        pass
 
     # The trainer, the operator and the rollouts.
 

@@ -14,7 +14,7 @@ from collections.abc import Callable, Iterator
 from dataclasses import dataclass, replace
 from functools import partial
 
-from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, Crowd, CrowdSchedule, worst_lag_s
+from tests.simulation.crowd import FALSE_ADVICE, PEER_LIES, SYBIL, Crowd, CrowdSchedule, worst_lag_s
 from tests.simulation.fleet import STORES, Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.schedule import Schedule
@@ -74,7 +74,7 @@ def _ambush(world: World, shape: Shape) -> Counter[str]:
 
 
 def _crowded(world: World, shape: Shape) -> Shape:
-    """One region, with from one row under each relay to three levels of them."""
+    """One region, from so few workers that all are each other's peers to several hops across."""
     if shape.workers > 4:
         return replace(shape, regions=1)
     return replace(shape, regions=1, workers=world.rng.choice((5, 8, 10, 13, 19, 26, 44)))
@@ -121,7 +121,7 @@ def one_bad_peer(world: World, shape: Shape, how: str = "") -> Counter[str]:
 def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
     """One relay gives false advice, or half the workers lie. All are still in time, joiners too."""
     with _calm_crowd(world, shape) as (fleet, _):
-        how = how or world.rng.choice((*FALSE_ADVICE, *FALSE_ADVICE, *PEER_LIES))
+        how = how or world.rng.choice((*FALSE_ADVICE, *FALSE_ADVICE, *PEER_LIES, SYBIL))
         joiner, *others = world.rng.sample(fleet.workers, len(fleet.workers))
         if how in FALSE_ADVICE:
             fleet.false_advice[world.rng.choice(fleet.relays)] = how
@@ -133,7 +133,7 @@ def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
         head = fleet.ledger.head
         fleet.ledger.active[joiner] = 0
         lag_s = worst_lag_s(fleet, others, 90)
-        flights = max(len(worker._swarm._flights) for worker in fleet._workers.values())
+        flights = max(map(fleet.open_requests, fleet.workers))
     world.require(flights <= 300, f"8: with {how!r}, a worker has {flights} requests open")
     world.require(lag_s <= 30, f"6: with {how!r}, a worker is {lag_s:.0f} s late")
     world.require(fleet.ledger.active[joiner] >= head, f"6: with {how!r}, {joiner} can't join")

@@ -1,12 +1,14 @@
-"""HTTP over the simulated network. It stands in for aiohttp under the real client and handlers."""
+"""HTTP and WebSockets over the simulated network. They stand in for aiohttp under the real client
+and handlers."""
 
 import asyncio
 import contextlib
 import re
 import socket
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections import deque
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from dataclasses import dataclass, field
-from typing import Any, Self, cast
+from typing import Any, Self, TypeVar, cast
 from urllib.parse import parse_qsl
 
 import aiohttp
@@ -14,8 +16,12 @@ from aiohttp import web
 
 from tests.simulation.fleet import MEMBERS, Fleet
 from tests.simulation.loop import Loop, settle
-from weightrelay.io.net.pipeline import Pace
+from tests.simulation.world import Process
+from weightrelay.errors import Unavailable
 from weightrelay.io.net.server import Service, _errors_as_statuses
+from weightrelay.protocol import messages
+
+T = TypeVar("T")
 
 _RESEND_S = 0.7
 
@@ -29,6 +35,7 @@ class Request:
     query: dict[str, str]
     body: bytes
     match_info: dict[str, str] = field(default_factory=dict)
+    socket: "Socket | None" = None  # the receiver's end, if it asks for a WebSocket
 
     @property
     def content_length(self) -> int:
@@ -86,16 +93,114 @@ def serve(service: Service) -> Server:
                 request.match_info = match.groupdict()
                 reply: Any = await _errors_as_statuses(cast(Any, request), cast(Any, route.handler))
                 return Reply(reply.status, bytes(reply.body or b""))
-        raise AssertionError(f"no route for {request.path}")
+        assert request.socket, f"no route for {request.path}"  # A lie may name any node as a peer.
+        return Reply(404)
 
     return handle
+
+
+class Socket:
+    """One end of a WebSocket, in the place of a `Channel`.
+
+    Frames arrive in order. When one is lost, those behind it wait until it has been resent.
+    """
+
+    other: "Socket"
+
+    def __init__(self, wire: "Wire", process: Process, *, is_server: bool) -> None:
+        self.process, self.name, self.is_server = process, process.name, is_server
+        self.is_closed = False
+        self._wire = wire
+        self._unsent: list[bytes | None] = []  # None is the reset that ends the connection.
+        self._sent_segments = self._arrived_segments = self._arrived_bytes = 0
+        self._early: dict[int, list[bytes | None]] = {}
+        self._frames = deque[bytes | None]()
+        self._arrival: asyncio.Future[None] | None = None
+        wire.sockets[self.name][self] = None
+
+    async def send(self, batch: Sequence[object]) -> None:
+        if self.is_closed:
+            raise Unavailable("the connection was lost")
+        self.say([told for message in batch for told in self._wire.tamper(self, message)])
+
+    async def receive(self, kind: type[T]) -> T:
+        return messages.decode(await self.read(), kind)
+
+    def arrived_bytes(self) -> int:
+        return self._arrived_bytes
+
+    def say(self, batch: Sequence[object]) -> None:
+        """Sends messages that nothing may tamper with."""
+        if batch and self.process.is_running:
+            self.write(messages.encode(batch))
+
+    def write(self, frame: bytes | None) -> None:
+        if not self.is_closed:
+            self._unsent.append(frame)
+            if len(self._unsent) == 1:
+                self._transmit()
+
+    async def read(self) -> bytes:
+        while not (self._frames or self.is_closed):
+            self._arrival = asyncio.get_running_loop().create_future()
+            await self._arrival
+        if self.is_closed or (frame := self._frames.popleft()) is None:
+            self._forget()
+            raise Unavailable("the connection was lost")
+        return frame
+
+    def close(self) -> None:
+        """With a reset, so what has not been sent yet never will be."""
+        if self._unsent:
+            self._unsent = [None]
+        else:
+            self.write(None)
+        self._forget()
+
+    def _forget(self) -> None:
+        self.is_closed = True
+        self._wire.sockets[self.name].pop(self, None)
+        if self._arrival and self.process.alive:
+            settle(self._arrival, None)
+
+    def _transmit(self) -> None:
+        other, segment = self.other, (self._sent_segments, self._unsent)
+        if other.is_closed or self._wire.network.send(
+            self.name, other.process, other._arrive, *segment
+        ):
+            self._sent_segments, self._unsent = self._sent_segments + 1, []
+        else:
+            self._wire.resend(self._transmit)
+
+    def _arrive(self, number: int, frames: list[bytes | None]) -> None:
+        self._early[number] = frames
+        while self._arrived_segments in self._early:
+            frames = self._early.pop(self._arrived_segments)
+            self._arrived_segments += 1
+            self._arrived_bytes += sum(len(frame or b"") for frame in frames)
+            self._frames += frames
+            if self._arrival:
+                settle(self._arrival, None)
+
+
+# Given a message that a node sends, it returns those that go out in its place.
+Tamper = Callable[[Socket, object], Iterable[object]]
+
+
+@contextlib.asynccontextmanager
+async def accept(request: Request, _response: Reply) -> AsyncIterator[Socket]:
+    assert request.socket is not None
+    request.socket.write(b"accepted")
+    yield request.socket
 
 
 class Wire:
     """Like TCP, it resends what is lost, and resets the connections of a process that dies."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, tamper: Tamper) -> None:
         self._fleet, self._world = fleet, fleet.world
+        self.network, self.tamper = fleet.network, tamper
+        self.sockets: dict[str, dict[Socket, None]] = {name: {} for name in fleet.processes}
         self.loops: dict[str, Loop] = {}
         self.servers: dict[str, Server] = {}
         self._resets: dict[str, dict[object, Callable[[], None]]] = {n: {} for n in fleet.processes}
@@ -104,13 +209,48 @@ class Wire:
         self.servers.pop(name, None)
         for reset in list(self._resets[name].values()):
             reset()
+        for end in list(self.sockets[name]):
+            end.close()
+
+    @contextlib.asynccontextmanager
+    async def connect(self, address: str, path: str, timeout_s: float) -> AsyncIterator[Socket]:
+        """In the place of `Client.connect`."""
+        if (name := address.split(":")[0]) not in self._fleet.processes:
+            await asyncio.sleep(timeout_s)
+            raise Unavailable(f"{address}: no answer in time")
+        server, loop = self.servers.get(name), self.loops.get(name)
+        near = Socket(self, self._world.current, is_server=False)
+        far = Socket(self, self._fleet.processes[name], is_server=True)
+        near.other, far.other = far, near
+
+        async def handle(server: Server, loop: Loop) -> None:
+            try:
+                with contextlib.suppress(Unavailable):
+                    await far.read()
+                    await server(Request(near.name, name, "GET", path, {}, b"", socket=far))
+            except Exception as error:
+                loop.crashed(error)
+            far.close()
+
+        if server and loop:
+            loop.create_task(handle(server, loop))
+            near.write(path.encode())
+        else:
+            far.close()
+        try:
+            try:
+                async with asyncio.timeout(timeout_s):
+                    await near.read()
+            except TimeoutError:
+                raise Unavailable(f"{address}: no answer in time") from None
+            yield near
+        finally:
+            near.close()
 
     @contextlib.asynccontextmanager
     async def request(self, method: str, url: str, data: bytes | None) -> AsyncIterator[Reply]:
         client, (address, _slash, target) = self._world.current, url.split("//")[1].partition("/")
         name, (path, _mark, query) = address.split(":")[0], target.partition("?")
-        if name not in self._fleet.processes:  # A relay's advice may name any address.
-            await asyncio.Event().wait()
         fields = dict(parse_qsl(query, keep_blank_values=True))
         request = Request(client.name, name, method, f"/{path}", fields, bytes(data or b""))
         answer: asyncio.Future[Reply | None] = asyncio.get_running_loop().create_future()
@@ -149,8 +289,11 @@ class Wire:
 
     def _send(self, sender: str, receiver: Any, action: Callable[[], object]) -> None:
         if receiver.alive and not self._fleet.network.send(sender, receiver, action):
-            pause_s = _RESEND_S * (0.3 + 8 * self._world.rng.random() ** 2)
-            self._world.after(pause_s, self._world.outside, self._send, sender, receiver, action)
+            self.resend(lambda: self._send(sender, receiver, action))
+
+    def resend(self, send: Callable[[], None]) -> None:
+        pause_s = _RESEND_S * (0.3 + 8 * self._world.rng.random() ** 2)
+        self._world.after(pause_s, self._world.outside, send)
 
 
 class Pool:
@@ -173,42 +316,3 @@ class Pool:
         async with self._wire.request(method, url, data) as reply:
             self._idle[name] = process
             yield reply
-
-
-class Pipeline:
-    """Replies are read in the order asked, and one request that fails takes the rest with it."""
-
-    def __init__(self, wire: Wire, address: str, tls: None, _host_name: str) -> None:
-        self.address, self.tls = address, tls
-        self.is_closed, self.opened_at_s = False, 0.0
-        self._wire = wire
-        self._reading = asyncio.Lock()
-
-    @property
-    def is_idle(self) -> bool:
-        return not self._reading.locked()
-
-    async def get(self, path: str, _limit_bytes: int, pace: Pace) -> tuple[int, bytearray]:
-        asking = asyncio.ensure_future(self._ask(path))
-        try:
-            async with self._reading:
-                if self.is_closed:
-                    raise ConnectionResetError
-                reply = await asking
-                await pace(len(reply.body))
-                return reply.status, bytearray(reply.body)
-        except BaseException:
-            self.close()
-            asking.cancel()
-            raise
-
-    def set_window(self, _size_bytes: int, *, binding: bool = True) -> None: ...
-
-    def retire(self) -> None: ...
-
-    def close(self) -> None:
-        self.is_closed = True
-
-    async def _ask(self, path: str) -> Reply:
-        async with self._wire.request("GET", f"//{self.address}{path}", None) as reply:
-            return reply
