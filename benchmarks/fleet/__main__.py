@@ -31,7 +31,7 @@ from weightrelay.local.units import parse_size
 
 T = TypeVar("T")
 
-UNSHAPED_CONTROL = "workers' reads of the head, and offers, are unshaped; links shape everything"
+UNSHAPED_CONTROL = "workers' reads of the head are unshaped; links shape everything"
 WORKER_OWN_BYTES = 50_000_000  # beside its two buffers
 # glibc would keep what a keyframe's pieces once needed: 20 MB a worker, and so 18 GB for 900.
 FRUGAL_MALLOC = {

@@ -32,8 +32,6 @@ class Counters:
     served_bytes: dict[str, float]  # by relay: pieces and manifests
     keyframe_bytes: dict[str, float]  # by relay: folded keyframes that it brought over the link
     delta_bytes: dict[str, float]  # by relay: all else that it brought over the link
-    # By relay: what has come on its connections for those keyframes, in whole pieces or not.
-    keyframe_lane_bytes: dict[str, float]
     link_requests: dict[str, float]  # by store, from all regions
 
     def __sub__(self, before: "Counters") -> "Counters":
@@ -43,10 +41,6 @@ class Counters:
             return {key: n - old[key] if n >= old[key] else n for key, n in new.items()}
 
         tables = {field.name: spent(field.name) for field in fields(self)[1:]}
-        tables["keyframe_lane_bytes"] = {  # It also falls when one of those connections closes.
-            relay: max(0, n - before.keyframe_lane_bytes[relay])
-            for relay, n in self.keyframe_lane_bytes.items()
-        }
         return Counters(self.time_s - before.time_s, **tables)
 
     def link_bytes(self, region: str) -> float:
@@ -69,7 +63,6 @@ def read_counters(cluster: LocalCluster, usage: Usage) -> Counters:
         {name: metrics.total("sent_bytes") for name, metrics in relays.items()},
         {name: metrics.total("link_bytes", "keyframe") for name, metrics in relays.items()},
         {name: metrics.total("link_bytes", "version") for name, metrics in relays.items()},
-        {name: metrics.total("keyframe_lane_bytes") for name, metrics in relays.items()},
         {name: metrics.total("requests", "relay", "worker") for name, metrics in stores.items()},
     )
 

@@ -11,7 +11,6 @@ import statistics
 import subprocess
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
 from typing import Any
@@ -20,14 +19,12 @@ from benchmarks.fleet.gauges import Counters
 from benchmarks.fleet.load import Rollout
 from benchmarks.fleet.roll import Absence
 from benchmarks.fleet.run import Round, Run
-from weightrelay.local.namespaces import FRAME_BYTES, Namespaces
 from weightrelay.protocol.retention import is_sent
 
 Figures = dict[str, Any]
 
 MB = 1_000_000
 MOST_WORKERS_LISTED = 30
-MOST_PAYLOAD_BYTES = 1460  # of a frame
 
 
 def figures(run: Run, of_scenario: Figures) -> Figures:
@@ -179,25 +176,16 @@ def _version(run: Run, each: Round, owed: list[Rollout]) -> Figures:
 
 
 def link_ratios(run: Run, spent: Counters, size_bytes: int) -> dict[str, float]:
-    """Up to the next publish, in the worst region, and less what came of a sent keyframe."""
+    """Up to the next publish, in the worst region."""
     regions = run.cluster.regions
-    down_bytes = {r: spent.down_bytes[r] - _keyframe_lane_bytes(run, spent, r) for r in regions}
-    own = replace(spent, down_bytes=down_bytes)
     counts = {
-        "link_bytes_ratio": busy_link_bytes(run, own).values(),
-        "link_bytes_ratio_down": [_busy_down_bytes(run, own, region) for region in regions],
-        "link_bytes_ratio_with_idle": [own.link_bytes(region) for region in regions],
+        "link_bytes_ratio": busy_link_bytes(run, spent).values(),
+        "link_bytes_ratio_down": [_busy_down_bytes(run, spent, region) for region in regions],
+        "link_bytes_ratio_with_idle": [spent.link_bytes(region) for region in regions],
         # The relays' own count, which no keyframe blurs.
         "link_copies": [_of_region(run, spent.delta_bytes, region) for region in regions],
     }
     return {name: max(by_region) / size_bytes for name, by_region in counts.items()}
-
-
-def _keyframe_lane_bytes(run: Run, spent: Counters, region: str) -> float:
-    """The least that they can have cost the link: in full frames, and never acknowledged."""
-    has_headers = isinstance(run.cluster.network, Namespaces)
-    framing = FRAME_BYTES / MOST_PAYLOAD_BYTES if has_headers else 1
-    return framing * _of_region(run, spent.keyframe_lane_bytes, region)
 
 
 def _busy_down_bytes(run: Run, spent: Counters, region: str) -> float:
@@ -254,7 +242,6 @@ def _sent_keyframes(run: Run) -> Figures | None:
     keyframe_bytes = sum(sizes.values())
     delta_bytes = sum(each.published.size_bytes for each in rounds)
     busy = [busy_link_bytes(run, _spent_until_next(run, each)) for each in rounds]
-    busy += [_unfinished_bytes(run, each) for each in run.rounds if each not in rounds]
     link_bytes = {region: sum(spent[region] for spent in busy) for region in run.cluster.regions}
     fetched_bytes = [_of_region(run, run.totals.keyframe_bytes, region) for region in link_bytes]
     during = [each for each in rounds if _carries_a_keyframe(each)]
@@ -267,15 +254,6 @@ def _sent_keyframes(run: Run) -> Figures | None:
         "link_bytes_ratio": max(link_bytes.values()) / (keyframe_bytes + delta_bytes),
         "crossed": min(link_bytes.values()) >= keyframe_bytes + delta_bytes
         and min(fetched_bytes) >= keyframe_bytes,
-    }
-
-
-def _unfinished_bytes(run: Run, each: Round) -> dict[str, float]:
-    """Of a keyframe, in a round far from any whole piece, as far as the link's count agrees."""
-    spent = _spent_until_next(run, each)
-    return {
-        region: min(_keyframe_lane_bytes(run, spent, region), max(0, n - each.published.size_bytes))
-        for region, n in busy_link_bytes(run, spent).items()
     }
 
 

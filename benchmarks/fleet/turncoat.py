@@ -1,18 +1,17 @@
 """A worker in an attacker's hands: `python turncoat.py worker ...`.
 
-It is the real worker, so it keeps its seat among its peers, and answers every question truthfully.
+It is the real worker, so it stays among its peers, and announces truthfully what it holds.
 But from a signal on it withholds, or corrupts, all that it is asked to forward.
 """
 
 import asyncio
 import signal
+from collections.abc import AsyncIterator
 from typing import Literal
 from unittest.mock import patch
 
-from aiohttp import web
-
 from weightrelay import cli
-from weightrelay.io.net.bodies import send_bytes
+from weightrelay.transfer.uploader import in_blocks
 
 Conduct = Literal["honest", "withholding", "corrupt"]
 
@@ -29,18 +28,19 @@ class Turncoat:
         for number in SIGNALS.values():
             signal.signal(number, self._turn)
 
-    async def send(self, request: web.Request, data: bytes | bytearray) -> web.StreamResponse:
+    async def blocks(self, data: bytes | bytearray) -> AsyncIterator[tuple[memoryview, bool]]:
         while self._conduct == "withholding":
             await asyncio.sleep(0.1)
         if self._conduct == "corrupt":
             data = bytearray(data)
             data[len(data) // 2] ^= 1
-        return await send_bytes(request, data)
+        async for block in in_blocks(data):
+            yield block
 
     def _turn(self, number: int, _: object) -> None:
         self._conduct = next(conduct for conduct in SIGNALS if SIGNALS[conduct] == number)
 
 
 if __name__ == "__main__":
-    with patch("weightrelay.worker.fanout.swarm.send_bytes", Turncoat().send):
+    with patch("weightrelay.worker.swarm.in_blocks", Turncoat().blocks):
         cli.main()

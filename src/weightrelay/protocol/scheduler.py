@@ -9,7 +9,8 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
    are asked for what it owes, and it gets no new request until it replies. If it never does, it is
    disconnected.
 4. The link is dear, so a relay asks a store only for the items that it owns, and that no other
-   relay of its region holds or is fetching.
+   relay of its region holds or is fetching. It uses one store until that has a full queue, since
+   pieces that share the link would all arrive late, and the region could pass on none meanwhile.
 5. If a series is awaited and nothing of it arrives for a while, the series has *stalled*, and the
    node falls back. A relay then ignores rule 4, and a worker asks its relays for help.
 """
@@ -210,17 +211,14 @@ class Scheduler:
         if not (missing := {series: bits for series, bits in missing.items() if bits}):
             return []
         ready = [source for source in self._sources.values() if source.has_room]
-        may_cross = (
-            {series: self._may_cross(series) for series in missing}
-            if any(source.kind.is_across_link for source in ready)
-            else {}
-        )
+        may_cross = {series: self._may_cross(series) for series in missing}
         requests = []
         while ready:
             source = min(ready, key=_preference)
             offered = {series: bits & source.announced[series] for series, bits in missing.items()}
             if source.kind.is_across_link:
-                offered = {series: bits & may_cross[series] for series, bits in offered.items()}
+                is_free = self._is_turn_of(source)
+                offered = {s: bits & may_cross[s] for s, bits in offered.items() if is_free}
             if item := self._most_urgent(offered):
                 series, position = locate(item)
                 missing[series] &= ~(1 << position)
@@ -266,6 +264,10 @@ class Scheduler:
             if source.is_reliable and not source.kind.is_across_link
         ]
         return (self._owned(series) & ~_union(in_region)) | self._wants[series].stalled
+
+    def _is_turn_of(self, store: _Source) -> bool:
+        in_use = (it for it in self._sources.values() if it.kind.is_across_link and it.owed)
+        return bool(store.owed) or not any(other.has_room for other in in_use)
 
     def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
         """Deltas come before snapshots, and versions that are still being published come last.
@@ -359,9 +361,11 @@ class Scheduler:
         return stalled
 
 
-def _preference(source: _Source) -> tuple[int, bool, int]:
+def _preference(source: _Source) -> tuple[int, int, int]:
     """Stores come first, since all that they may be asked for is what the region can't supply."""
-    return source.refusals, not source.kind.is_across_link, source.owed
+    if source.kind.is_across_link:
+        return source.refusals, 0, -source.owed
+    return source.refusals, 1, source.owed
 
 
 def _union(bitmaps: list[int]) -> int:
