@@ -211,14 +211,12 @@ class Scheduler:
         if not (missing := {series: bits for series, bits in missing.items() if bits}):
             return []
         ready = [source for source in self._sources.values() if source.has_room]
-        may_cross = {series: self._may_cross(series) for series in missing}
         requests = []
         while ready:
             source = min(ready, key=_preference)
-            offered = {series: bits & source.announced[series] for series, bits in missing.items()}
-            if source.kind.is_across_link:
-                is_free = self._is_turn_of(source)
-                offered = {s: bits & may_cross[s] for s, bits in offered.items() if is_free}
+            offered = {
+                series: bits & self._may_ask(source, series) for series, bits in missing.items()
+            }
             if item := self._most_urgent(offered):
                 series, position = locate(item)
                 missing[series] &= ~(1 << position)
@@ -257,17 +255,19 @@ class Scheduler:
         sending = (source for source in self._sources.values() if source.state is State.SENDING)
         return bits & ~_union([source.requested[series] for source in sending])
 
-    def _may_cross(self, series: Series) -> int:
-        in_region = [
-            source.announced[series] | source.crossing[series]
-            for source in self._sources.values()
-            if source.is_reliable and not source.kind.is_across_link
-        ]
-        return (self._owned(series) & ~_union(in_region)) | self._wants[series].stalled
-
-    def _is_turn_of(self, store: _Source) -> bool:
-        in_use = (it for it in self._sources.values() if it.kind.is_across_link and it.owed)
-        return bool(store.owed) or not any(other.has_room for other in in_use)
+    def _may_ask(self, source: _Source, series: Series) -> int:
+        if not source.kind.is_across_link:
+            return source.announced[series]
+        reliable = [other for other in self._sources.values() if other.is_reliable]
+        near = [other for other in reliable if not other.kind.is_across_link]
+        stores = [other for other in reliable if other.kind.is_across_link]
+        if not source.owed and any(store.owed and store.has_room for store in stores):
+            return 0
+        # The trainer writes to all stores, and a busy one's own word queues behind its pieces.
+        witnesses = stores if source.owed and source.is_reliable else [source]
+        announced = _union([store.announced[series] for store in witnesses])
+        in_region = _union([other.announced[series] | other.crossing[series] for other in near])
+        return announced & ((self._owned(series) & ~in_region) | self._wants[series].stalled)
 
     def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
         """Deltas come before snapshots, and versions that are still being published come last.

@@ -14,6 +14,7 @@ from weightrelay.io.net.channel import Channel
 from weightrelay.io.net.client import Client
 from weightrelay.io.pieces.paths import limit_of
 from weightrelay.io.process.clock import now_s
+from weightrelay.io.process.logging import logger
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import cancel, together
 from weightrelay.io.process.waiting import Changes
@@ -291,6 +292,7 @@ class Fetcher(Generic[T]):
         self._is_dispatch_due = False
         if not self._was_paused():
             for address, item in self._scheduler.requests(self._clock_s()):
+                logger.debug("requesting %s from %s", item, address)
                 self._subscriptions[address].send(Request(*locate(item)))
 
     # Replies.
@@ -337,6 +339,7 @@ class Fetcher(Generic[T]):
             raise Corrupt(f"its {item} is too long")
         if message.is_last:
             data, subscription.reply = subscription.reply, bytearray()
+            logger.debug("received %s from %s: %d bytes", item, address, len(data))
             self._count_bytes(address, subscription)
             subscription.is_checking = True
             await self._hand_over(address, item, data)
