@@ -30,6 +30,7 @@ def test_wide_pieces_are_streamed_chained_folded_and_exported(
     launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:
     monkeypatch.setattr("weightrelay.publisher.ranks.ownership.plan_delta_pieces", in_halves)
+    monkeypatch.setattr("weightrelay.codec.piece._CUT_SHARE", 1.0)  # These ranges are oversized.
     local = launch(workers=2, settings=replace(QUICK, keyframe_every=4))
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish(2).number)

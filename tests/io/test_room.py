@@ -16,7 +16,7 @@ from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 CHUNKS = 2
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (CHUNKS * CHUNK_BYTES,))])
 ATTEMPT = Attempt(1, 1, 1)
-INFOS = [PieceInfo(1, 1, b"")] * CHUNKS
+INFOS = [PieceInfo(index, 1, 1, b"") for index in range(CHUNKS)]
 STEP = Step(Manifest.make(ATTEMPT, None, LAYOUT, bytes(HASH_BYTES * CHUNKS), INFOS, {}), True)
 FIRST, LAST = STEP.pieces()
 OWN_DELTA, NEXT_DELTA = PieceName(ATTEMPT, 0), PieceName(Attempt(2, 1, 1), 0)
