@@ -4,21 +4,30 @@ import asyncio
 import secrets
 import threading
 from collections import Counter
-from collections.abc import Awaitable, Callable, Coroutine, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator
 from contextlib import AsyncExitStack, contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
 from aiohttp import web
 
-from weightrelay.config import split_address
+from weightrelay.codec.piece import Item
+from weightrelay.config import addresses_of, split_address
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.channel import Channel
 from weightrelay.io.net.client import Client
+from weightrelay.io.pieces.paths import path_of
 from weightrelay.io.pieces.stores import ask_head
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import cancel, together
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Draft, ItemSet, PeerList
 from weightrelay.protocol.heads import Batch, HeadQuery
+from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.uploader import Subscriber, Uploader, in_blocks
 
 T = TypeVar("T")
 
@@ -28,32 +37,51 @@ _LIMIT_BYTES = 1 << 30
 
 @dataclass(frozen=True)
 class Exchange:
-    request: web.Request
+    path: str  # An item has the one at which a store serves it.
     asked: bytes
     truth: bytes  # what an honest relay would answer
 
     @property
     def kind(self) -> str:
         """head, manifests, pieces, folded or chunks"""
-        parts = self.request.path.split("/")
+        parts = self.path.split("/")
         return "folded" if parts[-1].startswith("k") else parts[1]
 
 
-Lie = Callable[[Exchange], Awaitable[bytes | web.StreamResponse]]
+# An item may be given a block at a time.
+Lie = Callable[[Exchange], Awaitable[bytes | AsyncIterator[bytes]]]
 
 
 async def honesty(exchange: Exchange) -> bytes:
     return exchange.truth
 
 
+class _LivelyUploader(Uploader):
+    """Its heartbeats and announcements go on however long it sits on a request."""
+
+    async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
+        async def keep_talking() -> None:
+            while True:
+                await asyncio.sleep(TIMING.announce_s)
+                if subscriber.outbox:
+                    await connection.send(subscriber.take_outbox())
+
+        await together(super()._answer(connection, subscriber), keep_talking())
+
+
 class Impostor:
-    """Always says that it is ready. It fetches the truth from a store, and answers with `lie`."""
+    """It always says that it is ready, and announces to everyone all that the stores announce.
+    It fetches the truth from a store, and answers with `lie`."""
 
     def __init__(self, local: LocalCluster, name: str, role: Role) -> None:
         self.lie: Lie = honesty
         self.asked, self.lies = Counter[str](), Counter[str]()  # by kind
         self.requests = 0
-        self.stock: dict[str, bytes] = {}  # by path, what it offers that no store has
+        self.stock: dict[Item, bytes] = {}  # what it also announces, and sends instead of the truth
+        self.drafts: list[Draft] = []  # that it is yet to tell of
+        self.only_promises = False  # It then says that each item is still crossing the link.
+        self._held, self._crossing = ItemSet(), ItemSet()
+        self._uploader = _LivelyUploader(self._held, self._read, self._crossing)
         self._local = local
         self._address = local.address(name)
         self._store = local.address("store-1")
@@ -63,6 +91,7 @@ class Impostor:
         cluster = self._local.cluster
         client = Client(cluster, Keyring(cluster, Role.RELAY))
         self._client = await resources.enter_async_context(client)
+        resources.push_async_callback(cancel, [asyncio.create_task(self._mirror_the_stores())])
         server = web.Server(self._handle, handler_cancellation=True, access_log=None)
         runner = web.ServerRunner(server, shutdown_timeout=0.1)
         await runner.setup()
@@ -70,21 +99,60 @@ class Impostor:
         tls = self._shown.server_context()
         await web.TCPSite(runner, *split_address(self._address), ssl_context=tls).start()
 
+    async def _mirror_the_stores(self) -> None:
+        async def accept(*_: object) -> None:
+            raise AssertionError("it requests nothing on its subscriptions")
+
+        def on_message(_source: str, message: Draft | PeerList) -> None:
+            if isinstance(message, Draft):
+                self.drafts.append(message)
+
+        async def copy_announcements() -> None:
+            await asyncio.sleep(TIMING.announce_s)
+            while self.drafts:
+                self._uploader.pass_on(self.drafts.pop(0))
+            stock = ItemSet(list(self.stock))
+            for series in {*scheduler.announced_series(), *stock.series, *self._held.series}:
+                shown = self._crossing if self.only_promises else self._held
+                shown[series] = scheduler.announced_by_any(series) | stock[series]
+
+        scheduler = Scheduler()
+        fetcher = Fetcher(self._client, scheduler, accept, sources_show_all=True)
+        fetcher.on_message = on_message
+        await together(
+            fetcher.follow(lambda now: addresses_of(now.stores), SERVER),
+            forever("send heartbeats", fetcher.tick),
+            forever("copy announcements", copy_announcements),
+            forever("announce", self._uploader.send_announcements),
+        )
+
     async def _handle(self, request: Any) -> web.StreamResponse:
         self.requests += 1
         if request.path == "/readyz":
             return web.Response()
-        if request.path in self.stock:
-            return web.Response(body=self.stock[request.path])
+        if request.path.startswith("/subscribe/"):
+            return await self._uploader.handle(request)
         try:
-            asked = await request.read()
-            exchange = Exchange(request, asked, await self._truth(request.path, asked))
+            return web.Response(body=await self._answer(request.path, await request.read()))
         except WeightRelayError:
             return web.Response(status=503)
+
+    async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        answer = self.stock.get(item) or await self._answer(path_of(item), b"")
+        if not isinstance(answer, bytes):
+            async for data in answer:
+                yield memoryview(data), False
+            yield memoryview(b""), True
+        else:
+            async for block in in_blocks(answer):
+                yield block
+
+    async def _answer(self, path: str, asked: bytes) -> bytes | AsyncIterator[bytes]:
+        exchange = Exchange(path, asked, await self._truth(path, asked))
         self.asked[exchange.kind] += 1
         answer = await self.lie(exchange)
         self.lies[exchange.kind] += answer != exchange.truth
-        return web.Response(body=answer) if isinstance(answer, bytes) else answer
+        return answer
 
     async def _truth(self, path: str, asked: bytes) -> bytes:
         if path != "/head":

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from tests.cluster.kit import Trainer, files_of, send
 from weightrelay import Publisher
-from weightrelay.codec.piece import Attempt, decode_piece, encode_piece
+from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, split_address
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.io.keys.authority import Authority
@@ -20,8 +20,6 @@ from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
-from weightrelay.protocol import messages
-from weightrelay.protocol.drafts import Draft
 from weightrelay.protocol.manifest import Manifest
 
 ROLES = {"trainer", "store", "relay", "worker", "operator", "prometheus"}
@@ -31,18 +29,25 @@ STRANGERS = {"nobody", "api key", "wrong api key", *(f"foreign {name}" for name 
 CALLERS = IDENTITIES | STRANGERS
 
 ATTEMPT = "9-9-0000000000000009"
-READS = [f"GET /manifests/{ATTEMPT}", f"GET /pieces/{ATTEMPT}/p0", f"GET /chunks/{ATTEMPT}/0"]
-OFFERS = [f"GET /offers/manifests/{ATTEMPT}", f"GET /offers/pieces/{ATTEMPT}/p0"]
+CHUNK = f"GET /chunks/{ATTEMPT}/0"
+READS = [f"GET /manifests/{ATTEMPT}", f"GET /pieces/{ATTEMPT}/p0", CHUNK]
+SUBSCRIBE = {role: f"GET /subscribe/{role}" for role in ROLES}
 HEALTH = ["GET /healthz", "GET /readyz"]
 WATCH = ["GET /status", "GET /metrics"]
 WRITES = [f"PUT /manifests/{ATTEMPT}", f"PUT /pieces/{ATTEMPT}/p0", "GET /inventory", "PUT /draft"]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
-    *(*READS, *OFFERS, *HEALTH, *WATCH, *WRITES, *DELETES),
+    *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
-    *("POST /head", "GET /news/0", "GET /draft/none", "POST /secure", "POST /rollout"),
+    *("POST /head", "GET /news/0", "POST /secure", "POST /rollout"),
 ]
+UPGRADE = {
+    "Connection": "upgrade",
+    "Upgrade": "websocket",
+    "Sec-WebSocket-Version": "13",
+    "Sec-WebSocket-Key": "A" * 22 + "==",
+}
 
 
 def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
@@ -57,16 +62,19 @@ def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
 GRANTED = {
     "store-1": grant(HEALTH + WATCH, *ROLES)
     | grant([*READS, "POST /head", "GET /news/0"], "trainer", "store", "relay", "operator")
-    | grant(["GET /draft/none", *REPORTS], "trainer", "store", "relay", "operator")
+    | grant(REPORTS, "trainer", "store", "relay", "operator")
+    | grant([SUBSCRIBE["store"]], "store")
+    | grant([SUBSCRIBE["relay"]], "relay")
     | grant(["POST /secure", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
-    | grant([*READS, *OFFERS, "POST /head"], "relay", "worker")
+    | grant([CHUNK, "POST /head"], "relay", "worker")
+    | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
-    | grant(["POST /goodbye"], "worker"),
+    | grant([SUBSCRIBE["worker"], "POST /goodbye"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
-    | grant([*READS[:2], *OFFERS], "worker")
+    | grant([SUBSCRIBE["worker"]], "worker")
     | grant(["POST /rollout"], "api key"),
 }
 
@@ -78,9 +86,6 @@ def local(tmp_path_factory: pytest.TempPathFactory) -> Iterator[LocalCluster]:
         trainer = Trainer(local)
         with trainer.publisher:
             trainer.assert_served(trainer.publish().number)
-        # With a draft to tell of, the store answers at once.
-        draft = messages.encode(Draft(Attempt.parse(ATTEMPT), None, []))
-        assert send(local.probe("store-1"), "PUT", "/draft", draft).status == 200
         yield local
 
 
@@ -116,16 +121,19 @@ def reached(local: LocalCluster, address: str, caller: str, routes: list[str]) -
     with closing(Probe(address, tls).connect(30)) as connection:
         for route in routes:
             method, path = route.split()
+            sent = headers | UPGRADE if route in SUBSCRIBE.values() else headers
             try:
-                connection.request(method, path, None if method == "GET" else b"{}", headers)
+                connection.request(method, path, None if method == "GET" else b"{}", sent)
                 reply = connection.getresponse()
                 reply.read()
             except (OSError, http.client.HTTPException):
                 connection.close()
                 continue
             is_ours = reply.headers.get_content_type() == "application/json"
-            if reply.status == 200 or (is_ours and reply.status not in (401, 403)):
+            if reply.status in (101, 200) or (is_ours and reply.status not in (401, 403)):
                 found.add(route)
+            if "Upgrade" in sent:
+                connection.close()
     return found
 
 

@@ -18,14 +18,14 @@ from tests.security.impostor import Exchange, Impostor, honesty, take_over
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import Coding, encode_chunk
-from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
+from weightrelay.codec.piece import Attempt, Item, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.pieces.checks import open_manifest
-from weightrelay.io.pieces.paths import path_of
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.heads import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Manifest, PieceInfo
@@ -95,18 +95,18 @@ def scene(cluster: tuple[LocalCluster, Trainer]) -> Iterator[Scene]:
 
 def zeroed(
     like: Manifest, attempt: Attempt, sign: envelope.Sign
-) -> tuple[Manifest, dict[str, bytes]]:
-    """A whole version that agrees with itself, and whose weights are all zeros. By path."""
-    layout, files, infos = like.layout, {}, []
+) -> tuple[Manifest, dict[Item, bytes]]:
+    """A whole version that agrees with itself, and whose weights are all zeros."""
+    layout, files, infos = like.layout, dict[Item, bytes](), []
     zeros = [memoryview(bytes(chunk.size_bytes)) for chunk in layout.chunks]
     for index, span in enumerate(plan_spans(layout)):
         coded = [encode_chunk(zeros[i], None, layout.chunks[i].tensor.dtype) for i in span]
         name = PieceName(attempt, index)
-        data = files[path_of(name)] = encode_piece(name, span.start, coded, sign)
+        data = files[name] = encode_piece(name, span.start, coded, sign)
         infos.append(PieceInfo.of(index, span, data))
     hashes = b"".join(map(hash_chunk, zeros))
     manifest = Manifest.make(attempt, None, layout, hashes, infos, {}, sign)
-    return manifest, files | {path_of(attempt): manifest.encoded}
+    return manifest, files | {attempt: manifest.encoded}
 
 
 def naming(manifest: Manifest, answer: HeadAnswer) -> LogState:
@@ -120,25 +120,26 @@ def test_a_manifest_other_than_the_committed_one_is_refused(scene: Scene, signer
     """Even with the trainer's signature and the very name of the committed attempt."""
     trainer_sign = Keyring(scene.local.cluster, Role.TRAINER).sign
     sign = {"nobody": envelope.unsigned, "the relay": OWN_KEY.sign}.get(signer, trainer_sign)
-    before, files = scene.head, dict[str, bytes]()
+    before = scene.head
 
     def forge(exchange: Exchange) -> bytes:
-        if exchange.request.path not in files and exchange.kind == "manifests":
-            real = Manifest(exchange.truth)
-            files.update(zeroed(real, real.attempt, sign)[1])
-        return files.get(exchange.request.path, exchange.truth)
+        real = Manifest(exchange.truth)
+        forged, files = zeroed(real, real.attempt, sign)
+        del files[real.attempt]  # so that each request for it is counted as a lie
+        scene.relay.stock = files
+        return forged.encoded
 
-    scene.lie_about({"manifests", "pieces"}, forge)
+    scene.lie_about({"manifests"}, forge)
     scene.trainer.publish()
     wait_until(lambda: scene.relay.lies["manifests"] >= 4 or scene.served != before)
     assert scene.served == before
-    scene.relay.lie = honesty
+    scene.relay.lie, scene.relay.stock = honesty, {}
     scene.trainer.assert_served(scene.head)
 
 
 def altered(exchange: Exchange, scene: Scene) -> bytes:
     """Well-formed, with a good checksum and the signature of the original, but all zeros."""
-    _, _, attempt, leaf = exchange.request.path.split("/")
+    _, _, attempt, leaf = exchange.path.split("/")
     chunks = scene.manifest(Attempt.parse(attempt).version).layout.chunks
 
     def raw(index: int) -> bytes:
@@ -193,6 +194,7 @@ def test_a_signed_attempt_that_was_never_committed_is_not_activated(
         return messages.encode(replace(answer, head=forged))
 
     scene.relay.stock = files
+    scene.relay.drafts.append(Draft(attempt, head.attempt))
     scene.lie_about({"head"}, forge)
     wait_until(lambda: scene.relay.lies["head"] >= 4 or scene.served != head.version)
     assert scene.served == head.version

@@ -1,12 +1,10 @@
 """One of a region's two relays looks healthy, passes on the head, and holds the weights back."""
 
 import asyncio
-import contextlib
 import time
-from collections.abc import Iterator
+from collections.abc import AsyncIterator, Iterator
 
 import pytest
-from aiohttp import web
 
 from tests.cluster.kit import Trainer, files_of
 from tests.conftest import Launch
@@ -16,6 +14,7 @@ from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
+from weightrelay.protocol.scheduler import TIMING
 
 
 async def withhold(exchange: Exchange) -> bytes:
@@ -24,23 +23,28 @@ async def withhold(exchange: Exchange) -> bytes:
     return exchange.truth
 
 
-async def trickle(exchange: Exchange) -> bytes | web.StreamResponse:
+async def trickle(exchange: Exchange) -> bytes | AsyncIterator[bytes]:
     """It is never silent for long enough to be suspected."""
-    if exchange.kind == "head":
-        return exchange.truth
-    response = web.StreamResponse()
-    await response.prepare(exchange.request)
-    with contextlib.suppress(ConnectionError):
+
+    async def byte_by_byte() -> AsyncIterator[bytes]:
         for byte in exchange.truth:
-            await response.write(bytes([byte]))
+            yield bytes([byte])
             await asyncio.sleep(0.3)
-    return response
+
+    return exchange.truth if exchange.kind == "head" else byte_by_byte()
 
 
 async def dawdle(exchange: Exchange) -> bytes:
-    """Each answer is true, and just too quick to be given up on."""
+    """Each answer is true, and comes long before its connection would be given up."""
     if exchange.kind != "head":
         await asyncio.sleep(1.8)
+    return exchange.truth
+
+
+async def linger(exchange: Exchange) -> bytes:
+    """Each answer is true, and just too quick to be overdue."""
+    if exchange.kind != "head":
+        await asyncio.sleep(0.9 * TIMING.deadline_s)
     return exchange.truth
 
 
@@ -61,7 +65,7 @@ def trainer(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trainer]:
             yield trainer
 
 
-@pytest.mark.parametrize("lie", [poison, dawdle, trickle, withhold])
+@pytest.mark.parametrize("lie", [poison, dawdle, linger, trickle, withhold])
 def test_one_honest_relay_is_enough_to_keep_the_30_seconds(trainer: Trainer, lie: Lie) -> None:
     local = trainer.local
     with take_over(local, "us-relay-1") as impostor:
@@ -76,6 +80,15 @@ def test_one_honest_relay_is_enough_to_keep_the_30_seconds(trainer: Trainer, lie
         assert impostor.asked["pieces"]
     for path in files_of(local, "us-relay-2", version, "p*"):
         assert any(decode_piece(path.read_bytes()).coded)
+
+
+def test_a_sibling_that_only_promises_is_not_waited_for(trainer: Trainer) -> None:
+    with take_over(trainer.local, "us-relay-1") as impostor:
+        impostor.only_promises = True
+        wait_until(lambda: impostor.requests >= 3)
+        version = trainer.publish().number
+        trainer.local.wait_for_version(version, timeout_s=30)
+        trainer.assert_served(version)
 
 
 def test_a_sibling_on_a_slow_link_is_not_taken_for_one_that_withholds(launch: Launch) -> None:
