@@ -22,7 +22,7 @@ def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_
 
     async def lose_the_store() -> None:
         heads = Heads(cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request)))
-        for step in (heads.listen("/draft/none"), heads.read_once()):
+        for step in (heads._listen("/news/0"), heads.read_once()):
             with pytest.raises(Unavailable):
                 await asyncio.wait_for(step, 30)
 

@@ -1,42 +1,59 @@
-"""A relay whose sibling is first in a piece's order, and has asked a store for it too early."""
+"""A relay's share of the link, as the other relays of its region come and go."""
 
 import asyncio
-from contextlib import nullcontext
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock
 
 import pytest
 
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.config import Cluster, RegionNode, StoreNode
-from weightrelay.errors import Missing
+from weightrelay.config import Cluster, RegionNode, Settings, StoreNode
+from weightrelay.protocol.announcements import Series
+from weightrelay.protocol.scheduler import ACROSS_LINK
 from weightrelay.relay.link import Link
+from weightrelay.transfer.fetcher import Fetcher, Presence
 
-RELAYS = [RegionNode(name=name, address=f"{name}:1", region="eu") for name in ("first", "second")]
-STORES = [StoreNode(name="store", address="store:1")]
-PIECE = PieceName(Attempt(1, 1, 1), 1)
+SERIES = Series(Attempt(1, 1, 1))
+
+
+def first_of_relays(count: int) -> Link:
+    relays = [RegionNode(name=f"r{n}", address=f"r{n}:1", region="eu") for n in range(count)]
+    stores = [StoreNode(name="store", address="store:1")]
+    settings = Settings(link_limit_mbit_per_s={"eu": 80})
+    cluster = Cluster(cluster="link", etcd=[], settings=settings, stores=stores, relays=relays)
+    client: Any = SimpleNamespace(cluster=cluster)
+    return Link(cluster, relays[0], client, AsyncMock())
 
 
 @pytest.mark.parametrize(
-    ("is_due", "refusals", "crossings"), [(False, 1, 0), (True, 1, 0), (True, 9, 1)]
+    ("sibling", "crossings"), [(Presence.UNKNOWN, 0), (Presence.UP, 4), (Presence.DOWN, 8)]
 )
-def test_it_crosses_only_if_the_sibling_goes_on_lacking_what_is_due(
-    monkeypatch: pytest.MonkeyPatch, is_due: bool, refusals: int, crossings: int
+def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
+    monkeypatch: pytest.MonkeyPatch, sibling: Presence, crossings: int
 ) -> None:
-    sibling, cross = AsyncMock(side_effect=[*[Missing("not yet")] * refusals, None]), AsyncMock()
-    monkeypatch.setattr("weightrelay.relay.siblings.get_item", sibling)
-    monkeypatch.setattr(Link, "_cross", cross)
-    cluster = Cluster(cluster="link", etcd=["etcd:1"], stores=STORES, relays=RELAYS)
-    client: Any = SimpleNamespace(cluster=cluster, is_suspect=lambda _: False)
-    link = Link(cluster, RELAYS[1], client, lambda _: is_due)
-    with nullcontext() if is_due else pytest.raises(Missing):
-        asyncio.run(link.fetch(PIECE, 1000, lambda _: None))
-    assert cross.await_count == crossings
+    monkeypatch.setattr(Fetcher, "presence_of", lambda _, it: sibling if it == "r1:1" else None)
+    scheduler = first_of_relays(2).scheduler
+    scheduler.connected("store:1", ACROSS_LINK)
+    scheduler.announced("store:1", SERIES, 0xFF)
+    scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
+    assert len(scheduler.requests(0.0)) == crossings
 
 
-def test_a_sibling_that_was_down_is_probed_before_the_next_version() -> None:
-    cluster = Cluster(cluster="link", etcd=["etcd:1"], stores=STORES, relays=RELAYS)
-    client: Any = SimpleNamespace(cluster=cluster, is_suspect=Mock(return_value=True))
-    asyncio.run(Link(cluster, RELAYS[1], client, lambda _: True).watch_siblings())
-    client.is_suspect.assert_any_call("first:1")
+@pytest.mark.parametrize("relays", [1, 2, 3])
+def test_relays_share_the_limit_and_save_none_of_it_up(
+    monkeypatch: pytest.MonkeyPatch, relays: int
+) -> None:
+    link, clock = first_of_relays(relays), SimpleNamespace(now_s=1000.0)
+
+    async def sleep(duration_s: float) -> None:
+        clock.now_s += max(duration_s, 0)
+
+    async def cross_a_gigabyte() -> None:
+        for index in range(1000):
+            await link._accept("store:1", PieceName(SERIES.attempt, index), bytearray(1_000_000))
+
+    monkeypatch.setattr("weightrelay.relay.link.now_s", lambda: clock.now_s)
+    monkeypatch.setattr(asyncio, "sleep", sleep)
+    asyncio.run(cross_a_gigabyte())
+    assert 75e6 < relays * 8e9 / (clock.now_s - 1000) < 80e6 / 1.045

@@ -46,45 +46,35 @@ def condition(name: str, state: str = "serving") -> Condition:
     return Condition(name, 9, "hash", state, None, False, 99)
 
 
-async def ask_for_feeders(relay: Relay, name: str) -> set[str]:
-    query = HeadQuery(NONCE, 9, False, f"{name}:1", 9, report=Report(condition(name)))
-    guide = messages.decode(await call(relay, "/head", query), HeadAnswer).guide
-    return {feeder for stripe in guide.feeders for feeder in stripe}
+async def ask_for_the_head(relay: Relay, name: str) -> None:
+    query = HeadQuery(NONCE, 9, False, f"{name}:1", report=Report(condition(name)))
+    await call(relay, "/head", query)
 
 
-def test_a_question_that_a_goodbye_overtakes_does_not_seat_the_worker_again(relay: Relay) -> None:
+async def conditions(relay: Relay) -> list[Condition]:
+    report = packing.unpack(await call(relay, "/report"), 1 << 20, "the roll")
+    return [row.condition for row in messages.decode(report, RollCall).rows]
+
+
+def test_a_question_that_a_goodbye_overtakes_does_not_revive_the_worker(relay: Relay) -> None:
     async def scenario() -> None:
-        await ask_for_feeders(relay, "leaver")
-        assert await ask_for_feeders(relay, "stayer") == {"leaver:1"}
+        await ask_for_the_head(relay, "leaver")
         goodbye = call(relay, "/goodbye", condition("leaver", "stopped"))
-        await asyncio.gather(ask_for_feeders(relay, "leaver"), goodbye)
-        assert not await ask_for_feeders(relay, "stayer")
-        await ask_for_feeders(relay, "leaver")  # It has been started again.
-        assert await ask_for_feeders(relay, "stayer") == {"leaver:1"}
+        await asyncio.gather(ask_for_the_head(relay, "leaver"), goodbye)
+        assert await conditions(relay) == [condition("leaver", "stopped")]
+        await ask_for_the_head(relay, "leaver")  # It has been started again.
+        assert await conditions(relay) == [condition("leaver")]
 
     asyncio.run(scenario())
-
-
-def test_a_worker_that_moves_away_loses_its_seat_and_is_not_taken_for_stopped(relay: Relay) -> None:
-    async def scenario() -> bytes:
-        await ask_for_feeders(relay, "mover")
-        assert await ask_for_feeders(relay, "stayer") == {"mover:1"}
-        await call(relay, "/goodbye", condition("mover"))
-        assert not await ask_for_feeders(relay, "stayer")
-        return await call(relay, "/report")
-
-    roll = messages.decode(packing.unpack(asyncio.run(scenario()), 1 << 20, "the roll"), RollCall)
-    assert [row.condition.state for row in roll.rows] == ["serving", "serving"]
 
 
 def test_a_relay_that_drains_takes_the_report_of_a_worker_that_it_sends_away(relay: Relay) -> None:
     """The worker takes a refusal to mean that it was heard, and no other relay will count it."""
 
-    async def scenario() -> bytes:
+    async def scenario() -> None:
         await relay.drain()
         with pytest.raises(Unavailable, match="draining"):
-            await ask_for_feeders(relay, "worker")
-        return await call(relay, "/report")
+            await ask_for_the_head(relay, "worker")
+        assert await conditions(relay) == [condition("worker")]
 
-    roll = messages.decode(packing.unpack(asyncio.run(scenario()), 1 << 20, "the roll"), RollCall)
-    assert [row.condition for row in roll.rows] == [condition("worker")]
+    asyncio.run(scenario())

@@ -3,13 +3,13 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator, Callable
-from types import SimpleNamespace
 from typing import Any
+from unittest.mock import Mock
 
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.config import Settings
 from weightrelay.io.process.tasks import cancel
 from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.catchup import Step
@@ -23,20 +23,19 @@ from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 PIECES = 4
 LAYOUT = Layout([Tensor("w", DTYPES["U8"], (PIECES * CHUNK_BYTES,))])
 HEAVY_BYTES, LIGHT_BYTES = 1000, 1  # a keyframe's, beside a chain of a few deltas
-DRAFT = (99, 0)  # what every draft's one piece is noted as
 
 
 class Region:
-    """Stands in for the relay's view of the head and the draft, and for its depot."""
+    """Stands in for the relay's view of the head, and for its depot."""
 
     first_version = 1
 
     def __init__(self) -> None:
         self.state = LogState("test")
         self.changes = Changes()
-        self.live: Any = None
         self.archive = self
         self.asked: list[tuple[int, int]] = []  # the version and index of each delta's piece
+        self.pending: set[int] = set()  # the versions of which a piece is still awaited
         self.keyframe_asked = 0
         self.is_stuck: Callable[[PieceName], bool] = lambda _: False
         self._held: set[PieceName] = set()
@@ -63,12 +62,6 @@ class Region:
         self.state = replace(self.state, revision=revision, head=head, keyframes=keyframes)
         self.changes.announce()
 
-    def begin_draft(self) -> None:
-        """Its piece is asked for only once the relay takes itself for caught up."""
-        piece = PieceName(Attempt(DRAFT[0], 1, 1), DRAFT[1])
-        self.live = SimpleNamespace(attempt=Attempt(self.state.version + 1, 1, 0), items=[piece])
-        self.changes.announce()
-
     def unstick(self) -> None:
         self.is_stuck = lambda _: False
         self.changes.announce()
@@ -87,32 +80,30 @@ class Region:
             self.keyframe_asked = item.attempt.version
         else:
             self.asked.append((item.attempt.version, item.index))
+            self.pending.add(item.attempt.version)
         self.changes.announce()
-        await self.changes.until(lambda: item.folded or not self.is_stuck(item))
-        self._held.add(item)
+        try:
+            await self.changes.until(lambda: item.folded or not self.is_stuck(item))
+            self._held.add(item)
+        finally:
+            if not item.folded:
+                self.pending.discard(item.attempt.version)
 
     async def reserve(self, step: Step) -> None: ...
 
     async def collect(self, state: LogState) -> None: ...
 
-    async def until_expected(self, item: PieceName) -> None: ...
-
-    def note_fetched(self, item: PieceName) -> None: ...
-
 
 @contextlib.asynccontextmanager
 async def level_at_version_2() -> AsyncIterator[Region]:
-    node = RegionNode(name="relay", address="relay:1", region="eu")
-    stores = [StoreNode(name="store", address="store:1")]
-    cluster = Cluster(cluster="test", etcd=["etcd:1"], stores=stores, relays=[node])
     region: Any = Region()
-    client: Any = SimpleNamespace(cluster=cluster)
-    running = asyncio.create_task(Prefetcher(cluster, node, client, region, region, region).run())
+    link = Mock(**{"fetcher.changes": Changes(), "scheduler.announced_series.return_value": []})
+    prefetcher = Prefetcher(Settings(), region, link, region)
+    running = asyncio.create_task(prefetcher.run())
     try:
         async with asyncio.timeout(20):
             region.commit()
-            region.begin_draft()
-            await region.until_asked(*DRAFT)
+            await region.changes.until(lambda: prefetcher._caught_up == region.state.head)
             region.asked.clear()
             yield region
     finally:
@@ -144,13 +135,12 @@ def test_a_chain_is_dropped_at_once_for_a_keyframe_that_workers_will_skip_to() -
         async with level_at_version_2() as region:
             region.is_stuck = lambda _: True
             region.commit(4)
-            await region.until_asked(6, 0)
-            region.begin_draft()
+            await region.until_asked(6, PIECES - 1)
+            region.asked.clear()
             region.fold(5, LIGHT_BYTES)
             await region.until_asked(6, PIECES - 1)
-            region.unstick()
-            await region.until_asked(*DRAFT)
-            assert [(v, index) for v, index in region.asked if v <= 5] == [(3, 0), (4, 0), (5, 0)]
+            assert region.pending == {6}
+            assert region.asked == [(6, index) for index in range(PIECES)]
 
     asyncio.run(scenario())
 
@@ -162,7 +152,7 @@ def test_a_pass_that_was_dropped_does_not_count_as_catching_up() -> None:
         async with level_at_version_2() as region:
             region.is_stuck = lambda _: True
             region.commit(4)
-            await region.until_asked(6, 0)
+            await region.until_asked(6, PIECES - 1)
             region.commit(2)
             region.fold(7, 3 * PIECES)  # Less than the chain from 2, and more than that from 6.
             await region.until_asked(8, 0)
@@ -176,7 +166,7 @@ def test_a_chain_that_workers_still_want_goes_on_ahead_of_newer_versions() -> No
         async with level_at_version_2() as region:
             region.is_stuck = lambda _: True
             region.commit(4)
-            await region.until_asked(6, 0)
+            await region.until_asked(6, PIECES - 1)
             region.commit()
             region.fold(6, HEAVY_BYTES)
             await region.changes.until(lambda: region.keyframe_asked == 6)

@@ -1,0 +1,278 @@
+"""The scheduler's rules, under the numbers that its module gives them."""
+
+import pytest
+
+from weightrelay.codec.piece import Attempt
+from weightrelay.protocol.announcements import ALL, Series, locate
+from weightrelay.protocol.scheduler import (
+    ACROSS_LINK,
+    PEER,
+    SERVER,
+    TIMING,
+    Kind,
+    Scheduler,
+    State,
+)
+
+MB = 1_000_000
+V1, V2, V3 = (Series(Attempt(version, 1, 1)) for version in (1, 2, 3))
+SNAPSHOT = Series(V3.attempt, folded=True)
+
+
+def bits(*positions: int) -> int:
+    return sum(1 << position for position in positions)
+
+
+class Node:
+    """A scheduler with a clock."""
+
+    def __init__(self, owned: int = ALL) -> None:
+        self.scheduler = Scheduler(lambda _: owned)
+        self.now_s = 0.0
+        self.to_disconnect: set[str] = set()
+        self.stalled: set[Series] = set()
+
+    def connect(self, name: str, kind: Kind, held: int = ALL, crossing: int = 0) -> None:
+        self.scheduler.connected(name, kind)
+        for series in (V1, V2, V3, SNAPSHOT):
+            self.scheduler.announced(name, series, held, crossing)
+
+    def want(self, wanted: int, series: Series = V1, is_awaited: bool = True) -> None:
+        self.scheduler.want(series, wanted, self.now_s, is_awaited=is_awaited)
+
+    def requests(self) -> list[tuple[str, int]]:
+        """Each with its source and its position."""
+        return [(name, locate(item)[1]) for name, item in self.scheduler.requests(self.now_s)]
+
+    def deliver(self, name: str, position: int, series: Series = V1, size_bytes: int = MB) -> None:
+        self.scheduler.delivered(name, series.item_at(position), size_bytes, self.now_s)
+
+    def wait(self, duration_s: float, **bytes_per_s: float) -> None:
+        """Meanwhile each source that is named sends at its rate."""
+        for _ in range(round(duration_s / TIMING.tick_s)):
+            self.now_s += TIMING.tick_s
+            for name, rate in bytes_per_s.items():
+                self.scheduler.received(name, round(rate * TIMING.tick_s), self.now_s)
+            found = self.scheduler.tick(self.now_s)
+            self.to_disconnect.update(found.to_disconnect)
+            self.stalled.update(found.stalled)
+
+    def learn_pace(self, name: str, bytes_per_s: float) -> None:
+        self.want(bits(99), V3)
+        assert self.requests() == [(name, 99)]
+        self.now_s += 1
+        self.deliver(name, 99, V3, round(bytes_per_s))
+
+
+# 1. Only what has been announced is requested.
+
+
+def test_an_item_is_requested_once_and_only_after_it_has_been_announced() -> None:
+    node = Node()
+    node.connect("peer", PEER, held=bits(2))
+    node.want(bits(1))
+    assert node.requests() == []
+    node.scheduler.announced("peer", V1, bits(1, 2))
+    assert node.requests() == [("peer", 1)]
+    node.connect("other", PEER)
+    assert node.requests() == []
+
+
+def test_a_source_that_refuses_is_not_asked_for_that_item_again_and_comes_last() -> None:
+    node = Node()
+    node.connect("liar", PEER)
+    node.want(bits(1))
+    node.requests()
+    node.scheduler.refused("liar", V1.item_at(1), node.now_s)
+    assert node.requests() == []
+    node.connect("honest", PEER)
+    node.want(bits(1, 2, 3))
+    assert node.requests() == [("honest", 1), ("honest", 2), ("liar", 3)]
+
+
+# 2. The least busy source is asked for the lowest missing item.
+
+
+def test_sources_share_the_lowest_items_and_each_delivery_makes_room_for_one_more() -> None:
+    node = Node()
+    node.connect("a", PEER)
+    node.connect("b", PEER)
+    node.want(bits(*range(1, 9)))
+    assert node.requests() == [("a", 1), ("b", 2), ("a", 3), ("b", 4)]
+    node.deliver("b", 2)
+    assert node.requests() == [("b", 5)]
+
+
+def test_a_chain_comes_in_building_order_then_a_draft_and_then_a_snapshot() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK, held=bits(1, 2))
+    node.want(bits(1), SNAPSHOT)
+    node.want(ALL, V3, is_awaited=False)
+    node.want(bits(1, 2), V2)
+    node.want(bits(1, 2), V1)
+    order = [(V1, 1), (V2, 1), (V1, 2), (V2, 2), (V3, 1), (V3, 2), (SNAPSHOT, 1)]
+    assert [locate(item) for _, item in node.scheduler.requests(0.0)] == order
+
+
+# 3. A source that owes replies must keep sending.
+
+
+def test_what_a_silent_source_owes_is_requested_from_another_and_it_is_disconnected() -> None:
+    node = Node()
+    node.connect("frozen", PEER)
+    node.want(bits(1))
+    node.requests()
+    node.connect("other", PEER, held=bits(1))
+    node.wait(TIMING.deadline_s)
+    assert node.requests() == []
+    node.wait(TIMING.tick_s)
+    node.want(bits(1, 2))
+    assert (node.requests(), node.to_disconnect) == ([("other", 1)], set())
+    node.deliver("other", 1)
+    node.wait(TIMING.disconnect_s)
+    assert node.to_disconnect == {"frozen"}
+
+
+def test_an_overdue_source_gets_its_share_again_as_soon_as_it_replies() -> None:
+    node = Node()
+    node.connect("slow", PEER)
+    node.want(bits(1))
+    node.requests()
+    node.wait(2 * TIMING.deadline_s)
+    node.want(bits(1, 2, 3))
+    assert node.requests() == []
+    node.deliver("slow", 1)
+    assert node.requests() == [("slow", 2), ("slow", 3)]
+
+
+@pytest.mark.parametrize(("bytes_per_s", "state"), [(MB, State.SENDING), (1000, State.OVERDUE)])
+def test_a_large_piece_may_take_long_but_a_trickle_may_not(bytes_per_s: int, state: State) -> None:
+    node = Node()
+    node.connect("peer", PEER)
+    node.learn_pace("peer", MB)
+    node.want(bits(1))
+    node.requests()
+    node.wait(60 if state is State.SENDING else 2 * TIMING.deadline_s, peer=bytes_per_s)
+    assert node.scheduler.state_of("peer") is state
+
+
+def test_a_store_may_be_as_slow_as_its_link_but_is_disconnected_once_it_is_silent() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.learn_pace("store", 1000 * MB)
+    node.want(bits(1))
+    node.requests()
+    node.wait(60, store=1000)
+    assert (node.to_disconnect, node.stalled) == (set(), set())
+    node.wait(TIMING.link_deadline_s + TIMING.tick_s)
+    assert node.to_disconnect == {"store"}
+
+
+def test_what_a_lost_source_owed_is_requested_again_at_once() -> None:
+    node = Node()
+    node.connect("lost", ACROSS_LINK)
+    node.want(bits(1))
+    node.requests()
+    assert node.scheduler.crossing[V1] == bits(1)
+    node.scheduler.disconnected("lost", node.now_s)
+    assert node.scheduler.crossing[V1] == 0
+    node.connect("other", ACROSS_LINK)
+    assert node.requests() == [("other", 1)]
+
+
+# 4. A relay crosses only for what it owns, and no other relay holds or is fetching.
+
+
+def test_a_relay_crosses_only_for_its_own_share_of_what_the_region_lacks() -> None:
+    node = Node(owned=bits(1, 2, 3))
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=bits(1), crossing=bits(2))
+    node.want(bits(1, 2, 3, 4))
+    assert node.requests() == [("store", 3), ("sibling", 1)]
+
+
+def test_the_word_of_a_sibling_that_is_overdue_does_not_count() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER)
+    node.want(bits(1))
+    assert node.requests() == [("sibling", 1)]
+    node.wait(2 * TIMING.deadline_s)
+    node.want(bits(1, 2))
+    assert node.requests() == [("store", 1), ("store", 2)]
+
+
+# 5. A series of which nothing arrives has stalled, and the node falls back.
+
+
+@pytest.mark.parametrize("is_awaited", [True, False])
+def test_a_relay_crosses_for_another_s_share_only_once_it_has_stalled(is_awaited: bool) -> None:
+    node = Node(owned=0)
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=0, crossing=ALL)
+    node.want(bits(1), is_awaited=is_awaited)
+    node.wait(TIMING.stall_s - TIMING.tick_s)
+    assert node.requests() == []
+    node.wait(TIMING.tick_s)
+    assert node.requests() == [("store", 1)] * is_awaited
+
+
+def test_a_stall_is_reported_again_for_as_long_as_it_lasts() -> None:
+    node = Node()
+    node.want(bits(1))
+    for _ in range(3):
+        node.wait(TIMING.stall_s)
+        assert node.stalled.pop() == V1
+
+
+@pytest.mark.parametrize(
+    ("arriving", "stalls"), [(V1, False), (V2, False), (SNAPSHOT, False), (V3, True)]
+)
+def test_a_slow_fleet_has_not_stalled_unless_only_later_versions_arrive(
+    arriving: Series, stalls: bool
+) -> None:
+    node = Node()
+    node.connect("peer", PEER, held=ALL << 1)
+    node.want(bits(0), V2)
+    for position in range(1, 20):
+        node.want(bits(position) | (arriving == V2), arriving)
+        node.requests()
+        node.wait(TIMING.stall_s - 1, peer=MB)
+        node.deliver("peer", position, arriving)
+    assert (V2 in node.stalled) == stalls
+
+
+def seconds_until_it_crosses(link_bytes_per_s: int | None, every_s: int) -> int | None:
+    """After its own share, of one piece. Its sibling comes up with another every so often."""
+    node = Node(owned=bits(99) if link_bytes_per_s else 0)
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=0, crossing=ALL << 100)
+    node.want(bits(*range(99, 1000)))
+    if link_bytes_per_s:
+        assert node.requests() == [("store", 99)]
+        node.wait(16 * MB // link_bytes_per_s, store=link_bytes_per_s)
+        node.deliver("store", 99, size_bytes=16 * MB)
+    for second in range(1, 800):
+        node.wait(1)
+        if second % every_s == 0:
+            node.scheduler.announced("sibling", V1, bits(100 + second), ALL)
+        for source, position in node.requests():
+            if source == "store":
+                return second
+            node.deliver(source, position, size_bytes=16 * MB)
+    return None
+
+
+@pytest.mark.parametrize("every_s", [1, 4, 1000])
+def test_a_sibling_far_slower_than_the_link_is_given_up_however_it_paces_itself(
+    every_s: int,
+) -> None:
+    assert seconds_until_it_crosses(1000 * MB, every_s) in (5, 6)
+
+
+def test_a_sibling_is_waited_for_as_long_as_the_link_explains_it() -> None:
+    assert seconds_until_it_crosses(MB // 10, every_s=400) is None
+
+
+def test_a_relay_that_has_never_crossed_keeps_copying_from_its_sibling() -> None:
+    assert seconds_until_it_crosses(None, every_s=4) is None

@@ -1,0 +1,94 @@
+import random
+from collections import Counter
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, PieceName
+from weightrelay.protocol.announcements import ALL, Series, locate
+from weightrelay.protocol.tracker import OWNER_SEEDS, Tracker, owned_by
+
+STALL_S = 5.0
+V1, V2 = (Series(Attempt(version, 1, 1)) for version in (1, 2))
+
+
+def region(size: int) -> Tracker[int]:
+    tracker = Tracker[int](random.Random(0), STALL_S)
+    for worker in range(size):
+        tracker.join(worker, f"w{worker}:1")
+    return tracker
+
+
+def unchoked(tracker: Tracker[int], series: Series = V1) -> set[int]:
+    return {worker for worker in range(len(tracker)) if tracker.shown_to(worker, series) == ALL}
+
+
+@pytest.mark.parametrize("relays", [1, 2, 3, 4])
+@pytest.mark.parametrize("pieces_per_range", [1, PIECES_PER_RANGE])
+def test_each_piece_has_one_owner_and_the_shares_are_even(
+    relays: int, pieces_per_range: int
+) -> None:
+    shares = [owned_by(rank, relays, V1) for rank in range(relays)]
+    firsts = [*range(0, 120 * PIECES_PER_RANGE, PIECES_PER_RANGE)]
+    indexes = [first + part for first in firsts for part in range(pieces_per_range)]
+    owners = Counter[int]()
+    for position in [0, MAX_PIECES, *(index + 1 for index in indexes)]:
+        [owner] = [rank for rank, share in enumerate(shares) if share >> position & 1]
+        owners[owner] += 1
+    assert min(owners[rank] for rank in range(relays)) >= 0.95 * len(indexes) / relays
+
+
+@given(st.integers(2, 120), st.booleans())
+def test_a_piece_is_announced_to_the_same_few_however_large_the_region(
+    size: int, is_owner: bool
+) -> None:
+    tracker, piece = region(size), PieceName(V1.attempt, 3)
+    tracker.seed(piece, is_owner=is_owner)
+    shown = [tracker.shown_to(worker, V1) for worker in range(size)]
+    assert list(filter(None, shown)) == [1 << locate(piece)[1]] * (OWNER_SEEDS if is_owner else 1)
+
+
+def test_seeds_are_spread_over_the_region() -> None:
+    tracker = region(10)
+    for index in range(500):
+        tracker.seed(PieceName(V1.attempt, index), is_owner=True)
+    assert max(tracker.shown_to(worker, V1).bit_count() for worker in range(10)) < 150
+
+
+def test_a_region_s_only_worker_is_shown_everything_and_a_stranger_nothing() -> None:
+    assert [region(1).shown_to(worker, V1) for worker in (0, 1)] == [ALL, 0]
+
+
+def test_a_worker_is_named_to_others_until_it_leaves_and_nobody_else_is_disturbed() -> None:
+    tracker = region(4)
+    tracker.help(0, 1, 0.0)
+    assert sorted(tracker.join(0, "w0:1")) == ["w1:1", "w2:1", "w3:1"]
+    tracker.leave(3)
+    assert sorted(tracker.join(0, "w0:1")) == ["w1:1", "w2:1"]
+    assert unchoked(tracker) == {0}
+
+
+def test_of_many_that_stall_two_are_unchoked_and_the_rest_are_sent_to_each_other() -> None:
+    tracker = region(100)
+    lists = [tracker.help(worker, 1, 0.0) for worker in range(40)]
+    assert (unchoked(tracker, V1), unchoked(tracker, V2)) == ({0, 1}, set())
+    assert sorted(lists[2]) == ["w0:1", "w1:1"]
+    assert set().union(*lists[1:]) <= {f"w{worker}:1" for worker in range(40)}
+
+
+def test_workers_that_cannot_reach_each_other_are_all_unchoked_within_a_few_rounds() -> None:
+    tracker, counts = region(30), []
+    for round_ in range(4):
+        for worker in set(range(30)) - unchoked(tracker):
+            tracker.help(worker, 1, round_ * STALL_S)
+        counts.append(len(unchoked(tracker)))
+    assert counts == [2, 6, 14, 30]
+
+
+def test_a_relay_that_has_been_idle_has_saved_up_no_help() -> None:
+    tracker = region(40)
+    for version, now_s in [(1, 0.0), (1, STALL_S), (2, 1000.0)]:
+        for worker in range(40):
+            tracker.help(worker, version, now_s)
+    assert len(unchoked(tracker, V2)) == 2

@@ -1,0 +1,196 @@
+"""A fetcher, over real TLS, against two stores' uploaders that read as each test says."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+from aiohttp import web
+from msgspec.structs import replace
+
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
+from weightrelay.config import Cluster, Security, StoreNode
+from weightrelay.errors import Corrupt, Missing, Unavailable
+from weightrelay.io.keys.authority import Authority
+from weightrelay.io.keys.keyring import Keyring, Role
+from weightrelay.io.net.client import Client
+from weightrelay.io.net.transport import listening
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import cancel
+from weightrelay.protocol.announcements import ItemSet
+from weightrelay.protocol.scheduler import ACROSS_LINK, Scheduler
+from weightrelay.transfer.fetcher import Fetcher, Presence
+from weightrelay.transfer.uploader import Uploader, in_blocks
+
+Blocks = AsyncGenerator[tuple[memoryview, bool], None]
+PIECES = [PieceName(Attempt(1, 1, 1), index) for index in range(400)]
+UNANNOUNCED = PieceName(Attempt(2, 1, 1), 0)
+
+
+def body_of(item: Item) -> bytes:
+    """Sizes fall on both sides of every buffer's."""
+    rng = random.Random(str(item))
+    return rng.randbytes(round(2 ** rng.uniform(0, 20.5)))
+
+
+class Store:
+    def __init__(self) -> None:
+        self.send: Callable[[Store, Item], Blocks] = honestly
+        self.is_up = True
+        self.held = ItemSet(PIECES)
+        self.requested: list[Item] = []
+        self.connections: list[asyncio.Transport] = []
+        self.uploader = Uploader(self.held, self._read)
+
+    async def handle(self, request: Any) -> web.StreamResponse:
+        self.connections.append(request.transport)
+        return await self.uploader.handle(request) if self.is_up else web.Response(status=503)
+
+    def hang_up(self) -> None:
+        self.connections[-1].abort()
+
+    def _read(self, item: Item) -> Blocks:
+        self.requested.append(item)
+        return self.send(self, item)
+
+
+def honestly(_: Store, item: Item) -> Blocks:
+    return in_blocks(body_of(item))
+
+
+async def refuse(*_: object) -> Blocks:
+    yield memoryview(b"the first block"), False
+    raise Missing("the rest has rotted")
+
+
+async def freeze(*_: object) -> Blocks:
+    yield await asyncio.Future()
+
+
+async def cut_short(store: Store, _: Item) -> Blocks:
+    yield memoryview(bytes(500)), False
+    store.hang_up()
+    yield await asyncio.Future()
+
+
+async def overrun(*_: object) -> Blocks:
+    for _block in range(MAX_PIECE_BYTES // (1 << 20) + 1):
+        yield memoryview(bytes(1 << 20)), False
+    yield await asyncio.Future()
+
+
+async def forge(*_: object) -> Blocks:
+    yield memoryview(b"forged"), True
+
+
+async def check(_source: str, item: Item, data: bytearray) -> None:
+    if data != body_of(item):
+        raise Corrupt("these are not its bytes")
+
+
+@contextlib.asynccontextmanager
+async def two_stores(folder: Path) -> AsyncIterator[tuple[Fetcher[None], list[Store]]]:
+    security = Security(keys_dir=str(folder / "keys"))
+    cluster = Cluster(cluster="test", etcd=["127.0.0.1:1"], security=security, stores=[])
+    Authority(cluster).create()
+    stores, addresses = [Store(), Store()], []
+    async with asyncio.timeout(60), contextlib.AsyncExitStack() as stack:
+        for store in stores:
+            server = web.Server(store.handle, handler_cancellation=True)
+            listener = listening("127.0.0.1:0", Keyring(cluster, Role.STORE), server)
+            addresses.append(f"127.0.0.1:{await stack.enter_async_context(listener)}")
+        nodes = [StoreNode(name=f"s{n}", address=address) for n, address in enumerate(addresses)]
+        cluster = replace(cluster, stores=nodes)
+        client = await stack.enter_async_context(Client(cluster, Keyring(cluster, Role.RELAY)))
+        fetcher = Fetcher(client, Scheduler(), check, sources_show_all=True)
+        loops = [
+            fetcher.follow(lambda _: addresses, ACROSS_LINK),
+            forever("tick", fetcher.tick),
+            *(forever("announce", store.uploader.send_announcements) for store in stores),
+        ]
+        stack.push_async_callback(cancel, list(map(asyncio.create_task, loops)))
+        await fetcher.changes.until(lambda: {*map(fetcher.presence_of, addresses)} == {Presence.UP})
+        yield fetcher, stores
+
+
+def test_many_pieces_share_a_connection_to_each_store_and_each_is_sent_once(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, stores):
+            await asyncio.gather(*map(fetcher.fetch, PIECES * 2))
+            assert [len(store.connections) for store in stores] == [1, 1]
+            assert sum(len(store.requested) for store in stores) == len(PIECES)
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize("fault", [refuse, freeze, cut_short, overrun, forge])
+def test_another_store_brings_all_that_one_was_asked_for(tmp_path: Path, fault: Any) -> None:
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, stores):
+            stores[0].send = fault
+            await asyncio.gather(*map(fetcher.fetch, PIECES[:60]))
+            assert stores[0].requested
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(("fault", "error"), [(refuse, Missing), (cut_short, Unavailable)])
+def test_it_carries_on_after_every_store_has_failed(
+    tmp_path: Path, fault: Any, error: type[Exception]
+) -> None:
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, stores):
+            for store in stores:
+                store.send, store.is_up = fault, False
+            with pytest.raises(error):
+                await fetcher.fetch(PIECES[0])
+            for store in stores:
+                store.send, store.is_up = honestly, True
+            await fetcher.changes.until(lambda: fetcher.sources)
+            await asyncio.gather(*map(fetcher.fetch, PIECES[1:20]))
+
+    asyncio.run(scenario())
+
+
+def test_a_piece_that_is_wanted_too_early_is_requested_only_from_the_store_that_gets_it(
+    tmp_path: Path,
+) -> None:
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, stores):
+            with pytest.raises(Missing):
+                await fetcher.fetch(UNANNOUNCED)
+            stores[1].held.add(UNANNOUNCED)
+            await fetcher.fetch(UNANNOUNCED)
+            assert [store.requested for store in stores] == [[], [UNANNOUNCED]]
+
+    asyncio.run(scenario())
+
+
+def test_a_delta_overtakes_snapshot_pieces_that_were_requested_before_it(
+    tmp_path: Path,
+) -> None:
+    snapshots = [PieceName(Attempt(1, 1, 1), index, folded=True) for index in range(4)]
+
+    async def scenario() -> None:
+        fetching: list[asyncio.Task[None]] = []
+
+        async def send_as_a_delta_begins(store: Store, item: Item) -> Blocks:
+            if not fetching:
+                fetching.append(asyncio.create_task(fetcher.fetch(UNANNOUNCED)))
+                [subscriber] = store.uploader._subscribers
+                while not subscriber.deltas:
+                    await asyncio.sleep(0.01)
+            async for block in honestly(store, item):
+                yield block
+
+        async with two_stores(tmp_path) as (fetcher, [store, _]):
+            store.send = send_as_a_delta_begins
+            for item in [UNANNOUNCED, *snapshots]:
+                store.held.add(item)
+            await asyncio.gather(*map(fetcher.fetch, snapshots))
+            assert store.requested == [snapshots[0], UNANNOUNCED, *snapshots[1:]]
+
+    asyncio.run(scenario())

@@ -1,0 +1,143 @@
+"""A new worker under a moving head. Its peers are played by the `build` that it is given."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any, cast
+
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.config import Settings
+from weightrelay.errors import Missing
+from weightrelay.io.process.retries import forever
+from weightrelay.io.process.tasks import first_of
+from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol.catchup import Route
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.hashing import HASH_BYTES
+from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
+from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.bootstrap import Bootstrap
+
+SPANS, KEYFRAME_EVERY = 12, 2
+LAYOUT = Layout([Tensor("w", DTYPES["U8"], (SPANS * CHUNK_BYTES,))])
+
+
+class Region:
+    """Stands in for both the worker's view of the head and its swarm."""
+
+    def __init__(self, keyframe_every: int = KEYFRAME_EVERY) -> None:
+        self._keyframe_every = keyframe_every
+        self.manifests: list[Manifest] = []
+        self.taken = Counter[int]()  # whole, by span
+        self.starts: list[int] = []  # the version that each of those was taken at
+        self.peers_hold: Callable[[int], bool] = lambda version: version >= self.version - 1
+        self.changes = Changes()
+        self.commit()
+
+    @property
+    def version(self) -> int:
+        return len(self.manifests)
+
+    def commit(self) -> None:
+        base, version = self.manifests[-1].entry if self.manifests else None, self.version + 1
+        hashes, pieces = bytes([version]) * HASH_BYTES * SPANS, [PieceInfo(0, SPANS, 1, b"")]
+        made = Manifest.make(Attempt(version, 1, 1), base, LAYOUT, hashes, pieces, {})
+        self.manifests.append(made)
+        kept = (Keyframe(it.entry, 1, True) for it in self.manifests[:: self._keyframe_every][-2:])
+        self.state = LogState("test", head=made.entry, keyframes=tuple(kept))
+        self.changes.announce()
+
+    def is_within_reach(self, name: PieceName) -> bool:
+        """No worker is shown the relay's keyframe until it has stalled."""
+        return not name.folded or self.peers_hold(name.attempt.version)
+
+    def offer_span(self, manifest: Manifest, index: int) -> None: ...
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        if attempt.version < self.state.floor:
+            raise Missing("it is no longer kept")
+        return self.manifests[attempt.version - 1]
+
+    def join(self, folder: Path, send: Callable[[int], Awaitable[None]], width: int) -> int:
+        """Returns the oldest version that the standby buffer is left with."""
+
+        async def build(standby: Buffer, route: Route, target: Manifest, span: range) -> None:
+            if route.origin is None:
+                self.taken[span.start] += 1
+                self.starts.append(route.steps[0].manifest.version)
+                await send(span.start)
+            standby.end_write(span, list(map(target.chunk_hash, span)), 0.0)
+
+        async def tick() -> None:
+            await asyncio.sleep(0)
+            self.changes.announce()
+
+        async def fill() -> Manifest:
+            return await first_of(bootstrap.fill(), forever("tick", tick))
+
+        region = cast(Any, self)
+        bootstrap = Bootstrap(region, region, Buffers(folder, Settings()), build, width)
+        return asyncio.run(asyncio.wait_for(fill(), 30)).version
+
+
+def test_a_join_that_outlasts_retention_keeps_what_it_has_gathered(tmp_path: Path) -> None:
+    region = Region()
+
+    async def send_in_a_whole_step(_: int) -> None:
+        region.commit()
+        await asyncio.sleep(0.01)
+
+    assert region.join(tmp_path, send_in_a_whole_step, width=1) >= region.state.floor
+    assert region.state.floor > KEYFRAME_EVERY
+    assert region.taken == dict.fromkeys(range(SPANS), 1)
+
+
+def test_a_span_whose_peers_move_on_does_not_cost_those_that_have_come(tmp_path: Path) -> None:
+    region = Region()
+    region.commit()
+
+    async def send(span: int) -> None:
+        if span == 2 and region.taken[span] == 1:
+            region.commit()
+            await asyncio.sleep(0.01)
+            region.commit()
+            await asyncio.Event().wait()
+
+    assert region.join(tmp_path, send, width=3) == region.version == 4
+    assert region.taken == dict.fromkeys(range(SPANS), 1) | {2: 2}
+
+
+def test_peers_that_have_yet_to_build_the_head_are_preferred_to_the_relay(tmp_path: Path) -> None:
+    region = Region(keyframe_every=100)
+    for _ in range(3):
+        region.commit()
+    region.peers_hold = lambda version: version == 3
+    region.join(tmp_path, lambda _: asyncio.sleep(0), width=1)
+    assert region.starts == [3] * SPANS
+
+
+def test_what_is_gathered_follows_the_head_so_that_no_old_delta_is_needed(tmp_path: Path) -> None:
+    region = Region()
+
+    async def send_in_a_whole_step(span: int) -> None:
+        if span < SPANS - 1:
+            region.commit()
+        await asyncio.sleep(0.01)
+
+    assert region.join(tmp_path, send_in_a_whole_step, width=1) == region.version
+
+
+def test_peers_that_stop_sending_are_left_for_the_relay_s_keyframe(tmp_path: Path) -> None:
+    region = Region()
+    region.commit()
+
+    async def send(span: int) -> None:
+        if len(region.starts) == 6:
+            region.peers_hold = lambda _: False
+            await asyncio.Event().wait()
+
+    assert region.join(tmp_path, send, width=1) == 2
+    assert region.starts == [2] * 6 + [1] * (SPANS - 5)
