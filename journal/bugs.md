@@ -451,6 +451,12 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   cores of an EPYC, in turn. Median time-to-fleet was 7.34, 6.09 and 6.25 s before, and 6.69, 6.63 and 6.13 after. A relay served at most
   3.2 copies either way. But in the simulation, with all 26 workers parted for 15 s, it sent 8.6 where it had sent 4.9.
 
+## The mesh
+
+- **A source that kept talking could hold a request for ever.** Any bytes put off its deadline, heartbeats too, and without limit
+  until the node had timed a delivery. A relay that had just started, beside one that withheld pieces, never got the version. In the region,
+  a request that is 15 s old now makes its source overdue, whatever that has been sending.
+
 ## Still open
 
 Both break promise 6 in the simulation, and neither gives a wrong answer. Both are older than the fix above.

@@ -152,8 +152,21 @@ def test_a_large_piece_may_take_long_but_a_trickle_may_not(bytes_per_s: int, sta
     node.learn_pace("peer", MB)
     node.want(bits(1))
     node.requests()
-    node.wait(60 if state is State.SENDING else 2 * TIMING.deadline_s, peer=bytes_per_s)
+    node.wait(14 if state is State.SENDING else 2 * TIMING.deadline_s, peer=bytes_per_s)
     assert node.scheduler.state_of("peer") is state
+
+
+def test_no_amount_of_sending_keeps_a_request_from_others_for_long() -> None:
+    """The bytes may be heartbeats or padding. If they are the item's, it may still finish."""
+    node = Node()
+    node.connect("peer", PEER)
+    node.want(bits(1))
+    node.requests()
+    node.connect("other", PEER)
+    node.wait(TIMING.disconnect_s + TIMING.tick_s, peer=MB)
+    assert node.requests() == [("other", 1)]
+    node.wait(100, peer=MB)
+    assert "peer" not in node.to_disconnect
 
 
 def test_a_store_may_be_as_slow_as_its_link_but_is_disconnected_once_it_is_silent() -> None:

@@ -7,7 +7,7 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 2. The least busy source is asked for the lowest missing item that it has announced.
 3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
    are asked for what it owes, and it gets no new request until it replies. If it never does, it is
-   disconnected.
+   disconnected. Bytes may be mere padding, so in the region no request is waited on for ever.
 4. The link is dear, so a relay asks a store only for the items that it owns, and that no other
    relay of its region holds or is fetching. It uses one store until that has a full queue, since
    pieces that share the link would all arrive late, and the region could pass on none meanwhile.
@@ -44,6 +44,7 @@ class Timing:
     # The relays of a region must notice each other's failure quickly, so they send one this often.
     relay_heartbeat_s: float = 0.5
     # A connection is closed when its other end has been silent, or overdue, for this long.
+    # A source in the region is overdue once a request is this old, whatever it has been sending.
     disconnect_s: float = 15.0
 
 
@@ -109,11 +110,15 @@ class _Source:
     announced: ItemSet = field(default_factory=ItemSet)
     crossing: ItemSet = field(default_factory=ItemSet)
     requested: ItemSet = field(default_factory=ItemSet)
-    owed: int = 0  # the number of items in `requested`
+    requested_at_s: dict[Item, float] = field(default_factory=dict)  # oldest first
     refusals: int = 0  # since its last delivery
     deadline_s: float = 0.0
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
+
+    @property
+    def owed(self) -> int:
+        return len(self.requested_at_s)
 
     @property
     def is_reliable(self) -> bool:
@@ -287,7 +292,7 @@ class Scheduler:
 
     def _request(self, source: _Source, item: Item, now_s: float) -> None:
         source.requested.add(item)
-        source.owed += 1
+        source.requested_at_s[item] = now_s
         if source.kind.is_across_link:
             self.crossing.add(item)
         if source.state is State.IDLE:
@@ -295,7 +300,7 @@ class Scheduler:
 
     def _replied(self, source: _Source, item: Item, now_s: float) -> None:
         source.requested.discard(item)
-        source.owed -= 1
+        del source.requested_at_s[item]
         if source.kind.is_across_link:
             self.crossing.discard(item)
         if source.owed:
@@ -311,10 +316,14 @@ class Scheduler:
         """An overdue store is disconnected at once, or what it owes could cross the link twice."""
         to_disconnect = []
         for source in self._sources.values():
-            if source.owed and (late_s := now_s - source.deadline_s) > 0:
+            if not source.owed:
+                continue
+            is_far, late_s = source.kind.is_across_link, now_s - source.deadline_s
+            oldest_s = now_s - next(iter(source.requested_at_s.values()))
+            if late_s > 0 or (not is_far and oldest_s > self._timing.disconnect_s):
                 source.state = State.OVERDUE
-                if source.kind.is_across_link or late_s > self._timing.disconnect_s:
-                    to_disconnect.append(source.name)
+            if late_s > (0 if is_far else self._timing.disconnect_s):
+                to_disconnect.append(source.name)
         return to_disconnect
 
     def _deadline_for(self, source: _Source, now_s: float) -> float:
