@@ -26,7 +26,7 @@ def pieces_of(plan: Plan) -> list[range]:
     """As the packers would make them from their own runs and their helpers'."""
     tasks = {(t.index, rank): t for rank, each in enumerate(plan.assignments) for t in each.tasks}
     pieces = []
-    for index in range(len(plan.order)):
+    for index in range(1 + max(index for index, _ in tasks)):
         [rank] = {task.packer for task in tasks.values() if task.index == index}
         ranks = [rank, *tasks[index, rank].helpers]
         runs = sorted(run for each in ranks for run in tasks.pop((index, each)).runs)
@@ -62,7 +62,6 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
         return start <= offset_bytes and offset_bytes + size_bytes <= stop
 
     pieces = pieces_of(plan)
-    assert sorted(plan.order) == list(range(len(pieces)))
     assert [index for piece in pieces for index in piece] == list(range(plan.layout.chunk_count))
     if delta:
         assert pieces == plan_delta_pieces(plan.layout)
@@ -95,11 +94,6 @@ def test_replicas_share_the_work_and_make_up_for_a_busy_rank() -> None:
     everyones, extra = Holding("a", "U8", (900, MIB)), Holding("z", "U8", (300, MIB))
     loads = loads_bytes(make_plan([[everyones, extra], [everyones], [everyones]]))
     assert sum(loads) == 1200 * MIB and max(loads) - min(loads) <= MAX_SPAN_BYTES
-
-
-def test_the_order_takes_turns_between_ranks() -> None:
-    plan = make_plan([[rows(512 * rank, 512 * (rank + 1), 1024, width=MIB)] for rank in (0, 1)])
-    assert plan.order[:4] == [0, 64, 1, 65]
 
 
 def test_only_the_smaller_side_of_an_edge_travels() -> None:
