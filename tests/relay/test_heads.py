@@ -6,6 +6,7 @@ import pytest
 
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode
 from weightrelay.errors import Unavailable
+from weightrelay.io.process.clock import now_s
 from weightrelay.relay.heads import Heads
 
 
@@ -22,6 +23,7 @@ def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_
 
     async def lose_the_store() -> None:
         heads = Heads(cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request)))
+        heads._read_at_s, heads._all_due_at_s = now_s(), now_s() + 3600  # It has just read.
         for step in (heads._listen("/news/0"), heads.read_once()):
             with pytest.raises(Unavailable):
                 await asyncio.wait_for(step, 30)

@@ -47,7 +47,7 @@ class Heads:
         self._timeout_s = max(3.0, cluster.settings.spacing_s)
         self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
         self._hurried = False
-        self._all_due_at_s = now_s() + self._period_s
+        self._all_due_at_s = math.inf
         self._read_at_s = self._may_hurry_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         self._news: HeadAnswer | None = None  # that shows `state`
@@ -139,6 +139,9 @@ class Heads:
 
     async def _until_read_is_due(self) -> bool:
         """Whether it is the periodic read, which answers all. Otherwise it is a hurried one."""
+        if self._read_at_s == -math.inf:  # The relay is of no use until it has read the log.
+            self._all_due_at_s = math.inf
+            return True
         earliest_s = min(self._may_hurry_at_s, self._all_due_at_s)
         await asyncio.sleep(max(_MIN_GAP_S, earliest_s - now_s()))
         await self.changes.until(lambda: self._hurried, self._all_due_at_s - now_s())
