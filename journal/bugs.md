@@ -456,6 +456,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A source that kept talking could hold a request for ever.** Any bytes put off its deadline, heartbeats too, and without limit
   until the node had timed a delivery. A relay that had just started, beside one that withheld pieces, never got the version. In the region,
   a request that is 15 s old now makes its source overdue, whatever that has been sending.
+- **A relay that had just started was unready until its first periodic read**, a twelfth of the cutoff later. It now reads at once.
+- **A worker's log said "by peers" when its relay had sent a keyframe of the head.** It now goes by who sent the pieces.
 
 ## Still open
 

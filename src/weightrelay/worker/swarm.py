@@ -95,6 +95,7 @@ class Swarm:
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
         self._drafts: dict[str, list[Draft]] = {}  # by relay, as one may be inventing them
         self.changes = self._fetcher.changes
+        self.used_peers = False  # whether one has sent a snapshot piece since the last swap
 
     async def run(self) -> None:
         region, hello = self._node.region, [self._peers.hello]
@@ -196,6 +197,7 @@ class Swarm:
 
         for item in [it for it in self._untaken if attempt_of(it).version <= manifest.version]:
             self._mark_taken(item)
+        self.used_peers = False
         former, self._snapshots = self._snapshots, {manifest.attempt: manifest}
         self._evict(list(filter(is_spent, self._taken)))
         for attempt in former:
@@ -227,6 +229,7 @@ class Swarm:
                 raise Missing(f"{item} is no longer wanted")
             step = Step(manifest, folded=True)
             opened = await in_thread(None, prove_piece, step, item.index, data)
+            self.used_peers |= source not in self._relays.addresses
         elif len(data) > _INLINE_BYTES:
             opened = await in_thread(None, self._open_signed, item, data)
         else:

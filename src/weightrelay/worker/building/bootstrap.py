@@ -35,7 +35,6 @@ class Bootstrap:
         self._width = width
         self._standby: Buffer | None = None
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
-        self.used_peers = False
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -61,7 +60,7 @@ class Bootstrap:
         return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
 
     def forget(self) -> None:
-        self._standby, self._built, self.used_peers = None, {}, False
+        self._standby, self._built = None, {}
 
     @property
     def _state(self) -> LogState:
@@ -101,7 +100,6 @@ class Bootstrap:
             route = await find_route(self._swarm, start, target)
             pieces.extend(pieces_under(route, Step(target, folded=True), number))
             await self._build_span(standby, route, target, number)
-            self.used_peers |= start not in self._state.keyframes
             return True
 
         def has_better_start() -> bool:

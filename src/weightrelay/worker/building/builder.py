@@ -158,8 +158,8 @@ class Builder:
         self._heads.timeline.mark(target.version, "build")
         if not former_version and target.version > 1:  # A joiner counts as connected from here.
             self._heads.timeline.mark_connected()
+        start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
         self._swarm.on_swap(target, former_version)
-        start = "peers" if self._bootstrap.used_peers else "a keyframe" if gathered else None
         self._bootstrap.forget()
         _log_swap(target, route, now_s() - began_s, ahead, start)
 
