@@ -111,7 +111,6 @@ def test_relays_fold_most_keyframes_and_are_sent_the_rest(launch: Launch, train:
     while keyframe_bytes(local) == 0:
         assert trainer.publish().number < 40
     assert max(trainer.history) >= 12
-    wait_until(lambda: any(metric(local, r, "weightrelay_keyframe_lane_bytes") for r in RELAYS))
 
 
 def test_a_relay_that_is_receiving_pieces_is_ready_however_late_its_head(

@@ -204,6 +204,14 @@ def test_a_relay_crosses_only_for_its_own_share_of_what_the_region_lacks() -> No
     assert node.requests() == [("store", 3), ("sibling", 1)]
 
 
+def test_a_second_store_is_used_only_when_the_first_has_a_full_queue() -> None:
+    node = Node()
+    node.connect("a", ACROSS_LINK)
+    node.connect("b", ACROSS_LINK)
+    node.want(bits(*range(ACROSS_LINK.depth + 1)))
+    assert [name for name, _ in node.requests()] == ["a"] * ACROSS_LINK.depth + ["b"]
+
+
 def test_the_word_of_a_sibling_that_is_overdue_does_not_count() -> None:
     node = Node()
     node.connect("store", ACROSS_LINK)
