@@ -209,7 +209,12 @@ BROKEN = {
                 " draft = await self._swarm.manifest(pieces[0].name.attempt);"
                 " await self._stage_the_rest(await find_route(self._swarm, base, draft), standby);"
                 " self._buffers.swap(draft); return\n",
-            )
+            ),
+            before(
+                "worker/building/builder.py",
+                "        was_pinned = ",
+                "if not self._is_needed(): return",
+            ),
         ],
     ),
     "trusts what it has staged": Broken(
