@@ -458,6 +458,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   a request that is 15 s old now makes its source overdue, whatever that has been sending.
 - **A relay that had just started was unready until its first periodic read**, a twelfth of the cutoff later. It now reads at once.
 - **A worker's log said "by peers" when its relay had sent a keyframe of the head.** It now goes by who sent the pieces.
+- **An item that a source had once refused was never requested from it again**, even if the cause had passed, since a source announces only
+  changes. The fuzzer found the same with an announcement that it had garbled. A source now repeats itself to a subscriber that has stalled.
 
 ## Still open
 

@@ -150,7 +150,7 @@ def test_it_carries_on_after_every_store_has_failed(
             for store in stores:
                 store.send, store.is_up = honestly, True
             await fetcher.changes.until(lambda: fetcher.sources)
-            await asyncio.gather(*map(fetcher.fetch, PIECES[1:20]))
+            await asyncio.gather(*map(fetcher.fetch, PIECES[:20]))
 
     asyncio.run(scenario())
 

@@ -129,7 +129,11 @@ class Request(_Message, frozen=True, tag=2):
 
 
 class Stalled(_Message, frozen=True, tag=3):
-    """A worker asks a relay for help: it needs these items, and its peers are bringing nothing."""
+    """The subscriber needs these items, and nobody is bringing them.
+
+    The source repeats its announcement, since the subscriber has struck out whatever was refused,
+    and the cause may have passed. A relay may also decide to show a worker more.
+    """
 
     series: Series
     needed: Bitmap

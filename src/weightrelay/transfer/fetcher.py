@@ -30,7 +30,9 @@ from weightrelay.protocol.announcements import (
     Refusal,
     Request,
     Series,
+    Stalled,
     locate,
+    pack,
     unpack,
 )
 from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler
@@ -265,6 +267,8 @@ class Fetcher(Generic[T]):
         is_sure = all(presence is Presence.UP for presence in self._presence.values())
         for series in self._awaited.series:
             unannounced = self._awaited[series] & ~self._scheduler.announced_by_any(series)
+            for subscription in self._subscriptions.values() if unannounced else ():
+                subscription.send(Stalled(series, pack(unannounced)))
             for item in series.items(unannounced):
                 if self._clock_s() - self._waiters[item].since_s > TIMING.deadline_s:
                     unsure = Unavailable(f"no node that can be reached holds {item}")

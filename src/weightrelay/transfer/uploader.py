@@ -146,6 +146,8 @@ class Uploader:
                 elif isinstance(message, Ping):
                     subscriber.send(message)
                 else:
+                    if isinstance(message, Stalled) and message.series in subscriber.announced:
+                        subscriber.send(subscriber.announced[message.series])
                     self._on_message(subscriber, message)
 
     async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
