@@ -30,13 +30,15 @@ def main() -> None:
     switch = Path(sys.argv[sys.argv.index("--config") + 1]).with_name(LYING)
     rng, encode = random.Random(sys.argv[-1]), messages.encode
 
-    def distorted(message: Any) -> bytes:
+    def distorted(message: Any) -> Any:
+        if isinstance(message, list):  # a batch on a subscription
+            return list(map(distorted, message))
         # The log's state is signed. A store that signs a false one may stall the fleet for good.
         may_lie = isinstance(message, msgspec.Struct) and not isinstance(message, LogState)
         for _ in range(rng.choice([0, 1, 1, 2, 4]) if may_lie and switch.exists() else 0):
             message, field = distort(message, rng)
             print(LIED + field, flush=True)
-        return encode(message)
+        return message
 
     def refusing(keys: Any, callers: tuple[str, ...], handler: Handler) -> Handler:
         async def handle(request: web.Request) -> web.StreamResponse:
@@ -47,7 +49,7 @@ def main() -> None:
         return guarded(keys, callers, handle)
 
     with (
-        patch.object(messages, "encode", distorted),
+        patch.object(messages, "encode", lambda message: encode(distorted(message))),
         patch.object(messages, "seal", lambda record: envelope.seal([encode(record)])),
         patch("weightrelay.io.net.server.guarded", refusing),
     ):

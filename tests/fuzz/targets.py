@@ -33,12 +33,29 @@ from weightrelay.io.log.etcd import Log
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.net.client import Client
 from weightrelay.protocol import catchup, freshness, heads, log, messages, retention
+from weightrelay.protocol.announcements import (
+    Announcement,
+    Block,
+    Draft,
+    FromSource,
+    FromSubscriber,
+    Hello,
+    PeerList,
+    Ping,
+    Refusal,
+    Request,
+    Series,
+    Stalled,
+    locate,
+    may_commit,
+    unpack,
+)
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.drafts import Arrivals, Draft, may_commit
-from weightrelay.protocol.fanout import Guide
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
 from weightrelay.protocol.reports import Condition, Report
+from weightrelay.protocol.scheduler import PEER, Scheduler
+from weightrelay.protocol.tracker import owned_by
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.header import decode_header, encode_header
@@ -336,17 +353,29 @@ def use_state(state: LogState) -> None:
         log.check_follows(state, STATE)
 
 
-DRAFT = Draft(ATTEMPT, OLDER.attempt, [1, 0, 2])
-GUIDE = Guide([["a.lab:1", "10.0.0.1:2"], [], ["[::1]:3"]], has_donors=True)
+DRAFT, SERIES = Draft(ATTEMPT, OLDER.attempt), Series(ATTEMPT)
+FROM_SOURCE: list[FromSource] = [
+    Announcement(SERIES, b"\7", b"\10"),
+    Block(SERIES, 1, memoryview(b"data"), is_last=True),
+    Refusal(SERIES, 2),
+    PeerList(["a.lab:1", "10.0.0.1:2", "[::1]:3"]),
+    DRAFT,
+    Ping(),
+]
+FROM_SUBSCRIBER: list[FromSubscriber] = [
+    Hello("a.lab:1"),
+    Request(SERIES, 1),
+    Stalled(SERIES, b"\6"),
+    Ping(),
+]
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)
 REPORT = Report(CONDITION, {"hear": 0.5, "build": 0.25}, "a.lab:1")
 MESSAGES: list[object] = [
     messages.Secure(ATTEMPT, KEYFRAME),
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
-    heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", 6, ATTEMPT, report=REPORT),
+    heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", report=REPORT),
     DRAFT,
-    GUIDE,
     7,
 ]
 
@@ -362,20 +391,35 @@ def head(fuzz: Mutator) -> None:
     """As if from a store that signs anything."""
     batch = heads.Batch([bytes([n]) * 32 for n in range(5)])
     signed = heads.SignedHead(packed(fuzz, STATE), batch.root, bytes(64))
-    answer = msgspec.structs.replace(batch.answer(signed, 2), guide=GUIDE, draft=DRAFT)
+    answer = batch.answer(signed, 2)
     encoded = packed(fuzz, answer) if fuzz.below(2) else messages.encode(answer)
     decoded = messages.decode(encoded, heads.HeadAnswer)
     use_state(heads.open_answer(decoded, b"\2" * 32, lambda *_: None))
 
 
 @raising(Corrupt)
-def arrivals(fuzz: Mutator) -> None:
-    told = messages.decode(packed(fuzz, Arrivals(DRAFT, 1, 9, bytearray(b"\2"))), Arrivals)
-    may_commit(told.draft.attempt, STATE)
-    for item in told.draft.items:
-        told.add(item, 1)
-        assert item in told
-    assert told.mark
+def from_source(fuzz: Mutator) -> None:
+    scheduler = Scheduler()
+    scheduler.connected("source", PEER)
+    for told in messages.decode(packed(fuzz, FROM_SOURCE), list[FromSource]):
+        if isinstance(told, Announcement):
+            scheduler.announced("source", told.series, unpack(told.held), unpack(told.crossing))
+            scheduler.want(told.series, owned_by(0, 2, told.series), 0.0, is_awaited=True)
+        elif isinstance(told, Block | Refusal):
+            scheduler.owes("source", told.series.item_at(told.position))
+        elif isinstance(told, Draft):
+            may_commit(told.attempt, STATE)
+    for _, item in scheduler.requests(0.0):
+        scheduler.refused("source", item, 0.0)
+
+
+@raising(Corrupt)
+def from_subscriber(fuzz: Mutator) -> None:
+    for told in messages.decode(packed(fuzz, FROM_SUBSCRIBER), list[FromSubscriber]):
+        if isinstance(told, Request):
+            assert locate(told.series.item_at(told.position))[1] == told.position
+        elif isinstance(told, Stalled):
+            list(told.series.items(unpack(told.needed)))
 
 
 @raising(BadConfig)

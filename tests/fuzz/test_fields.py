@@ -7,10 +7,11 @@ import os
 import random
 import socket
 import sys
+from collections import Counter
 from collections.abc import Sequence
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 from unittest.mock import patch
 
 import msgspec
@@ -41,6 +42,7 @@ from weightrelay.monitor.node import Monitor
 from weightrelay.monitor.questions import Questions
 from weightrelay.monitor.survey import Surveyor, surveying
 from weightrelay.protocol.address import Address
+from weightrelay.protocol.announcements import FromSource, FromSubscriber
 from weightrelay.protocol.log import LogState
 
 ADDRESS: Any = msgspec.inspect.type_info(Address)
@@ -63,7 +65,8 @@ async def call_in_both_ways(address: str) -> None:
             with pytest.raises(WeightRelayError):
                 await client.request(address, "GET", "/", timeout_s=5)
             with pytest.raises(WeightRelayError):
-                await client.get_in_line(client.pipeline(address, None), "/", 1, timeout_s=5)
+                async with client.connect(address, "/", timeout_s=5):
+                    pass
 
 
 @examples(150)
@@ -148,6 +151,12 @@ class WithLiars(LocalCluster):
         logs = (self.log_path(name).read_text().splitlines() for name in self.liars)
         return [line.removeprefix(LIED) for log in logs for line in log if line.startswith(LIED)]
 
+    def has_lied_enough(self, kinds: list[str]) -> bool:
+        """Subscriptions carry so many messages that their lies are not counted with the rest."""
+        counts = Counter(lie.partition(".")[0] for lie in self.lies())
+        frequent = sum(counts[kind.__name__] for kind in get_args(FromSource | FromSubscriber))
+        return counts.total() - frequent >= 400 * SCALE and all(counts[kind] for kind in kinds)
+
 
 def look_as_an_operator(local: LocalCluster) -> None:
     async def look() -> None:
@@ -160,13 +169,17 @@ def look_as_an_operator(local: LocalCluster) -> None:
         local.probe(MONITOR).ask(path, timeout_s=30)
 
 
-@pytest.mark.parametrize(
-    "liars",
-    [("us-worker-1", "us-worker-2"), ("us-relay-1",), ("store-1", "store-2", "store-3")],
-    ids=lambda it: it[0],
-)
+# With the messages that each kind of node must have been seen to lie in.
+LIARS = {
+    ("us-worker-1", "us-worker-2"): "HeadQuery Hello Stalled Request Announcement Block",
+    ("us-relay-1",): "HeadAnswer PeerList Draft Request Announcement Block",
+    ("store-1", "store-2", "store-3"): "SignedHead Draft Announcement Block",
+}
+
+
+@pytest.mark.parametrize("liars", LIARS, ids=lambda it: it[0])
 def test_no_field_that_a_node_lies_in_harms_another(
-    liars: Sequence[str], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+    liars: tuple[str, ...], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     """As for any cluster, an unexpected error in a node's log fails it: see `tests/conftest.py`."""
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
@@ -174,7 +187,7 @@ def test_no_field_that_a_node_lies_in_harms_another(
     local.liars, rng = liars, random.Random(0)
     with local, (trainer := Trainer(local, size_bytes=500_000)).publisher:
         (tmp_path / LYING).touch()  # from the start, when workers have nothing
-        while len(local.lies()) < 400 * SCALE:
+        while not local.has_lied_enough(LIARS[liars].split()):
             trainer.synth.step()
             labels = {rng.choice(TEXTS)[:300]: rng.choice(TEXTS)[:300], "step": rng.choice(TEXTS)}
             with contextlib.suppress(WeightRelayError):

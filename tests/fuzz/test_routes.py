@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gzip
+import random
 import socket
 import ssl
 import tempfile
@@ -23,15 +24,26 @@ from tests.cluster.kit import Trainer, files_of
 from tests.fuzz.examples import INPUTS, examples
 from tests.fuzz.mutator import Mutator
 from tests.fuzz.targets import LAYOUT, REPORT, forged_manifest, in_json, packed
+from tests.fuzz.values import distort
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import PieceName, decode_piece, encode_piece
+from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
-from weightrelay.errors import PinRevoked, Stale, WeightRelayError
+from weightrelay.errors import PinRevoked, Stale, Unavailable, WeightRelayError
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol import messages
 from weightrelay.protocol.address import Address
-from weightrelay.protocol.drafts import Draft
+from weightrelay.protocol.announcements import (
+    Block,
+    Draft,
+    FromSource,
+    Hello,
+    Refusal,
+    Request,
+    Series,
+    Stalled,
+)
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
@@ -42,6 +54,7 @@ from weightrelay.worker.grants import socket_path
 
 STORE, RELAY, WORKER = "store-1", "us-relay-1", "us-worker-1"
 SEGMENTS = ["..", "%2e%2e", "..%2fseen", "%2fetc%2fpasswd", "%00", "%ff", "9" * 19, "k0", "p999"]
+ITEMS = ["/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0"]
 HEADERS = [
     *("Content-Encoding: gzip", "Content-Encoding: deflate", "Content-Encoding: br"),
     *("Transfer-Encoding: chunked", "Expect: 100-continue", "Expect: nothing", "Range: bytes=9-"),
@@ -101,17 +114,14 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     """What is put is signed, under a name of its own, so that it spoils no real version."""
     real, spare = fleet.manifest, replace(fleet.manifest.attempt, version=9999)
     calls = [("GET", path, b"") for path in ("/status", "/metrics", "/readyz")]
-    for path in ("/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0") if name != STORE else ():
-        item = path.format(fuzz.choose([real.attempt, real.attempt, spare]))
-        calls += [("GET", f"{item}?wait", b""), ("GET", f"/offers{item}", b"")]
+    calls += [("GET", "/subscribe/worker", b"")]
     if name == WORKER:
         rollout = {"prompt": "hi", "max_tokens": 2, "token_interval_s": 0.0}
         return fuzz.choose([*calls, *[("POST", "/rollout", in_json(fuzz, rollout))] * 9])
-    for path in ("/manifests/{}", "/pieces/{}/p0", "/pieces/{}/k0?held", "/chunks/{}/0"):
-        calls.append(("GET", path.format(real.attempt), b""))
+    calls.append(("GET", f"/chunks/{real.attempt}/0", b""))
     calls += [("GET", "/report", b""), ("GET", "/history/9/9", b"")]
     if name == RELAY:
-        query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", 2, spare, report=REPORT))
+        query = packed(fuzz, HeadQuery(bytes(32), 0, True, "127.0.0.1:9", report=REPORT))
         calls.append(("POST", "/goodbye", packed(fuzz, REPORT.condition)))
         return fuzz.choose([*calls, *[("POST", "/head", query)] * 3])
     other = Manifest.make(
@@ -121,8 +131,8 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     wish = Secure(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, folded=True))
     calls += [
         ("GET", "/news/0", b""),
-        ("GET", "/draft/none", b""),
-        ("PUT", "/draft", packed(fuzz, Draft(spare, real.attempt, [0]))),
+        *(("GET", path.format(real.attempt), b"") for path in ITEMS),
+        ("PUT", "/draft", packed(fuzz, Draft(spare, real.attempt))),
         ("GET", "/inventory", b""),
         ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),
@@ -181,6 +191,55 @@ def test_no_request_harms_a_node(fleet: Fleet, name: str) -> None:
 
     send()
     assert {b"200", b"400"} <= statuses
+    fleet.assert_unharmed()
+
+
+def batch_from_subscriber(fuzz: Mutator, fleet: Fleet) -> bytes:
+    """True messages about what the node holds, with false fields or else damaged."""
+    series = Series(fleet.manifest.attempt, folded=fuzz.below(4) == 0)
+    true = [Hello("127.0.0.1:9"), Stalled(series, b"\xff"), Request(series, 0), Request(series, 1)]
+    if fuzz.below(4) == 0:
+        return packed(fuzz, true)
+    rng = random.Random(fuzz.take(8))
+    batch = [distort(it, rng)[0] if rng.random() < 0.6 else it for it in true]
+    return messages.encode(batch * fuzz.choose([1, 1, 1, 50]))
+
+
+@pytest.mark.parametrize(
+    ("name", "role"),
+    [
+        (STORE, Role.STORE),
+        (STORE, Role.RELAY),
+        (RELAY, Role.RELAY),
+        (RELAY, Role.WORKER),
+        (WORKER, Role.WORKER),
+    ],
+)
+def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None:
+    cluster, heard = fleet.local.cluster, set[type]()
+
+    async def subscribe(fuzz: Mutator) -> None:
+        async with (
+            Client(cluster, Keyring(cluster, role)) as client,
+            client.connect(fleet.local.address(name), f"/subscribe/{role}", 30) as channel,
+        ):
+            with contextlib.suppress(Unavailable):  # It hangs up on what is malformed.
+                for _ in range(3):
+                    await channel._connection.send_bytes(batch_from_subscriber(fuzz, fleet))
+                await channel.send([last := Request(Series(Attempt(99, 99, 99), folded=True), 99)])
+                told: list[FromSource] = []
+                while Refusal(last.series, last.position) not in told:
+                    told = await channel.receive(list[FromSource])
+                    heard.update(map(type, told))
+
+    @examples(40)
+    @given(INPUTS)
+    def send(data: bytes) -> None:
+        with contextlib.suppress(ConnectionError):
+            asyncio.run(asyncio.wait_for(subscribe(Mutator(data)), 60))
+
+    send()
+    assert Block in heard
     fleet.assert_unharmed()
 
 
@@ -247,10 +306,9 @@ def test_no_reply_harms_a_client(data: bytes) -> None:
             async with Client(cluster, Keyring(cluster, Role.RELAY)) as client:
                 with contextlib.suppress(WeightRelayError):
                     await client.request(address, "GET", "/", timeout_s=0.3)
-                with contextlib.suppress(WeightRelayError):  # A link's lanes parse replies by hand.
-                    pipeline = client.pipeline(address, None)
-                    got = await client.get_through(pipeline, "/", 99, lambda _: asyncio.sleep(0))
-                    assert got in reply, "its buffer starts out holding any old memory"
+                with contextlib.suppress(WeightRelayError, TimeoutError):
+                    async with asyncio.timeout(0.3), client.connect(address, "/", 0.3) as channel:
+                        await channel.receive(list[FromSource])
 
     asyncio.run(ask())
 
@@ -277,6 +335,9 @@ def test_no_address_in_a_relay_s_advice_harms_a_worker(address: str) -> None:
         async with Client(cluster, Keyring(cluster, Role.WORKER)) as client:
             with pytest.raises(WeightRelayError):
                 await client.request(msgspec.convert(address, Address), "GET", "/", timeout_s=0.3)
+            with pytest.raises(WeightRelayError):
+                async with client.connect(address, "/", 0.3):
+                    pass
             assert not client.is_suspect(address), "it remembers whatever it is told"
 
     # Names fail as they would for a resolver, without one being asked.

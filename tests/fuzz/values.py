@@ -66,6 +66,10 @@ def _fields(
             for field in option.fields:
                 inner = getattr(value, field.name)
                 yield from _fields(inner, field.type, f"{name}.{field.name}", (*path, field.name))
+        elif isinstance(option, inspect.NamedTupleType) and isinstance(value, option.cls):
+            for index, field in enumerate(option.fields):
+                inner = getattr(value, field.name)
+                yield from _fields(inner, field.type, f"{name}.{field.name}", (*path, index))
         elif isinstance(option, inspect.CollectionType) and isinstance(value, list | tuple):
             for index, item in enumerate(value):
                 yield from _fields(item, option.item_type, f"{name}[]", (*path, index))
@@ -102,11 +106,13 @@ def _draw(info: inspect.Type, rng: random.Random) -> Any:
             return float(rng.choice(_within(info, _FLOATS)))
         case inspect.StrType():
             return rng.choice(_admitted(info, rng.choice([TEXTS, TEXTS + WORDS * 9])))
-        case inspect.BytesType() | inspect.ByteArrayType():
+        case inspect.BytesType() | inspect.ByteArrayType() | inspect.MemoryViewType():
             size = _length(info, rng)
             return rng.choice([bytes(size), b"\xff" * size, rng.randbytes(size)])
         case inspect.TupleType():
             return [_draw(item, rng) for item in info.item_types]
+        case inspect.NamedTupleType():
+            return [_draw(field.type, rng) for field in info.fields]
         case inspect.CollectionType():
             return [_draw(info.item_type, rng) for _ in range(_length(info, rng))]
         case inspect.DictType():
