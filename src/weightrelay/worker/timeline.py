@@ -35,6 +35,9 @@ class Timeline:
         if "build" not in self._of(version):
             self._of(version)["receive"], self._feeders[version] = now_s(), feeder
 
+    def since_s(self, version: int, stage: str) -> float:
+        return now_s() - self._of(version).get(stage, now_s())
+
     @contextlib.contextmanager
     def reporting(self, condition: Condition) -> Iterator[Report]:
         """Only one relay is to count a version: the first that is told, unless it is gone."""

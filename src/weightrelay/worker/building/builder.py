@@ -161,7 +161,8 @@ class Builder:
         start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
         self._swarm.on_swap(target, former_version)
         self._bootstrap.forget()
-        _log_swap(target, route, now_s() - began_s, ahead, start)
+        built_s = self._heads.timeline.since_s(target.version, "receive")
+        _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
 
     async def _build_all_but_fresh(self, standby: Buffer, route: Route, target: Manifest) -> None:
         """Nothing scrubs the standby buffer, so what was made long ago is hashed again."""
@@ -219,17 +220,24 @@ class Builder:
 
 
 def _log_swap(
-    target: Manifest, route: Route, took_s: float, spans_ahead: int, start: str | None
+    target: Manifest,
+    route: Route,
+    took_s: float,
+    built_s: float,
+    spans_ahead: int,
+    start: str | None,
 ) -> None:
     way = f"{start} and a chain" if start else "a chain" if route.origin else "a keyframe and chain"
     is_routine = route.origin and not start and len(route.steps) == 1
     (logger.debug if is_routine else logger.info)(
-        "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead)",
+        "serving version %d, by %s of %d, after %.2f s (%d of %d spans were built ahead), "
+        "%.3f s after its last piece",
         target.version,
         way,
         len(route.steps),
         took_s,
         spans_ahead,
         len(target.spans),
+        built_s,
         extra={"version": target.version},
     )
