@@ -38,7 +38,7 @@ help:
 	@echo 'make fuzz          every decoder under libFuzzer and sanitizers (needs clang), then every route and field'
 	@echo 'make bench-codec   sizes and speeds of the codec and its peers; ARGS=--help lists the options'
 	@echo 'make bench-fleet   time-to-fleet, with PROFILE=standin; ARGS=--help likewise'
-	@echo 'make bench-fanout  ways to spread a version, simulated; ARGS=--help lists the real runs too'
+	@echo 'make bench-fanout  a region's mesh, simulated; ARGS=--help lists the real runs too'
 	@echo 'make bench-gateway what the gateway adds to a request; ARGS=policies compares ways to swap'
 	@echo 'make bench-link    relays on fast, slow, limited and shared links (needs root); ARGS=--help'
 

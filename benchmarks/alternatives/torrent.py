@@ -1,8 +1,8 @@
-"""libtorrent spreads a delta through a region, with the relays as its seeds.
+"""libtorrent spreads a delta from a store, through a region's relays, to its workers.
 
-It is given a head start: the seeds hold the whole file, every worker has the torrent's metadata
-and is connected to its neighbours before the clock starts, and nothing is encrypted. Each host's
-session lives in that host's namespace, and knows no way to find a peer but being told of it.
+It keeps a small head start: the store holds the whole file when the clock starts, every host has
+the torrent's metadata already, and nothing is encrypted. As with ours, all connections are open.
+Each host's session lives in that host's namespace, and finds a peer only by being told of it.
 """
 
 import os
@@ -76,53 +76,55 @@ def spread(
     delta: bytes,
     network: Namespaces,
     ips: dict[str, str],
+    store: str,
     relays: Sequence[str],
     tuning: Tuning,
     chance: random.Random,
 ) -> float:
-    """Returns the time until the last worker has it all. Every host but a relay is a worker."""
+    """Returns the time until the last worker has it all. The other hosts are the workers."""
     with tempfile.TemporaryDirectory(dir="/dev/shm") as name:
         files = {host: Path(name, host, "delta") for host in ips}
-        for host, file in files.items():
+        for file in files.values():
             file.parent.mkdir()
-            if host in relays:
-                file.write_bytes(delta)
-        torrent = _describe(files[relays[0]], tuning.piece_bytes)
+        files[store].write_bytes(delta)
+        torrent = _describe(files[store], tuning.piece_bytes)
         peers = {host: Peer(network, host, ip, tuning) for host, ip in ips.items()}
         for host, peer in peers.items():
             peer.add(torrent, files[host].parent)
-        seeds = [peers.pop(host) for host in relays]
-        elapsed_s = _race(seeds, list(peers.values()), tuning, chance)
+        seed, relay_peers = peers.pop(store), [peers.pop(host) for host in relays]
+        elapsed_s = _race(seed, relay_peers, list(peers.values()), tuning, chance)
         _until(lambda: all(file.read_bytes() == delta for file in files.values()), Corrupt)
     return elapsed_s
 
 
-def _race(seeds: list[Peer], workers: list[Peer], tuning: Tuning, chance: random.Random) -> float:
-    _until(lambda: all(seed.state == "seeding" for seed in seeds))
-    _until(lambda: all(worker.state == "downloading" for worker in workers))
+def _race(
+    seed: Peer, relays: list[Peer], workers: list[Peer], tuning: Tuning, chance: random.Random
+) -> float:
+    _until(lambda: seed.state == "seeding")
+    _until(lambda: all(peer.state == "downloading" for peer in [*relays, *workers]))
     chance.shuffle(workers)
     pairs = {frozenset((worker, workers[i - 1])) for i, worker in enumerate(workers)}  # a ring
     for worker in workers:
         others = [other for other in workers if other is not worker]
         chosen = chance.sample(others, min(tuning.neighbours - 1, len(others)))
         pairs |= {frozenset((worker, other)) for other in chosen}
+    for relay in relays:
+        chosen = chance.sample(workers, min(tuning.seeded, len(workers)))
+        pairs |= {
+            frozenset((relay, other)) for other in [seed, *relays, *chosen] if other is not relay
+        }
+        # New connections are made only once a second, so all are made ahead, and the relays ask
+        # for nothing until the clock starts.
+        relay.handle.set_flags(libtorrent.torrent_flags.upload_mode)
     for one, other in pairs:
         one.handle.connect_peer(other.address)
-    _until(lambda: sum(w.handle.status(0).num_peers for w in workers) >= 2 * len(pairs))
-
-    # New connections are made only once a second, so the seeds' are made ahead too, to workers
-    # that ask for nothing until the clock starts.
-    seeded = {seed: chance.sample(workers, min(tuning.seeded, len(workers))) for seed in seeds}
-    for seed, chosen in seeded.items():
-        for worker in chosen:
-            worker.handle.set_flags(libtorrent.torrent_flags.upload_mode)
-            seed.handle.connect_peer(worker.address)
-    _until(lambda: all(s.handle.status(0).num_peers == len(seeded[s]) for s in seeds))
+    everyone = [seed, *relays, *workers]
+    _until(lambda: sum(peer.handle.status(0).num_peers for peer in everyone) >= 2 * len(pairs))
     time.sleep(0.2)  # for the handshakes
-    assert not any(worker.handle.status(0).total_payload_download for worker in workers)
+    assert not any(peer.handle.status(0).total_payload_download for peer in everyone)
     began_s, late = time.monotonic(), list(workers)
-    for worker in {worker for chosen in seeded.values() for worker in chosen}:
-        worker.handle.unset_flags(libtorrent.torrent_flags.upload_mode)
+    for relay in relays:
+        relay.handle.unset_flags(libtorrent.torrent_flags.upload_mode)
 
     def all_have_it() -> bool:
         while late and late[-1].state in ("finished", "seeding"):

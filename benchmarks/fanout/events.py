@@ -5,7 +5,7 @@ from heapq import heappop, heappush
 from itertools import count
 from typing import Any
 
-Then = Callable[..., None]
+Then = Callable[..., object]
 
 
 class Clock:
@@ -50,7 +50,6 @@ class Pipe:
     """One direction of a NIC or a link. Its flows get equal shares, as TCP's roughly do."""
 
     def __init__(self, clock: Clock, bytes_per_s: float) -> None:
-        self.busy_s = 0.0
         self._clock = clock
         self._bytes_per_s = bytes_per_s
         # What a flow that had been open from the start would have been given, and as of when.
@@ -58,10 +57,22 @@ class Pipe:
         self._flows: list[tuple[float, int, Then]] = []  # by the share at which each ends
         self._changes = 0
 
-    def carry(self, size_bytes: float, then: Then) -> None:
+    def carry(self, size_bytes: float, then: Then) -> float:
+        """Returns a mark for `left_bytes`."""
         self._advance()
-        heappush(self._flows, (self._share_bytes + size_bytes, self._changes, then))
+        heappush(self._flows, (mark := self._share_bytes + size_bytes, self._changes, then))
         self._plan()
+        return mark
+
+    def left_bytes(self, mark: float) -> float:
+        self._advance()
+        return max(mark - self._share_bytes, 0)
+
+    def slip_in(self, size_bytes: float) -> float:
+        """A small message goes ahead of the flows, and delays them. Returns how long it takes."""
+        if self._flows:
+            self._share_bytes -= size_bytes / len(self._flows)
+        return size_bytes / self._bytes_per_s
 
     def slow_down(self, times: float) -> None:
         self._advance()
@@ -71,7 +82,6 @@ class Pipe:
     def _advance(self) -> None:
         now_s = self._clock.now_s
         if self._flows:
-            self.busy_s += now_s - self._share_at_s
             self._share_bytes += (now_s - self._share_at_s) * self._bytes_per_s / len(self._flows)
         self._share_at_s = now_s
 
@@ -82,8 +92,10 @@ class Pipe:
             self._clock.after(left_bytes / self._bytes_per_s, self._finish, self._changes)
 
     def _finish(self, changes: int) -> None:
-        if changes == self._changes:
-            self._advance()
-            then = heappop(self._flows)[2]
-            self._plan()
+        if changes != self._changes:
+            return
+        is_done = self.left_bytes(self._flows[0][0]) < 1  # unless a message has slipped in
+        then = heappop(self._flows)[2] if is_done else None
+        self._plan()
+        if then:
             then()

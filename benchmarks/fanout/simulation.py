@@ -1,313 +1,186 @@
-"""One version, from the call of `publish` until the last worker swaps."""
+"""A trainer publishes to three stores, and one region follows over its link.
+
+Left out: TCP's ramp and losses, disks, heartbeats, the polls that bring no news, and compaction.
+"""
 
 import math
-import random
+import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
-from functools import partial
 
-from benchmarks.fanout.designs import RelaysOnly
-from benchmarks.fanout.events import Clock, Pipe, Queue
-from benchmarks.fanout.hosts import Fetch, Host, Piece
-from benchmarks.fanout.jobs import Job
-from weightrelay.config import Settings
+from benchmarks.fanout import jobs
+from benchmarks.fanout.events import Queue
+from benchmarks.fanout.jobs import Job, attempt
+from benchmarks.fanout.node import WIRE_BYTES_PER_BYTE, Node, World
+from benchmarks.fanout.roles import Relay, Store, Worker
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.local.topology import STORES
-from weightrelay.protocol.drafts import FLOWING_S
-from weightrelay.protocol.fanout import TICK_S
-from weightrelay.protocol.freshness import read_period_s
+from weightrelay.protocol.announcements import Series
+from weightrelay.protocol.scheduler import ACROSS_LINK
 
-READ_PERIOD_S = read_period_s(Settings().cutoff_s)
-NOTICE_GAP_S, LEAD_ROUND_TRIPS, FIRST_GUESS = 0.01, 2, 4  # as in relay/drafts.py
-INDEX_BYTES = 3  # of each piece, in a draft
-SLOW_TIMES = 10  # A slow worker's NIC sends at a tenth of its rate.
-CHURN_SHARE = 0.05
-GIVE_UP_S = 3600.0
-
-
-MakeDesign = Callable[[Sequence[Host], Sequence[Host]], RelaysOnly]  # from relays and workers
+WARM_UP_S, COMMIT_S, GIVE_UP_S = 10.0, 0.05, 900.0
+POLL_BYTES = 1220
 
 
 @dataclass(frozen=True)
 class Outcome:
-    time_to_fleet_s: float  # of the workers that met no fault themselves
-    median_worker_s: float
-    # What the busiest host of a role sent, in versions, and how many requests it answered.
+    # From the call of `publish` until the last worker has swapped, leaving out those that started
+    # late or have failed: for the median version, and for the worst.
+    time_to_fleet_s: float
+    worst_s: float
+    # From time 0 until every worker has the version that was the head then.
+    caught_up_s: float
+    link_s: float  # what the link needs for all that the region had missed, or else for one delta
+    # What the busiest relay sent of what the workers lacked, to them or to another relay. The old
+    # and the new versions are counted apart, so that neither hides the other. This is the worse.
     relay_copies: float
-    worker_copies: float
-    relay_requests: int
-    worker_requests: int
-    slowest_poll_s: float  # between two answers about the head
-    busy_s: dict[str, float]  # the busiest of each kind of thing that can be waited for
+    link_copies: float
+    stalls: int
+    worker_loop_s: float  # of the median worker, for each version
 
 
-def simulate(job: Job, design: MakeDesign) -> Outcome:
-    return Simulation(job, design).run()
+def simulate(job: Job) -> Outcome:
+    return Simulation(job).run()
 
 
 class Simulation:
-    def __init__(self, job: Job, design: MakeDesign) -> None:
-        self.job, self.clock = job, Clock()
-        self.random = random.Random(job.seed)
-        self.pieces = _cut(job, random.Random(job.seed + 1))
-        self.manifest = Piece(len(self.pieces), job.manifest_bytes, is_manifest=True)
-        self.stores = [self.new_host("store") for _ in range(STORES)]
-        self._trainer = self.new_host("store")
-        self._regions = [
-            Region(self, workers, round_trip_s, design)
-            for workers, round_trip_s in zip(job.workers, job.round_trips_s, strict=True)
-        ]
-        self._builders = [builder for region in self._regions for builder in region.builders]
-        self._unstored = len(self.pieces)
-
-    def new_host(self, role: str) -> Host:
-        speed = self.random.lognormvariate(0, self.job.machine_spread)
-        return Host(self.clock, self.job, role, speed)
+    def __init__(self, job: Job) -> None:
+        self._job, self._world = job, (world := World(job, -WARM_UP_S))
+        self._clock, self._versions = world.clock, world.versions
+        self._stores = [Store(world, f"store-{n}") for n in range(STORES)]
+        self._relays = [Relay(world, f"relay-{n}") for n in range(job.relays)]
+        self._start = job.head - job.missed
+        self._late_start = 0 if job.behind is None else self._start - job.behind
+        starts = [self._start] * (job.workers - job.late) + [self._late_start] * job.late
+        self._workers = [Worker(world, f"w{n}", self._relays, v) for n, v in enumerate(starts)]
+        self._punctual = self._workers[: job.workers - job.late]
+        self._uploads = Queue(self._clock, self._stores[0].nic_per_link * job.link_bytes_per_s)
+        self._published_s: dict[int, float] = {}
 
     def run(self) -> Outcome:
-        for index, relay in enumerate(r for region in self._regions for r in region.relays):
-            relay.store = self.stores[index % STORES]
-        self._trainer.loop.speed = math.inf  # Its costs are in `encode_s`.
-        self.stores[0].on_arrival = self._on_stored
-        for piece in self.pieces:
-            coded_s = self.job.encode_s * (piece.number + 1) / len(self.pieces)
-            self.clock.at(coded_s, self._upload, piece)
-        self._tell(DRAFT)
-        self._tick()
-        self.clock.run()
+        job, clock = self._job, self._clock
+        relays_had = 0 if job.relays_are_empty else self._start
+        for nodes, version in ((self._stores, job.head), (self._relays, relays_had)):
+            for item in self._items(0, version):
+                self._add(nodes, item)
+        for relay in self._relays:
+            relay.relays = self._relays
+            relay.run(self._start)
+            for store in self._stores:
+                clock.at(0 if job.missed else -1, relay.subscribe, store, ACROSS_LINK)
+        for worker in self._workers:
+            at_s = -WARM_UP_S if worker in self._punctual else 0
+            clock.at(at_s + self._world.random.random(), self._run_worker, worker)
+        self._plan_faults()
+        clock.at(0, self._commit, job.head)
+        if job.versions:
+            clock.at(0, self._publish, job.head + 1)
+        clock.at(0, self._stop_if_done)
+        clock.run()
         return self._outcome()
 
-    def _upload(self, piece: Piece) -> None:
-        self._trainer.held_since_s[piece] = self.clock.now_s
-        for store in self.stores:
-            store.ask(self._trainer, piece)
+    def _run_worker(self, worker: Worker) -> None:
+        worker.run(max(relay.head for relay in self._relays))
 
-    def _on_stored(self, fetch: Fetch) -> None:
-        for region in self._regions:
-            for relay in region.relays:
-                relay.announce(fetch.piece)
-        self._unstored -= 1
-        if self._unstored == 0:
-            self._upload(self.manifest)
-        elif fetch.piece.is_manifest:
-            self.clock.after(self.job.commit_s, self._tell, COMMITTED)
+    def _plan_faults(self) -> None:
+        job = self._job
+        at_s = job.round_trip_s + max(job.encode_s, self._link_s(job.head, job.head + 1)) / 3
+        if job.fault != "healthy":
+            for victim in self._world.random.sample(self._workers, job.victims):
+                is_cut_off = job.fault in ("no peer", "one peer")
+                self._clock.at(-WARM_UP_S if is_cut_off else at_s, victim.strike, job.fault)
+        self._clock.at(at_s, self._relays[0].strike, job.relay_fault)
 
-    def _tell(self, news: int) -> None:
-        for region in self._regions:
-            for relay in region.relays:
-                self.clock.after(relay.host.link_delay_s, relay.learn, news)
+    def _publish(self, version: int) -> None:
+        clock, job = self._clock, self._job
+        self._published_s[version] = coded_s = clock.now_s
+        for relay in self._relays:
+            clock.after(job.round_trip_s / 2, relay.on_draft, version)
+        for piece in self._versions.pieces[version]:
+            coded_s += job.encode_s * self._versions.covered[piece]
+            clock.at(coded_s, self._upload, piece)
+        clock.at(coded_s, self._upload, attempt(version))
+        if version < job.head + job.versions:
+            clock.after(job.step_s, self._publish, version + 1)
 
-    def _tick(self) -> None:
-        late = [b for b in self._builders if b.host.state == "healthy" and b.done_s == math.inf]
-        if not late or self.clock.now_s > GIVE_UP_S:
-            return self.clock.stop()
-        for builder in self._builders:
-            if builder.host.fetching and builder.host.is_running:
-                builder.design.on_tick(builder.host)
-        return self.clock.after(TICK_S, self._tick)
+    def _upload(self, item: Item) -> None:
+        stored_s = self._uploads.book(STORES * self._versions.size_bytes(item))
+        self._clock.at(stored_s, self._add, self._stores, item)
+        if isinstance(item, Attempt):
+            self._clock.at(stored_s + COMMIT_S, self._commit, item.version)
+
+    def _add(self, nodes: Sequence[Node], item: Item) -> None:
+        for node in nodes:
+            node.held.add(item)
+
+    def _commit(self, version: int) -> None:
+        self._clock.after(self._job.round_trip_s / 2, self._answer_polls, version)
+
+    def _answer_polls(self, version: int) -> None:
+        def learn(node: Node) -> None:
+            node.head = max(node.head, version)
+            node.wake()
+
+        relays = [relay for relay in self._relays if relay.is_running]
+        for relay in relays:
+            learn(relay)
+        for number, worker in enumerate(self._workers):
+            relay = relays[number % len(relays)]
+            wire_s = relay.up.slip_in(POLL_BYTES) * (1 + number // len(relays))
+            at_s = max(relay.loop.book(jobs.POLL_S), self._clock.now_s + wire_s)
+            self._clock.at(at_s, learn, worker)
+
+    def _stop_if_done(self) -> None:
+        last = self._job.head + self._job.versions
+        is_done = all(w.version == last for w in self._workers if w.is_running)
+        if is_done or self._clock.now_s > GIVE_UP_S:
+            self._clock.stop()
+        else:
+            self._clock.after(0.5, self._stop_if_done)
+
+    # Figures.
+
+    def _items(self, after: int, last: int) -> list[Item]:
+        keyframe = self._versions.snapshot(1) if after < 1 <= last else []
+        return keyframe + [it for v in range(after + 1, last + 1) for it in self._versions.delta(v)]
+
+    def _size_bytes(self, after: int, last: int) -> int:
+        return sum(map(self._versions.size_bytes, self._items(after, last)))
+
+    def _link_s(self, after: int, last: int) -> float:
+        last_cut = self._job.head + self._job.versions
+        size_bytes = self._size_bytes(after, min(last, last_cut))
+        return size_bytes * WIRE_BYTES_PER_BYTE / self._job.link_bytes_per_s
+
+    def _copies(self, nodes: Sequence[Node], start: int) -> float:
+        def sent_bytes(counts: Callable[[Series], bool]) -> int:
+            return sum(n for node in nodes for s, n in node.sent_bytes.items() if counts(s))
+
+        head = self._job.head
+        old_bytes = self._size_bytes(start, head)
+        new_bytes = self._size_bytes(head, head + self._job.versions)
+        old = sent_bytes(lambda series: series.version <= head) / (old_bytes or math.inf)
+        return max(old, sent_bytes(lambda series: series.version > head) / (new_bytes or math.inf))
 
     def _outcome(self) -> Outcome:
-        times_s = sorted(b.done_s for b in self._builders if b.host.state == "healthy")
-        relays = [relay.host for region in self._regions for relay in region.relays]
-        workers = [b.host for b in self._builders if b.host.state == "healthy"]
-        busy_s = {
-            "encoder": self.job.encode_s,
-            "link": max(region.link.busy_s for region in self._regions),
-            "apply": max(builder.threads.busy_s for builder in self._builders),
-        }
-        for role, hosts in (("store", self.stores), ("relay", relays), ("worker", workers)):
-            busy_s[f"{role} loop"] = max(host.loop.busy_s for host in hosts)
-            busy_s[f"{role} NIC"] = max(max(host.up.busy_s, host.down.busy_s) for host in hosts)
+        def last_swap_s(workers: list[Worker], version: int) -> float:
+            swaps = (worker.swaps for worker in workers if worker.is_running)
+            times_s = (next((s for v, s in it if v >= version), math.inf) for it in swaps)
+            return max(0, *times_s, 0)
+
+        job = self._job
+        times_s = [last_swap_s(self._punctual, v) - at_s for v, at_s in self._published_s.items()]
+        times_s = times_s if self._punctual and times_s else [0.0]
+        lacked_from = self._late_start if job.late else self._start
+        relays_had = 0 if job.relays_are_empty else self._start
+        loop_s = statistics.median(worker.loop.busy_s for worker in self._workers)
         return Outcome(
-            time_to_fleet_s=times_s[-1],
-            median_worker_s=times_s[len(times_s) // 2],
-            relay_copies=max(host.sent_bytes for host in relays) / self.job.delta_bytes,
-            worker_copies=max(host.sent_bytes for host in workers) / self.job.delta_bytes,
-            relay_requests=max(host.requests for host in relays),
-            worker_requests=max(host.requests for host in workers),
-            slowest_poll_s=max(builder.slowest_poll_s for builder in self._builders),
-            busy_s=busy_s,
+            time_to_fleet_s=statistics.median(times_s),
+            worst_s=max(times_s),
+            caught_up_s=last_swap_s(self._workers, job.head),
+            link_s=self._link_s(relays_had, job.head) or self._link_s(job.head, job.head + 1),
+            relay_copies=max(self._copies([relay], lacked_from) for relay in self._relays),
+            link_copies=self._copies(self._stores, relays_had),
+            stalls=sum(worker.stalls for worker in self._workers),
+            worker_loop_s=loop_s / max(job.versions, 1),
         )
-
-
-NOTHING, DRAFT, COMMITTED = range(3)  # what a host has heard of the version
-
-
-class Region:
-    def __init__(
-        self, world: Simulation, count: int, round_trip_s: float, make: MakeDesign
-    ) -> None:
-        job = world.job
-        self._world = world
-        self.link = Pipe(world.clock, job.link_bits_per_s / 8)
-        self.relays = [Relay(world, self, round_trip_s) for _ in range(job.relays)]
-        workers = [world.new_host("worker") for _ in range(count)]
-        self._design = make([relay.host for relay in self.relays], workers)
-        self.builders = [Builder(world, worker, self._design) for worker in workers]
-        for index, builder in enumerate(self.builders):
-            self.relays[index % job.relays].polls.append(builder)
-        if job.fault == "churn":
-            for builder in world.random.sample(self.builders, math.ceil(CHURN_SHARE * count)):
-                builder.fault = world.random.random(), partial(self._strike, builder.host, "dead")
-        elif job.fault != "healthy" and workers:  # The first worker has the most below it.
-            self.builders[0].fault = 0.3, partial(self._strike, workers[0], job.fault)
-
-    def _strike(self, victim: Host, state: str) -> None:
-        victim.state = state
-        if state == "slow":
-            victim.up.slow_down(SLOW_TIMES)
-        if state == "dead":
-            for asker in (builder.host for builder in self.builders if builder.host.is_running):
-                for fetch in list(asker.fetching.values()):
-                    if fetch and fetch.source is victim:
-                        self._design.on_refusal(fetch)
-
-
-class Relay:
-    """Passes on news at once, and now and then answers the waiting polls with one read."""
-
-    store: Host
-
-    def __init__(self, world: Simulation, region: Region, round_trip_s: float) -> None:
-        self.host = host = world.new_host("relay")
-        host.link, host.link_delay_s = region.link, round_trip_s / 2
-        host.choose_source = self._choose_source
-        self.polls: list[Builder] = []
-        self._being_read: list[Builder] = []
-        self._world, self._region, self._clock = world, region, world.clock
-        self._news = NOTHING
-        self._coming = [*world.pieces, world.manifest]
-        self._stored = self._expected = 0  # how many of those
-        self._due: set[Piece] = set()
-        self._clock.at(world.random.uniform(0, READ_PERIOD_S), self._read)
-
-    def learn(self, news: int) -> None:
-        self._news = news
-        waiting, self._being_read, self.polls = [*self._being_read, *self.polls], [], []
-        self._answer(waiting)
-        self._expect()
-
-    def announce(self, piece: Piece) -> None:
-        """A store says what it holds once in each round trip."""
-        now_s, delay_s = self._clock.now_s, self.host.link_delay_s
-        self._clock.after(-now_s % (2 * delay_s + NOTICE_GAP_S) + delay_s, self._on_stored, piece)
-
-    def _on_stored(self, piece: Piece) -> None:
-        self._stored += 1
-        self._fetch(piece)
-        self._expect()
-
-    def _expect(self) -> None:
-        """Asks for what the trainer's pace will have stored by then, as relay/drafts.py does."""
-        delay_s = self.host.link_delay_s
-        lead_s = min(LEAD_ROUND_TRIPS * 2 * delay_s + NOTICE_GAP_S, FLOWING_S)
-        per_s = (self._stored + FIRST_GUESS) / max(self._clock.now_s - delay_s, lead_s)
-        for piece in self._coming[self._expected : self._stored + round(per_s * lead_s)]:
-            self._expected += 1
-            self._fetch(piece)
-
-    def _fetch(self, piece: Piece) -> None:
-        if piece not in self._due:
-            self._due.add(piece)
-            self.host.fetching.pop(piece, None)
-            self.host.obtain(piece)
-
-    def _choose_source(self, _: Host, piece: Piece) -> None:
-        if piece not in self._due:
-            return
-        relays = self._region.relays
-        crosser = relays[piece.number % len(relays)]
-        self.host.ask(self.store if crosser is self else crosser.host, piece)
-
-    def _read(self) -> None:
-        self._being_read, self.polls = self.polls, []
-        self._clock.after(2 * self.host.link_delay_s, self._on_read)
-
-    def _on_read(self) -> None:
-        waiting, self._being_read = self._being_read, []
-        self._answer(waiting)
-        self._clock.after(READ_PERIOD_S, self._read)
-
-    def _answer(self, polls: list["Builder"]) -> None:
-        job = self._world.job
-        draft_bytes = INDEX_BYTES * job.pieces * (self._news == DRAFT)
-        for builder in polls:
-            send = partial(self.host.send, builder.host, job.poll_bytes + draft_bytes)
-            done_s = self.host.loop.book(job.costs.poll.of(draft_bytes))
-            self._clock.at(done_s, send, partial(self._answered, builder, self._news))
-
-    def _answered(self, builder: "Builder", news: int) -> None:
-        if builder.host.is_running:
-            builder.learn(news)
-            if news < self._news:
-                self._answer([builder])
-            else:
-                self.polls.append(builder)
-
-
-class Builder:
-    """A worker's own wants: a window of pieces at a time, and then the manifest."""
-
-    def __init__(self, world: Simulation, host: Host, design: RelaysOnly) -> None:
-        self.host, self.design = host, design
-        host.choose_source, host.on_refusal = design.choose_source, design.on_refusal
-        host.on_arrival = self._on_arrival
-        self.news = NOTHING
-        self.done_s = math.inf
-        self.slowest_poll_s = self._heard_at_s = 0.0
-        self.threads = Queue(world.clock, host.loop.speed)
-        # After what share of the pieces it strikes.
-        self.fault: tuple[float, Callable[[], None]] | None = None
-        self._world = world
-        self._started = self._applied = 0
-
-    def learn(self, news: int) -> None:
-        now_s = self._world.clock.now_s
-        self.slowest_poll_s = max(self.slowest_poll_s, now_s - self._heard_at_s)
-        self._heard_at_s = now_s
-        self.design.on_poll(self.host)
-        if self.news == NOTHING < news:
-            for _ in range(self._world.job.window):
-                self._start_next()
-        self.news = max(self.news, news)
-        self._swap_if_whole()
-
-    def _start_next(self) -> None:
-        if self._started < len(self._world.pieces):
-            piece = self._world.pieces[self._started]
-            self._started += 1
-            if piece in self.host.held_since_s:
-                self._apply()
-            else:
-                self.host.obtain(piece)
-        else:
-            self.host.obtain(self._world.manifest)
-
-    def _on_arrival(self, fetch: Fetch) -> None:
-        self.design.on_arrival(fetch)
-        if fetch.piece.number < self._started:
-            self._apply()
-        self._swap_if_whole()
-        if self.fault and len(self.host.held_since_s) > self.fault[0] * len(self._world.pieces):
-            strike, self.fault = self.fault[1], None
-            strike()
-
-    def _apply(self) -> None:
-        work_s = self._world.job.apply_s / len(self._world.pieces)
-        self._world.clock.at(self.threads.book(work_s), self._on_applied)
-
-    def _on_applied(self) -> None:
-        if self.host.is_running:
-            self._applied += 1
-            self._start_next()
-            self._swap_if_whole()
-
-    def _swap_if_whole(self) -> None:
-        is_whole = self._applied == len(self._world.pieces) and self.news == COMMITTED
-        if is_whole and self._world.manifest in self.host.held_since_s:
-            self.done_s = min(self.done_s, self._world.clock.now_s)
-
-
-def _cut(job: Job, chance: random.Random) -> list[Piece]:
-    weights = [chance.lognormvariate(0, job.piece_spread) for _ in range(job.pieces)]
-    unit_bytes = job.delta_bytes / sum(weights)
-    return [Piece(number, weight * unit_bytes) for number, weight in enumerate(weights)]

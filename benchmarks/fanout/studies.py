@@ -1,90 +1,106 @@
-"""The questions that are put to the simulator. Each returns the rows of a table."""
+"""The questions that are put to the simulator. Each yields the rows of a table."""
 
+import contextlib
 import statistics
 from collections.abc import Iterator
-from concurrent.futures import Executor
-from dataclasses import asdict, dataclass, replace
-from functools import partial
-from itertools import product
+from dataclasses import asdict, dataclass, field, replace
 from typing import Any, get_args
+from unittest.mock import patch
 
-from benchmarks.alternatives.shapes import ONE_TREE, OURS, Shape
-from benchmarks.fanout.designs import RelaysOnly, Rows, Tracker
-from benchmarks.fanout.jobs import FREE, Costs, Fault, Job, fleet900, full_size
-from benchmarks.fanout.simulation import MakeDesign, simulate
+from benchmarks.alternatives.rarest_first import RarestFirst
+from benchmarks.fanout.jobs import FLEET900, FULL_SIZE, MACHINES, Fault, Job
+from benchmarks.fanout.simulation import simulate
+from weightrelay.protocol.scheduler import PEER, TIMING
 
 Figures = dict[str, Any]
 
-DESIGNS: dict[str, MakeDesign] = {
-    "relays only": RelaysOnly,
-    "one tree": partial(Rows, ONE_TREE),
-    "striped trees": partial(Rows, OURS),
-    "tracker": Tracker,
+SCALES = {"fleet900": FLEET900, "1.4 GB": MACHINES, "140 GB": FULL_SIZE}
+FAULTS: tuple[Fault, ...] = get_args(Fault)[1:]
+
+# The changes that make each scenario from a healthy region of 300.
+STEADY: dict[str, Figures] = {
+    "10 workers": {"workers": 10},
+    "300 workers": {},
+    "changes in 2% of the model": {"changed_share": 0.02},
+    "dense, each outlasting a step": {"delta_share": 0.12},
 }
-SIZES = (10, 300, 1250)
-FAULTS: tuple[Fault, ...] = get_args(Fault)
-EIGHT_ROUND_TRIPS_S = (0.040, 0.060, 0.075, 0.090, 0.105, 0.120, 0.135, 0.150)
-SMALL_PIECES = 64  # A job with fewer is quick and depends much on chance, so it is run more often.
+FAILING: dict[str, Figures] = {
+    **{f"15 workers: {fault}": {"fault": fault} for fault in FAULTS},
+    "1 worker: no peer": {"fault": "no peer", "victims": 1},
+    "150 workers: withholding": {"fault": "withholding", "victims": 150},
+    "a dead relay": {"relay_fault": "dead"},
+    "a frozen relay": {"relay_fault": "frozen"},
+    "loops 40 times slower": {"loop_slowdown": 40},
+    "loops 200 times slower": {"loop_slowdown": 200},
+}
+LATE: dict[str, Figures] = {
+    "1 joiner": {"late": 1},
+    "290 joiners beside 10": {"late": 290},
+    "a cold region": {"late": 300},
+    "a cold region, relays too": {"late": 300, "relays_are_empty": True},
+    "15 workers, 15 versions behind": {"late": 15, "behind": 15},
+    "the region missed 7 versions": {"missed": 7},
+}
+
+_NODE, _ROLES = "benchmarks.fanout.node", "benchmarks.fanout.roles"
+VARIANTS: dict[str, Figures] = {
+    "as built": {},
+    **{f"depth {n}": {f"{_ROLES}.PEER": PEER._replace(depth=n)} for n in (1, 4)},
+    **{f"{n} picked peers": {f"{_ROLES}.PICKED_PEERS": n} for n in (2, 5)},
+    **{f"{n} owner's seeds": {"weightrelay.protocol.tracker.OWNER_SEEDS": n} for n in (1, 3)},
+    **{f"announce {s} s": {f"{_NODE}.TIMING": replace(TIMING, announce_s=s)} for s in (0.005, 0.1)},
+    "rarest first": {f"{_ROLES}.Scheduler": RarestFirst},
+}
 
 
 @dataclass(frozen=True)
 class Case:
     labels: Figures
     job: Job
-    design: MakeDesign = DESIGNS["striped trees"]
+    patches: Figures = field(default_factory=dict)
 
 
-def run(cases: Iterator[Case], pool: Executor) -> list[Figures]:
-    return list(pool.map(run_case, cases))
+def run_case(case: Case, seeds: range) -> Figures:
+    """The median of each figure, but the worst for copies and for the worst version."""
+    with contextlib.ExitStack() as stack:
+        for name, value in case.patches.items():
+            stack.enter_context(patch(name, value))
+        runs = [asdict(simulate(replace(case.job, seed=seed))) for seed in seeds]
+    worst = ("worst_s", "relay_copies", "link_copies")
+    return case.labels | {
+        key: (max if key in worst else statistics.median)([run[key] for run in runs])
+        for key in runs[0]
+    }
 
 
-def run_case(case: Case) -> Figures:
-    """The run with the median time, and the worst time of any."""
-    seeds = range(case.job.seed, case.job.seed + (5 if case.job.pieces < SMALL_PIECES else 1))
-    outcomes = [simulate(replace(case.job, seed=seed), case.design) for seed in seeds]
-    times_s = [outcome.time_to_fleet_s for outcome in outcomes]
-    median = outcomes[times_s.index(statistics.median_low(times_s))]
-    busiest = max(median.busy_s, key=median.busy_s.__getitem__)
-    return case.labels | asdict(median) | {"worst_s": max(times_s), "busiest": busiest}
+def steady(job: Job) -> Iterator[Case]:
+    return _cases(job, STEADY)
 
 
-def _scales(costs: Costs, seed: int) -> dict[str, Job]:
-    jobs = {"140 GB": full_size(), "fleet900": fleet900()}
-    return {scale: replace(job, costs=costs, seed=seed) for scale, job in jobs.items()}
+def failing(job: Job) -> Iterator[Case]:
+    return _cases(job, FAILING)
 
 
-def designs(costs: Costs, seed: int) -> Iterator[Case]:
-    scales = _scales(costs, seed)
-    for scale, workers, name, fault in product(scales, SIZES, DESIGNS, FAULTS):
-        if fault == "healthy" or name != "relays only":  # There, no worker depends on another.
-            labels = {"scale": scale, "workers": workers, "design": name, "fault": fault}
-            job = replace(scales[scale].with_workers(workers), fault=fault)
-            yield Case(labels, job, DESIGNS[name])
+def late(job: Job) -> Iterator[Case]:
+    """The trainer goes on publishing meanwhile."""
+    return _cases(replace(job, versions=2 * job.versions), LATE)
 
 
-def shapes(costs: Costs, seed: int) -> Iterator[Case]:
-    scales = _scales(costs, seed)
-    for width, top, below in product((1, 2, 4, 8), (1, 2), (2, 3, 4)):
-        shape = Shape(width, top, below)
-        for scale, workers in (*product(["fleet900"], SIZES), ("140 GB", 300)):
-            labels = {"scale": scale, "workers": workers, **asdict(shape)}
-            yield Case(labels, scales[scale].with_workers(workers), partial(Rows, shape))
+def constants(job: Job) -> Iterator[Case]:
+    scenarios = STEADY | FAILING | LATE
+    tried = (
+        "300 workers",
+        "15 workers: slow",
+        "loops 40 times slower",
+        "the region missed 7 versions",
+    )
+    for case in _cases(
+        replace(job, versions=min(job.versions, 2)), {n: scenarios[n] for n in tried}
+    ):
+        for variant, patches in VARIANTS.items():
+            yield Case(case.labels | {"variant": variant}, case.job, patches)
 
 
-def growth(costs: Costs, seed: int) -> Iterator[Case]:
-    """Eight regions at 140 GB. They meet only at the stores, so mostly just one has workers."""
-    job = replace(_scales(costs, seed)["140 GB"], round_trips_s=EIGHT_ROUND_TRIPS_S)
-
-    def case(what: str, count: int, **changes: Any) -> Case:
-        changed = replace(replace(job, workers=(0,) * 7 + (count,)), **changes)
-        return Case({"what": what, "workers": count}, changed)
-
-    yield case("all eight regions peopled", 1250, workers=(1250,) * 8)
-    for workers in (10_000, 5000, 2500, 1250, 300, 125, 10):
-        yield case("as built", workers)
-    yield case("four relays", 1250, relays=4)
-    yield case("pieces an eighth as large", 300, pieces=job.pieces * 8)
-    yield case("loops that cost nothing", 1250, costs=FREE)
-    for regions in (1, 3, 16):
-        trips_s, counts = (0.150,) * regions, (0,) * (regions - 1) + (1250,)
-        yield case(f"regions: {regions}", 1250, round_trips_s=trips_s, workers=counts)
+def _cases(job: Job, scenarios: dict[str, Figures]) -> Iterator[Case]:
+    for name, changes in scenarios.items():
+        yield Case({"scenario": name}, replace(job, **changes))

@@ -1,19 +1,17 @@
+"""The simulator, and what the real scheduler and tracker do in it. Every run is deterministic."""
+
 from dataclasses import replace
 from functools import partial
 
 import pytest
 
-from benchmarks.alternatives.shapes import OURS
 from benchmarks.fanout.events import Clock, Pipe
-from benchmarks.fanout.jobs import FREE, Cost, Fault, Job, fleet900
+from benchmarks.fanout.jobs import APPLY_BYTES_PER_S, FLEET900, MACHINES, Fault
 from benchmarks.fanout.simulation import simulate
-from benchmarks.fanout.studies import DESIGNS, FAULTS
+from benchmarks.fanout.studies import FAULTS
 
-FORWARDING = [name for name in DESIGNS if name != "relays only"]
-
-
-def small_job(workers: int) -> Job:
-    return replace(fleet900().with_workers(workers), machine_spread=0)
+MOST_RELAY_COPIES = 4
+SMALL = replace(FLEET900, workers=60, versions=2)
 
 
 def test_flows_share_a_pipe_equally_until_one_ends() -> None:
@@ -25,43 +23,45 @@ def test_flows_share_a_pipe_equally_until_one_ends() -> None:
 
     pipe.carry(300, partial(note, "long"))
     clock.at(1.0, pipe.carry, 50, partial(note, "short"))
+    clock.at(2.5, pipe.slip_in, 20)
     clock.run()
-    assert ended_s == pytest.approx({"short": 2.0, "long": 3.5})
+    assert ended_s == pytest.approx({"short": 2.0, "long": 3.7})
 
 
-def test_relays_alone_take_as_long_as_their_nics_need_for_a_copy_each() -> None:
-    job = replace(small_job(100), costs=FREE)
-    outcome = simulate(job, DESIGNS["relays only"])
-    copies_s = 50 * job.delta_bytes * 8 / job.nic_bits_per_s
-    assert 50 < outcome.relay_copies < 52
-    assert copies_s < outcome.time_to_fleet_s < 1.3 * copies_s  # headers, manifests and polls
+@pytest.mark.parametrize(("encode_s", "apply_s"), [(40, 20), (20, 40)])
+def test_streaming_takes_little_longer_than_its_slowest_stage(encode_s: int, apply_s: int) -> None:
+    threads = MACHINES.model_bytes / APPLY_BYTES_PER_S / apply_s
+    job = replace(MACHINES, workers=10, versions=1, encode_s=encode_s, threads=threads)
+    assert 40 < simulate(job).time_to_fleet_s < 44
 
 
-@pytest.mark.parametrize("stage", ["encode_s", "apply_s"])
-def test_streaming_takes_little_longer_than_its_slowest_stage(stage: str) -> None:
-    job = replace(small_job(10), encode_s=20.0, apply_s=20.0, costs=FREE)
-    job = replace(job, encode_s=40.0) if stage == "encode_s" else replace(job, apply_s=40.0)
-    assert 40 < simulate(job, DESIGNS["striped trees"]).time_to_fleet_s < 44
+def test_a_long_link_costs_three_ways_for_the_last_piece() -> None:
+    """It is announced, requested and sent."""
+    job = replace(MACHINES, workers=10, versions=1, encode_s=20.0)
+    near, far = (simulate(replace(job, round_trip_s=s)).time_to_fleet_s for s in (0.002, 0.2))
+    assert far - near < 0.35
 
 
-def test_a_relay_whose_loop_is_slow_holds_up_the_fleet_for_each_copy_it_serves() -> None:
-    job = replace(small_job(100), costs=FREE._replace(relay_serve=Cost(each_s=1.0, byte_s=0)))
-    outcome = simulate(job, DESIGNS["striped trees"])
-    assert outcome.time_to_fleet_s > OURS.top * job.pieces
+@pytest.mark.parametrize("fault", ["healthy", *FAULTS])
+def test_the_mesh_beats_relays_alone_whatever_a_peer_does(fault: Fault) -> None:
+    victims = 1 if fault == "no peer" else 5  # Each of those can only have a copy from a relay.
+    outcome = simulate(replace(SMALL, workers=100, versions=1, fault=fault, victims=victims))
+    relays_alone_s = 100 / 2 * outcome.link_s / 2.5
+    assert outcome.worst_s < relays_alone_s / 2
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
 
 
-@pytest.mark.parametrize("fault", FAULTS)
-@pytest.mark.parametrize("design", FORWARDING)
-def test_forwarding_beats_relays_alone_whatever_a_peer_does(design: str, fault: Fault) -> None:
-    job = replace(small_job(100), fault=fault)
-    alone, forwarded = (simulate(job, DESIGNS[name]) for name in ("relays only", design))
-    assert forwarded.time_to_fleet_s < alone.time_to_fleet_s / 2
+@pytest.mark.parametrize("slowdown", [40, 200])
+def test_a_slow_fleet_does_not_stampede_its_relays(slowdown: int) -> None:
+    outcome = simulate(replace(SMALL, workers=100, loop_slowdown=slowdown))
+    assert outcome.worst_s < 60
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
 
 
-def test_a_long_link_costs_one_way_for_the_pieces_and_the_commit() -> None:
-    job = replace(small_job(10), encode_s=20.0, pieces=400, costs=FREE, manifest_bytes=1)
-    near, far = (
-        simulate(replace(job, round_trips_s=(trip_s,)), DESIGNS["striped trees"]).time_to_fleet_s
-        for trip_s in (0.002, 0.2)
-    )
-    assert far - near < 0.2
+@pytest.mark.parametrize(
+    "changes", [{"changed_share": 0.02}, {"delta_share": 0.12}], ids=["uneven", "dense"]
+)
+def test_a_delta_crosses_once_however_it_is_spread(changes: dict[str, float]) -> None:
+    outcome = simulate(replace(SMALL, workers=10, **changes))  # type: ignore[arg-type]
+    assert outcome.link_copies == 1
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
