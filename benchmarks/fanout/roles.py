@@ -32,6 +32,7 @@ class Relay(Node):
     def __init__(self, world: World, name: str) -> None:
         super().__init__(world, name, Scheduler(self._owned, TIMING))
         self.relays: list[Relay] = []
+        self._draft = 0
         self._tracker = Tracker[Subscription](random.Random(world.random.random()), TIMING.stall_s)
 
     def run(self, version: int) -> None:
@@ -44,9 +45,17 @@ class Relay(Node):
     def on_draft(self, version: int) -> None:
         series = Series(attempt(version))
         self.prefetched[series] = ALL & ~self.held[series]
+        self._draft = version
         for subscription in self.subscribers:
-            if isinstance(worker := subscription.subscriber, Worker):
-                subscription.send("draft", partial(worker.on_draft, version))
+            self._pass_on_draft(subscription)
+
+    def accept(self, subscription: Subscription) -> None:
+        super().accept(subscription)
+        self._pass_on_draft(subscription)
+
+    def _pass_on_draft(self, subscription: Subscription) -> None:
+        if isinstance(worker := subscription.subscriber, Worker):
+            subscription.send("draft", partial(worker.on_draft, self._draft))
 
     def on_lost(self, subscription: Subscription) -> None:
         super().on_lost(subscription)
