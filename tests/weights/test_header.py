@@ -13,11 +13,11 @@ from weightrelay.errors import Corrupt
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import decode_header, encode_header, header_size_bytes
-from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.weights.layout import FILE_PREFIX, Layout, Tensor
 
 tensors = st.builds(
     Tensor,
-    st.text().filter(lambda name: name != "__metadata__"),
+    st.text().filter(lambda name: name != "__metadata__" and not name.startswith(FILE_PREFIX)),
     st.sampled_from(list(DTYPES.values())),
     st.lists(st.integers(0, 4), max_size=3).map(tuple),
 ).filter(lambda tensor: np.prod(tensor.shape) * tensor.dtype.bits % 8 == 0)
