@@ -1,4 +1,4 @@
-"""A delta whose changes sit in a few tensors is cut into more pieces there."""
+"""A delta whose changes sit in a few tensors is cut into more pieces there, down to slices."""
 
 from pathlib import Path
 
@@ -40,12 +40,12 @@ def test_an_uneven_delta_is_cut_small_served_rolled_back_folded_and_exported(
         publish("b")
         assert sorted(stored(1)) == list(range(12))
         publish("b")
-        assert sorted(stored(2)) == [0, 16, 17, 18, 19, 32]
-        assert max(stored(2).values()) < 1.01 * CHUNK_BYTES
+        assert sorted(stored(2)) == [0, *range(16, 32), 32]
+        assert max(stored(2).values()) < 1.01 * CHUNK_BYTES / 4
         assert_served(2, bits_of=2)
 
     assert cli("rollback", 1, "--config", local.config_path).returncode == 0
-    assert sorted(stored(3)) == [0, 16, 17, 18, 19, 32]
+    assert sorted(stored(3)) == [0, *range(16, 32), 32]
     assert_served(3, bits_of=1)
 
     with weightrelay.Publisher(local.config_path) as publisher:

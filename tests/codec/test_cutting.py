@@ -10,13 +10,18 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import (
     MAX_PIECE_BYTES,
     MAX_PIECES,
+    MAX_RANGE_BYTES,
     MAX_SPAN_BYTES,
     MAX_SPAN_CHUNKS,
     PIECES_PER_RANGE,
     Attempt,
+    Piece,
     PieceName,
     cut_range,
+    cut_slices,
+    decode_piece,
     encode_piece,
+    join_slices,
 )
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.catchup import Step
@@ -38,7 +43,7 @@ def lengths(sizes_bytes: list[int]) -> list[int]:
 
 @pytest.mark.parametrize("size_bytes", [0, USUAL])
 def test_a_usual_range_is_one_piece(size_bytes: int) -> None:
-    assert cut_range(LARGE, 3, 384, [size_bytes] * 128) == {48: range(384, 512)}
+    assert cut_range(LARGE, 3, 384, [size_bytes] * 128) == {range(48, 49): range(384, 512)}
 
 
 def test_a_range_that_is_a_little_too_large_is_halved() -> None:
@@ -49,23 +54,58 @@ def test_a_dense_range_uses_all_of_its_indexes() -> None:
     assert lengths([DENSE] * 128) == [8] * PIECES_PER_RANGE
 
 
-def test_a_dense_chunk_of_a_small_model_travels_alone() -> None:
+def test_a_dense_chunk_of_a_small_model_is_sliced() -> None:
     pieces = cut_range(SMALL, 1, 2, [0, DENSE, 0, DENSE])
-    assert pieces == {16: range(2, 5), 17: range(5, 6)}
+    assert pieces == {range(16, 24): range(2, 5), range(24, 32): range(5, 6)}
 
 
 RUNS = st.tuples(st.sampled_from([0, USUAL, DENSE]) | st.integers(0, DENSE), st.integers(1, 64))
 
 
-@given(st.lists(RUNS, min_size=1))
-def test_however_changes_are_spread_no_piece_is_large(runs: list[tuple[int, int]]) -> None:
-    sizes = [size_bytes for size_bytes, count in runs for _ in range(count)][:128]
-    pieces = cut_range(LARGE, 2, 0, sizes)
-    assert list(pieces) == list(range(32, 32 + len(pieces))) and len(pieces) <= PIECES_PER_RANGE
-    assert all(pieces.values())
+@given(st.lists(RUNS, min_size=1), st.sampled_from([(LARGE, 128), (SMALL, 4)]))
+def test_however_changes_are_spread_no_piece_is_large(
+    runs: list[tuple[int, int]], model: tuple[Layout, int]
+) -> None:
+    layout, range_chunks = model
+    sizes = [size_bytes for size_bytes, count in runs for _ in range(count)][:range_chunks]
+    pieces = cut_range(layout, 2, 0, sizes)
+    indexes = [index for slices in pieces for index in slices]
+    assert indexes == list(range(32, 32 + len(indexes))) and len(indexes) <= PIECES_PER_RANGE
+    assert all(pieces) and all(pieces.values())
     assert [chunk for chunks in pieces.values() for chunk in chunks] == list(range(len(sizes)))
-    largest_bytes = max(sum(sizes[it.start : it.stop]) for it in pieces.values())
-    assert largest_bytes <= max(CUT_BYTES, sum(sizes) / PIECES_PER_RANGE + max(sizes))
+    largest_bytes = max(sum(sizes[it.start : it.stop]) / len(key) for key, it in pieces.items())
+    even_bytes = sum(sizes) / PIECES_PER_RANGE
+    usual_bytes = 0.025 * range_chunks * CHUNK_BYTES
+    assert largest_bytes <= max(usual_bytes, even_bytes + min(max(sizes), even_bytes + 1))
+
+
+def sliced(coded: list[bytes], indexes: range, first_chunk: int = 0) -> list[Piece]:
+    return [
+        decode_piece(encode_piece(PieceName(ATTEMPT, index), first_chunk, parts, slices=indexes))
+        for index, parts in zip(indexes, cut_slices(coded, len(indexes)), strict=True)
+    ]
+
+
+@given(st.lists(st.binary(), min_size=1), st.integers(1, PIECES_PER_RANGE))
+def test_slices_join_into_what_was_cut(coded: list[bytes], count: int) -> None:
+    assert list(map(bytes, join_slices(sliced(coded, range(16, 16 + count))).coded)) == coded
+
+
+def test_slices_that_do_not_belong_together_are_refused() -> None:
+    first, second, third = sliced([b"abc"], range(3))
+    of_another_span = sliced([b"abc"], range(3), first_chunk=1)[2]
+    for pieces in [first], [first, third], [first, third, second], [first, second, of_another_span]:
+        with pytest.raises(Corrupt, match="do not fit"):
+            join_slices(pieces)
+
+
+@pytest.mark.parametrize(
+    ("is_folded", "slices"),
+    [(True, range(2)), (False, range(1, 3)), (False, range(PIECES_PER_RANGE + 1))],
+)
+def test_a_slice_with_an_impossible_header_is_refused(is_folded: bool, slices: range) -> None:
+    with pytest.raises(Corrupt, match="malformed header"):
+        decode_piece(encode_piece(PieceName(ATTEMPT, 0, is_folded), 0, [b"a"], slices=slices))
 
 
 def test_a_span_that_does_not_shrink_fits_in_a_piece() -> None:
@@ -89,11 +129,39 @@ def manifest_with(*indexes: int) -> Manifest:
 def test_pieces_are_found_by_their_indexes() -> None:
     step = Step(manifest_with(0, 1, 16))
     assert step.piece_chunks == {0: range(2), 1: range(2, 4), 16: range(4, 6)}
-    assert [step.piece_of(chunk) for chunk in range(6)] == [0, 0, 1, 1, 16, 16]
+    assert [index for chunk in range(6) for index in step.pieces_of(chunk)] == [0, 0, 1, 1, 16, 16]
     assert [name.leaf for name in step.pieces()] == ["p0", "p1", "p16"]
     assert step.size_bytes(16) == 116
     folded = Step(step.manifest, folded=True)
-    assert list(folded.piece_chunks) == list(map(folded.piece_of, range(6))) == list(range(6))
+    assert list(folded.piece_chunks) == list(range(6))
+    assert all(list(folded.pieces_of(chunk)) == [chunk] for chunk in range(6))
+
+
+def manifest_of(chunk_counts: dict[int, int]) -> Manifest:
+    pieces = [PieceInfo(index, count, 100, b"") for index, count in chunk_counts.items()]
+    return Manifest.make(ATTEMPT, None, SMALL, bytes(6 * HASH_BYTES), pieces, {})
+
+
+def test_a_chunk_is_found_in_all_of_its_slices() -> None:
+    manifest = manifest_of({0: 1, 1: 3, 2: 0, 3: 0, 16: 2})
+    assert list(map(manifest.pieces_of, (0, 1, 3, 4))) == [
+        range(1),
+        *2 * [range(1, 4)],
+        range(16, 17),
+    ]
+    assert [manifest.piece_chunks[index] for index in (1, 2, 3)] == 3 * [range(1, 4)]
+
+
+@pytest.mark.parametrize(
+    "chunk_counts", [{0: 0, 1: 6}, {0: 6, 2: 0}, dict.fromkeys(range(17), 0) | {0: 6}]
+)
+def test_a_slice_that_continues_nothing_is_refused(chunk_counts: dict[int, int]) -> None:
+    with pytest.raises(Corrupt, match="does not continue"):
+        manifest_of(chunk_counts)
+
+
+def test_there_are_indexes_for_three_terabytes() -> None:
+    assert MAX_PIECES // PIECES_PER_RANGE * (MAX_RANGE_BYTES - MAX_SPAN_BYTES) >= 3e12
 
 
 @pytest.mark.parametrize("indexes", [(0, 0, 1), (0, 2, 1), (-1, 0, 1), (0, 1, MAX_PIECES)])

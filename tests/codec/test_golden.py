@@ -12,6 +12,7 @@ from blake3 import blake3
 from tests.codec import reference
 from tests.weights.files import read_with_safetensors
 from weightrelay.codec.chunk import Coding
+from weightrelay.codec.piece import decode_piece, join_slices
 from weightrelay.io.files.deltafile import DeltaFile, hash_files, patch
 
 GOLDEN = Path(__file__).parent / "golden"
@@ -83,3 +84,12 @@ def test_the_first_delta_with_the_keyframe_coding_still_applies(tmp_path: Path) 
         assert set(delta.count_codings()) == {Coding.KEYFRAME}
     patch(BASE, GOLDEN / "keyframe.delta", tmp_path / "new")
     assert (tmp_path / "new").read_bytes() == (GOLDEN / "keyframe.safetensors").read_bytes()
+
+
+def test_the_first_slices_still_join_and_are_as_the_specification_says() -> None:
+    files = [(GOLDEN / f"slice-{index}.piece").read_bytes() for index in (16, 17)]
+    joined = join_slices(list(map(decode_piece, files)))
+    assert (joined.span, list(map(bytes, joined.coded))) == (range(4, 6), [b"", b"\1abcd"])
+    for index, file, part in zip((16, 17), files, (b"\1a", b"bcd"), strict=True):
+        header = struct.pack("<4sQQQIBIIII", b"WRS1", 2, 1, 7, index, 0, 4, 2, 16, 2)
+        assert unseal(file) == header + struct.pack("<II", 0, len(part)) + part

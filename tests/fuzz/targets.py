@@ -216,10 +216,11 @@ def decode_damaged(fuzz: Mutator, dtype: DType, base: bytes, new: bytes) -> None
 
 @raising(Corrupt)
 def piece(fuzz: Mutator) -> None:
-    sample = encode_piece(PieceName(ATTEMPT, 1), 3, [b"\1abc", b"", b"\2" + bytes(20)])
+    coded, slices = [b"\1abc", b"", b"\2" + bytes(20)], fuzz.choose([range(1, 2), range(3)])
+    sample = encode_piece(PieceName(ATTEMPT, 1), 3, coded, slices=slices)
     body = fuzz.edit(sample[: -envelope.TRAILER_BYTES])
     decoded = decode_piece(fuzz.maybe_edit(envelope.seal([body])))
-    again = encode_piece(decoded.name, decoded.span.start, decoded.coded)
+    again = encode_piece(decoded.name, decoded.span.start, decoded.coded, slices=decoded.slices)
     assert again[: -envelope.TRAILER_BYTES] == body
 
 
@@ -253,13 +254,14 @@ def forged_manifest(fuzz: Mutator, real: Manifest) -> bytes:
 
 @raising(Corrupt)
 def manifest(fuzz: Mutator) -> None:
-    pieces = [PieceInfo(index, 1, 200, bytes(32)) for index in (0, 16)]
+    pieces = [PieceInfo(index, count, 200, bytes(32)) for index, count in [(0, 1), (1, 0), (16, 1)]]
     real = Manifest.make(ATTEMPT, OLDER, LAYOUT, bytes(64), pieces, {"step": "1"})
     decoded = Manifest(forged_manifest(fuzz, real))
     assert messages.decode(messages.encode(decoded.entry), Entry) == decoded.entry
     assert list(decoded.pieces) == sorted(decoded.pieces)
     for each in decoded.layout.chunks:
-        assert each.index in decoded.piece_chunks[Step(decoded).piece_of(each.index)]
+        indexes = Step(decoded).pieces_of(each.index)
+        assert indexes and all(each.index in decoded.piece_chunks[index] for index in indexes)
         assert decoded.hash_at(each.key)
 
 

@@ -1,12 +1,13 @@
 """A piece: a run of coded chunks, with its own name and checksum. See docs/format.md."""
 
+import math
 import re
 import struct
 from bisect import bisect_left
 from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache
-from itertools import accumulate, pairwise
+from itertools import accumulate, pairwise, starmap
 
 import msgspec
 
@@ -14,9 +15,11 @@ from weightrelay.codec import envelope
 from weightrelay.errors import Corrupt
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
-MAGIC = b"WRP1"
+MAGIC, _SLICE_MAGIC = b"WRP1", b"WRS1"
 # magic, attempt (version, fence, nonce), index, folded, first chunk, chunk count
 _HEADER = struct.Struct("<4sQQQIBII")
+# A slice's header goes on: the index of the first slice, and how many there are.
+_SLICES = struct.Struct("<II")
 
 # A span is a run of chunks that a thread codes at one go. A keyframe's piece holds one, so that it
 # is cheap to keep in memory. A delta is planned in ranges of several spans, since each piece costs
@@ -25,7 +28,7 @@ MAX_SPAN_BYTES = 16 << 20
 MAX_SPAN_CHUNKS = 4096
 MAX_RANGE_BYTES = 8 * MAX_SPAN_BYTES  # of the weights
 PIECES_PER_RANGE = 16
-MAX_PIECES = 1 << 18  # Every index is below this.
+MAX_PIECES = 1 << 19  # Every index is below this, which is enough for 3 TB of weights.
 # The largest piece is a span that doesn't shrink at all, with its framing. A delta's is at most a
 # sixteenth of a range and one chunk more.
 MAX_PIECE_BYTES = MAX_SPAN_BYTES + CHUNK_BYTES
@@ -101,10 +104,14 @@ def is_folded(item: Item) -> bool:
 
 @dataclass(frozen=True, slots=True)
 class Piece:
+    """A chunk's coding may be too large for one piece. Consecutive pieces, called slices, then have
+    the same span, and each holds a part of the coding. They are decoded after `join_slices`."""
+
     name: PieceName
     span: range  # of chunk indexes: in a delta, not necessarily whole spans
     coded: Sequence[memoryview]
     sealed: envelope.Opened
+    slices: range  # the indexes of the pieces that hold the span: usually this one's alone
 
     def chunk(self, index: int) -> memoryview:
         return self.coded[index - self.span.start]
@@ -115,9 +122,13 @@ def encode_piece(
     first_chunk: int,
     coded: Sequence[bytes | memoryview],
     sign: envelope.Sign = envelope.unsigned,
+    slices: Sequence[int] = (),
 ) -> bytes:
     attempt = msgspec.structs.astuple(name.attempt)
-    header = _HEADER.pack(MAGIC, *attempt, name.index, name.folded, first_chunk, len(coded))
+    magic = _SLICE_MAGIC if len(slices) > 1 else MAGIC
+    header = _HEADER.pack(magic, *attempt, name.index, name.folded, first_chunk, len(coded))
+    if magic == _SLICE_MAGIC:
+        header += _SLICES.pack(slices[0], len(slices))
     sizes = struct.pack(f"<{len(coded)}I", *map(len, coded))
     return envelope.seal([header, sizes, *coded], sign)
 
@@ -126,19 +137,45 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     """Checks the checksum and the framing. The chunks stay coded, as views of `data`."""
     sealed = envelope.unseal(data, "a piece")
     body = sealed.body
-    if len(body) < _HEADER.size or body[:4] != MAGIC:
+    if len(body) < _HEADER.size or body[:4] not in (MAGIC, _SLICE_MAGIC):
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
-    _, version, fence, nonce, index, folded, first, count = _HEADER.unpack_from(body)
-    table_end = _HEADER.size + 4 * count
+    magic, version, fence, nonce, index, folded, first, count = _HEADER.unpack_from(body)
+    table_start = _HEADER.size + (_SLICES.size if magic == _SLICE_MAGIC else 0)
+    table_end = table_start + 4 * count
     if folded > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
         raise Corrupt("a piece has a malformed header")
-    sizes = struct.unpack_from(f"<{count}I", body, _HEADER.size)
+    slices = range(index, index + 1)
+    if magic == _SLICE_MAGIC:
+        first_slice, slice_count = _SLICES.unpack_from(body, _HEADER.size)
+        slices = range(first_slice, first_slice + slice_count)
+        if folded or index not in slices or not 1 < slice_count <= PIECES_PER_RANGE:
+            raise Corrupt("a slice has a malformed header")
+    sizes = struct.unpack_from(f"<{count}I", body, table_start)
     edges = list(accumulate(sizes, initial=table_end))
     if edges[-1] != len(body):
         raise Corrupt("a piece's chunks do not add up to its size")
     name = PieceName(Attempt(version, fence, nonce), index, bool(folded))
     coded = [body[start:end] for start, end in pairwise(edges)]
-    return Piece(name, range(first, first + count), coded, sealed)
+    return Piece(name, range(first, first + count), coded, sealed, slices)
+
+
+def cut_slices(coded: Sequence[bytes], count: int) -> list[list[memoryview]]:
+    """For each of `count` slices, its part of each chunk's coding."""
+    return [
+        [memoryview(it)[len(it) * part // count : len(it) * (part + 1) // count] for it in coded]
+        for part in range(count)
+    ]
+
+
+def join_slices(pieces: Sequence[Piece]) -> Piece:
+    """The first piece, with the whole coding of each chunk. A piece that is whole is not copied."""
+    first, indexes = pieces[0], [piece.name.index for piece in pieces]
+    if any(piece.span != first.span or list(piece.slices) != indexes for piece in pieces):
+        raise Corrupt(f"the slices of {first.name} do not fit together")
+    if len(pieces) == 1:
+        return first
+    by_chunk = zip(*(piece.coded for piece in pieces), strict=True)
+    return replace(first, coded=[memoryview(b"".join(parts)) for parts in by_chunk])
 
 
 def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
@@ -160,35 +197,40 @@ def plan_delta_pieces(layout: Layout) -> list[range]:
 
 def cut_range(
     layout: Layout, number: int, first_chunk: int, sizes_bytes: Sequence[int]
-) -> dict[int, range]:
-    """The chunks of each piece of a delta's range, by index, given each chunk's coded size.
+) -> dict[range, range]:
+    """Cuts a delta's range, given each chunk's coded size. Maps the indexes of one piece, or of
+    several slices, to the chunks that they hold.
 
     Changes may sit in a few tensors, and every hop would then wait for one piece that is most of
-    the delta. So a range is cut into the fewest pieces that are each of a usual size or hold one
-    changed chunk, but no more than PIECES_PER_RANGE, and the largest is made as small as it can be.
+    the delta. So a range is cut into the fewest pieces that are each of a usual size, but no more
+    than PIECES_PER_RANGE, and the largest is made as small as it can be.
     Each range has indexes of its own, so the ranks that pack them need not agree on anything.
     """
-    usual_bytes = int(_CUT_SHARE * _range_bytes(layout))
-    starts = _starts(sizes_bytes, usual_bytes)
-    if len(starts) > 1:
-        count, limits = min(len(starts), PIECES_PER_RANGE), range(sum(sizes_bytes) + 1)
-        least_bytes = bisect_left(limits, True, key=lambda n: len(_starts(sizes_bytes, n)) <= count)
-        starts = _starts(sizes_bytes, least_bytes)
-    return {
-        number * PIECES_PER_RANGE + part: range(first_chunk + start, first_chunk + stop)
-        for part, (start, stop) in enumerate(pairwise([*starts, len(sizes_bytes)]))
-    }
+
+    def count_at(limit_bytes: int) -> int:
+        return sum(_runs(sizes_bytes, limit_bytes).values())
+
+    limit_bytes = int(_CUT_SHARE * _range_bytes(layout))
+    if (count := min(count_at(limit_bytes), PIECES_PER_RANGE)) > 1:
+        limits = range(sum(sizes_bytes) + 1)
+        limit_bytes = bisect_left(limits, True, lo=1, key=lambda limit: count_at(limit) <= count)
+    runs = _runs(sizes_bytes, limit_bytes)
+    indexes = pairwise(accumulate(runs.values(), initial=number * PIECES_PER_RANGE))
+    chunks = pairwise(first_chunk + start for start in [*runs, len(sizes_bytes)])
+    return dict(zip(starmap(range, indexes), starmap(range, chunks), strict=True))
 
 
-def _starts(sizes_bytes: Sequence[int], limit_bytes: int) -> list[int]:
-    """Where pieces start if each is filled to the limit. Unchanged chunks never need their own."""
-    starts, filled_bytes = [0], 0
+def _runs(sizes_bytes: Sequence[int], limit_bytes: int) -> dict[int, int]:
+    """Fills each piece to the limit. Gives where each run of chunks starts, and how many pieces it
+    takes: one, unless a single chunk is over the limit. Unchanged chunks never need their own."""
+    start, filled_bytes, runs = 0, 0, {0: 1}
     for position, size_bytes in enumerate(sizes_bytes):
         if size_bytes and filled_bytes and filled_bytes + size_bytes > limit_bytes:
-            starts.append(position)
-            filled_bytes = 0
+            start, filled_bytes = position, 0
+        if size_bytes and not filled_bytes:
+            runs[start] = math.ceil(size_bytes / limit_bytes)
         filled_bytes += size_bytes
-    return starts
+    return runs
 
 
 def _range_bytes(layout: Layout) -> int:

@@ -25,10 +25,12 @@ class Step:
         """Those of each piece, by its index, in order. A delta's indexes have gaps."""
         return self.manifest.folded_chunks if self.folded else self.manifest.piece_chunks
 
-    def piece_of(self, chunk_index: int) -> int:
+    def pieces_of(self, chunk_index: int) -> range:
+        """The index of the piece that holds this chunk, or those of its slices."""
         if self.folded:
-            return bisect_right(self.manifest.spans, chunk_index, key=attrgetter("start")) - 1
-        return self.manifest.piece_of(chunk_index)
+            stop = bisect_right(self.manifest.spans, chunk_index, key=attrgetter("start"))
+            return range(stop - 1, stop)
+        return self.manifest.pieces_of(chunk_index)
 
     def pieces(self) -> list[PieceName]:
         return list(map(self.piece, self.piece_chunks))
@@ -58,8 +60,8 @@ class Move(NamedTuple):
     chunk_index: int
 
     @property
-    def piece_index(self) -> int:
-        return self.step.piece_of(self.chunk_index)
+    def piece_indexes(self) -> range:
+        return self.step.pieces_of(self.chunk_index)
 
 
 def newest_keyframe(state: LogState, version: int) -> Keyframe:

@@ -18,6 +18,7 @@ from weightrelay.codec.piece import (
     MAX_PIECES,
     MAX_RANGE_BYTES,
     MAX_SPAN_CHUNKS,
+    PIECES_PER_RANGE,
     Attempt,
     all_spans,
 )
@@ -26,7 +27,7 @@ from weightrelay.weights.hashing import HASH_BYTES, hash_weights
 from weightrelay.weights.layout import ChunkKey, Layout
 
 MAGIC, _OLDER_MAGIC = b"WRM2", b"WRM1"
-MAX_MANIFEST_BYTES = 128 << 20  # for 3 TB of weights, which is more than MAX_PIECES allows
+MAX_MANIFEST_BYTES = 128 << 20  # for 3 TB of weights
 MAX_LAYOUT_BYTES = 32 << 20
 
 # JSON, in which etcd keeps the log, can spell numbers that no message could carry.
@@ -49,7 +50,7 @@ class Entry(msgspec.Struct, frozen=True, array_like=True):
 
 class PieceInfo(msgspec.Struct, frozen=True, array_like=True):
     index: int  # A delta's indexes have gaps.
-    chunk_count: int
+    chunk_count: int  # 0 in a slice that continues the piece before it
     size_bytes: int
     checksum: bytes
 
@@ -88,13 +89,16 @@ class Manifest:
         self.labels = body.labels
         self.layout: Layout = _decompress_layout(body.layout)
         self.chunk_hashes = body.chunk_hashes
-        self._indexes = [piece.index for piece in body.pieces]
-        self._edges = list(accumulate((piece.chunk_count for piece in body.pieces), initial=0))
-        # Both are by index, in the order of the chunks.
-        self.pieces: dict[int, PieceInfo] = dict(zip(self._indexes, body.pieces, strict=True))
-        self.piece_chunks: dict[int, range] = dict(
-            zip(self._indexes, starmap(range, pairwise(self._edges)), strict=True)
-        )
+        self._runs = _runs_of(body.pieces)
+        counts = (piece.chunk_count for piece in body.pieces if piece.chunk_count)
+        self._edges = list(accumulate(counts, initial=0))
+        # Both are by index, in the order of the chunks. Slices of one run have the same chunks.
+        self.pieces: dict[int, PieceInfo] = {piece.index: piece for piece in body.pieces}
+        self.piece_chunks: dict[int, range] = {
+            index: chunks
+            for run, chunks in zip(self._runs, starmap(range, pairwise(self._edges)), strict=True)
+            for index in run
+        }
         self.size_bytes = sum(piece.size_bytes for piece in body.pieces)
         self._check()
 
@@ -131,9 +135,9 @@ class Manifest:
         """However the trainer cut its own pieces, a folded one holds one span."""
         return dict(enumerate(self.spans))
 
-    def piece_of(self, chunk_index: int) -> int:
-        """The index of the trainer's piece that holds this chunk."""
-        return self._indexes[bisect_right(self._edges, chunk_index) - 1]
+    def pieces_of(self, chunk_index: int) -> range:
+        """The index of the trainer's piece that holds this chunk, or those of its slices."""
+        return self._runs[bisect_right(self._edges, chunk_index) - 1]
 
     def chunk_hash(self, index: int) -> bytes:
         return self.chunk_hashes[index * HASH_BYTES : (index + 1) * HASH_BYTES]
@@ -147,18 +151,32 @@ class Manifest:
         return None if chunk is None else self.chunk_hash(chunk.index)
 
     def _check(self) -> None:
-        if not all(one < later for one, later in pairwise([-1, *self._indexes, MAX_PIECES])):
-            raise Corrupt(f"malformed manifest: its pieces' indexes must rise, below {MAX_PIECES}")
         count, covered = self.layout.chunk_count, self._edges[-1]
         if len(self.chunk_hashes) != count * HASH_BYTES or covered != count:
             raise Corrupt("malformed manifest: its chunks do not match its layout")
         if not all(
-            0 < piece.chunk_count <= MAX_SPAN_CHUNKS and 0 < piece.size_bytes <= MAX_PIECE_BYTES
+            0 <= piece.chunk_count <= MAX_SPAN_CHUNKS and 0 < piece.size_bytes <= MAX_PIECE_BYTES
             for piece in self.pieces.values()
         ) or any(self.layout.span_bytes(it) > MAX_RANGE_BYTES for it in self.piece_chunks.values()):
             raise Corrupt("malformed manifest: a piece is empty or too large")
         if self.base and not (self.base.version < self.version and self.base.total_bytes < 1 << 62):
             raise Corrupt("malformed manifest: its base does not come before it")
+
+
+def _runs_of(pieces: list[PieceInfo]) -> list[range]:
+    """For each run of chunks, the indexes of the pieces that hold it."""
+    indexes = [piece.index for piece in pieces]
+    if not all(one < later for one, later in pairwise([-1, *indexes, MAX_PIECES])):
+        raise Corrupt(f"malformed manifest: its pieces' indexes must rise, below {MAX_PIECES}")
+    runs: list[range] = []
+    for piece in pieces:
+        if piece.chunk_count:
+            runs.append(range(piece.index, piece.index + 1))
+        elif runs and runs[-1].stop == piece.index and len(runs[-1]) < PIECES_PER_RANGE:
+            runs[-1] = range(runs[-1].start, piece.index + 1)
+        else:
+            raise Corrupt("malformed manifest: a slice does not continue the piece before it")
+    return runs
 
 
 @lru_cache(maxsize=4)  # Versions nearly always share a layout, and a large one is costly to build.

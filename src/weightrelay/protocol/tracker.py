@@ -41,7 +41,8 @@ def owned_by(rank: int, relay_count: int, series: Series) -> int:
 def _turns(count: int) -> list[int]:
     """Relays take turns by range, and within a range, since most ranges have only one piece."""
     period = count * PIECES_PER_RANGE
-    repeats = sum(1 << start for start in range(0, MAX_PIECES + 1, period))
+    one_period = (1).to_bytes(period // 8, "little")
+    repeats = int.from_bytes(one_period * (MAX_PIECES // period + 1), "little")
     turns = [0] * count
     for position in range(period):
         turns[(position + position // PIECES_PER_RANGE) % count] |= repeats << position

@@ -3,7 +3,7 @@
 import asyncio
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, PieceName, cut_range, encode_piece
+from weightrelay.codec.piece import Attempt, PieceName, cut_range, cut_slices, encode_piece
 from weightrelay.io.pieces.stores import Stores
 from weightrelay.io.process.tasks import together
 from weightrelay.io.process.threads import in_thread
@@ -21,17 +21,24 @@ class Packer:
         self.stored: dict[int, PieceInfo] = {}  # by index: those that are on two stores
 
     async def put_range(self, number: int, coded: dict[int, bytes]) -> None:
-        """Stores a delta's range as one piece or several. Empties `coded`, as `put_piece` does."""
+        """Stores a delta's range as one piece or several. Empties `coded`, as `put_run` does."""
         sizes_bytes = [len(coded[chunk]) for chunk in sorted(coded)]
-        pieces = cut_range(self._layout, number, min(coded), sizes_bytes)
-        await together(*(self.put_piece(index, chunks, coded) for index, chunks in pieces.items()))
+        runs = cut_range(self._layout, number, min(coded), sizes_bytes)
+        await together(*(self.put_run(indexes, chunks, coded) for indexes, chunks in runs.items()))
 
-    async def put_piece(self, index: int, chunks: range, coded: dict[int, bytes]) -> None:
-        """Takes its chunks out of `coded`, so they aren't held twice while the stores write."""
-        name = PieceName(self._attempt, index)
-        async with self._turns:
-            taken = [coded.pop(chunk) for chunk in chunks]
-            data = await in_thread(None, encode_piece, name, chunks.start, taken, self._sign)
-            del taken
-            await self._stores.put(name, data)
-        self.stored[index] = PieceInfo.of(index, chunks, data)
+    async def put_run(self, indexes: range, chunks: range, coded: dict[int, bytes]) -> None:
+        """Stores the chunks as one piece, or as slices if there are several indexes. Takes them out
+        of `coded`, so they aren't held twice while the stores write."""
+        slices = cut_slices([coded.pop(chunk) for chunk in chunks], len(indexes))
+
+        async def put(index: int, parts: list[memoryview]) -> None:
+            name, sign = PieceName(self._attempt, index), self._sign
+            async with self._turns:
+                data = await in_thread(None, encode_piece, name, chunks.start, parts, sign, indexes)
+                parts.clear()
+                await self._stores.put(name, data)
+            self.stored[index] = PieceInfo.of(
+                index, range(0) if index > indexes[0] else chunks, data
+            )
+
+        await together(*map(put, indexes, slices))

@@ -99,7 +99,8 @@ class Share:
             if self._is_delta:
                 await packer.put_range(task.index, coded)
             else:
-                await packer.put_piece(task.index, range(min(coded), max(coded) + 1), coded)
+                chunks = range(min(coded), max(coded) + 1)
+                await packer.put_run(range(task.index, task.index + 1), chunks, coded)
         except Missing as error:  # It would be taken to mean that the head is lost.
             raise Unavailable(str(error)) from None
 
@@ -179,7 +180,7 @@ class Share:
         """Returns the head's chunks that are then lacking, a span at a time."""
         shared = list(filter(None, (head.layout.find(chunk.key) for chunk in self._chunks())))
         self._base.keep_only({chunk.key: head.chunk_hash(chunk.index) for chunk in shared})
-        groups, step = defaultdict[int, list[Chunk]](list), Step(head, folded=True)
+        groups, step = defaultdict[range, list[Chunk]](list), Step(head, folded=True)
         for chunk in filter(self._base.lacks, shared):
-            groups[step.piece_of(chunk.index)].append(chunk)
+            groups[step.pieces_of(chunk.index)].append(chunk)
         return list(groups.values())

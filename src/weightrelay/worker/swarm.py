@@ -145,15 +145,25 @@ class Swarm:
     async def until_pending_pieces(self, base: Attempt) -> None:
         await self._arrivals.until(lambda: self._pending_pieces(base))
 
-    def take_pending_pieces(self, base: Attempt, most: int) -> list[Piece]:
-        """Those that have arrived of a delta from `base`, which may not have been committed yet."""
-        opened = map(self._mark_taken, self._pending_pieces(base)[:most])
-        return [piece for piece in opened if isinstance(piece, Piece)]
+    def take_pending_pieces(self, base: Attempt, most: int) -> list[list[Piece]]:
+        """Those that have arrived of a delta from `base`, which may not have been committed yet.
+        Each is a whole piece, or all the slices of one."""
+        return [
+            [piece for piece in map(self._mark_taken, names) if isinstance(piece, Piece)]
+            for names in self._pending_pieces(base)[:most]
+        ]
 
-    def _pending_pieces(self, base: Attempt) -> list[PieceName]:
+    def _pending_pieces(self, base: Attempt) -> list[list[PieceName]]:
         attempts = [draft.attempt for draft in self._live_drafts() if draft.base == base]
-        pieces = (item for item in self._untaken if isinstance(item, PieceName))
-        return [name for name in pieces if name.attempt in attempts and not name.folded]
+        pieces = (it.opened for it in self._untaken.values() if isinstance(it.opened, Piece))
+        runs = (
+            [PieceName(piece.name.attempt, index) for index in piece.slices]
+            for piece in pieces
+            if piece.name.attempt in attempts
+            and not piece.name.folded
+            and piece.name.index == piece.slices.start
+        )
+        return [names for names in runs if all(map(self._cached, names))]
 
     def is_receiving_delta_from(self, base: Attempt) -> bool:
         return any(draft.base == base for draft in self._live_drafts())

@@ -146,6 +146,8 @@ class DeltaFile:
             raise Corrupt("its pieces do not add up to its size")
         if list(manifest.pieces) != list(range(len(manifest.pieces))):
             raise Corrupt("its pieces are not numbered from 0 without gaps")
+        if not all(piece.chunk_count for piece in manifest.pieces.values()):
+            raise Corrupt("its pieces are not whole")
         if manifest.layout.files:
             raise Corrupt("it carries more than weights")
         return manifest, _unpack_header(read(start + manifest_bytes, header_bytes), manifest.layout)

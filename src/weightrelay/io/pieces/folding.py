@@ -28,7 +28,7 @@ def pieces_under(route: Route, step: Step, index: int) -> set[PieceName]:
     older, span = route.steps[0], step.manifest.spans[index]
     chunks = step.manifest.layout.chunks[span.start : span.stop]
     found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
-    return {older.piece(older.piece_of(chunk.index)) for chunk in found}
+    return {older.piece(held) for chunk in found for held in older.pieces_of(chunk.index)}
 
 
 class Folding:

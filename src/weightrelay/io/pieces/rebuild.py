@@ -10,10 +10,10 @@ from dataclasses import dataclass, field
 from itertools import islice
 
 from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chunks, hash_chunks
-from weightrelay.codec.piece import Piece
+from weightrelay.codec.piece import Piece, join_slices
 from weightrelay.errors import WrongBase
 from weightrelay.io.pieces.chain import Supply
-from weightrelay.io.process.tasks import each
+from weightrelay.io.process.tasks import each, together
 from weightrelay.io.process.threads import in_thread
 from weightrelay.io.process.waiting import Budget
 from weightrelay.protocol.catchup import Move, Route, Step, trace
@@ -38,6 +38,17 @@ def fresh_slots(manifest: Manifest, span: range) -> list[Slot]:
     return [Slot(chunk, memoryview(bytearray(chunk.size_bytes))) for chunk in chunks]
 
 
+async def fetch_slices(supply: Supply, step: Step, indexes: range) -> list[Piece]:
+    """All at once, since none of them can be decoded without the others."""
+    slices: dict[int, Piece] = {}
+
+    async def fetch(index: int) -> None:
+        slices[index] = await supply.piece(step, index)
+
+    await together(*map(fetch, indexes))
+    return [slices[index] for index in indexes]
+
+
 class Rebuilder:
     def __init__(self, supply: Supply, pool: Executor) -> None:
         self._supply = supply
@@ -50,11 +61,11 @@ class Rebuilder:
         Returns the slots that the route didn't give, and that had to be fetched alone.
         """
         plans = [_plan(route, slot) for slot in slots]
-        wanted = dict.fromkeys((m.step, m.piece_index) for _, moves in plans for m in moves)
-        pieces: dict[tuple[Step, int], Piece] = {}
+        wanted = dict.fromkeys((m.step, m.piece_indexes) for _, moves in plans for m in moves)
+        pieces: dict[tuple[Step, range], Piece] = {}
 
-        async def fetch(key: tuple[Step, int]) -> None:
-            pieces[key] = await self._supply.piece(*key)
+        async def fetch(key: tuple[Step, range]) -> None:
+            pieces[key] = join_slices(await fetch_slices(self._supply, *key))
 
         def apply() -> list[Slot]:
             chains = (_chain(slot, *plan, pieces) for slot, plan in zip(slots, plans, strict=True))
@@ -67,7 +78,8 @@ class Rebuilder:
         # Fills that go on side by side share a piece that is wider than their slots.
         size_bytes = sum(
             step.size_bytes(index) * min(1, len(slots) / len(step.piece_chunks[index]))
-            for step, index in wanted
+            for step, indexes in wanted
+            for index in indexes
         )
         async with self._memory.claim(int(size_bytes)):
             await each(wanted, fetch, width=min(4, len(wanted)))
@@ -87,10 +99,10 @@ def _plan(route: Route, slot: Slot) -> tuple[memoryview | None, list[Move]]:
 
 
 def _chain(
-    slot: Slot, base: memoryview | None, moves: list[Move], pieces: dict[tuple[Step, int], Piece]
+    slot: Slot, base: memoryview | None, moves: list[Move], pieces: dict[tuple[Step, range], Piece]
 ) -> list[Decoding]:
     """With no moves, the base is copied: and if there is none, that fails."""
-    links = [pieces[move.step, move.piece_index].chunk(move.chunk_index) for move in moves]
+    links = [pieces[move.step, move.piece_indexes].chunk(move.chunk_index) for move in moves]
     first, *rest = links or [memoryview(UNCHANGED)]
     out, dtype = slot.out, slot.chunk.tensor.dtype
     return [(first, base, out, dtype), *((coded, out, out, dtype) for coded in rest)]

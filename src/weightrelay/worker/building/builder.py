@@ -12,12 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
 from weightrelay.codec.chunk import Decoding
-from weightrelay.codec.piece import Piece, plan_spans
+from weightrelay.codec.piece import Piece, join_slices, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, WeightRelayError, WrongBase
 from weightrelay.io.log.witness import Witness
 from weightrelay.io.pieces.chain import find_route, named_manifest
-from weightrelay.io.pieces.rebuild import Rebuilder, Slot, make_chunks
+from weightrelay.io.pieces.rebuild import Rebuilder, Slot, fetch_slices, make_chunks
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
@@ -112,7 +112,8 @@ class Builder:
                 await each(pieces, stage, width=len(pieces))
         await asyncio.Event().wait()
 
-    async def _stage_piece(self, piece: Piece, active: Buffer, standby: Buffer) -> None:
+    async def _stage_piece(self, slices: list[Piece], active: Buffer, standby: Buffer) -> None:
+        piece = join_slices(slices)
         if not piece.span or piece.span.stop > standby.layout.chunk_count:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
 
@@ -181,11 +182,12 @@ class Builder:
         if step.manifest.layout != base.layout:
             return
 
-        async def take(index: int) -> None:
-            if not any(b.has(step.manifest, step.piece_chunks[index]) for b in (standby, active)):
-                await self._stage_piece(await self._swarm.piece(step, index), active, standby)
+        async def take(chunks: range) -> None:
+            if not any(buffer.has(step.manifest, chunks) for buffer in (standby, active)):
+                slices = await fetch_slices(self._swarm, step, step.pieces_of(chunks.start))
+                await self._stage_piece(slices, active, standby)
 
-        await each(step.piece_chunks, take, width=_WIDTH)
+        await each(dict.fromkeys(step.piece_chunks.values()), take, width=_WIDTH)
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
