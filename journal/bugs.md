@@ -460,6 +460,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A worker's log said "by peers" when its relay had sent a keyframe of the head.** It now goes by who sent the pieces.
 - **An item that a source had once refused was never requested from it again**, even if the cause had passed, since a source announces only
   changes. The fuzzer found the same with an announcement that it had garbled. A source now repeats itself to a subscriber that has stalled.
+- **`doctor` on a worker's host couldn't learn the model's size.** It reads the head's manifest from a relay, and that route had gone
+  with the old way of fetching pieces. `make test-deploy` found it. Stores and relays now share the route.
 
 ## Still open
 

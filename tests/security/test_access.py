@@ -30,7 +30,8 @@ CALLERS = IDENTITIES | STRANGERS
 
 ATTEMPT = "9-9-0000000000000009"
 CHUNK = f"GET /chunks/{ATTEMPT}/0"
-READS = [f"GET /manifests/{ATTEMPT}", f"GET /pieces/{ATTEMPT}/p0", CHUNK]
+MANIFEST = f"GET /manifests/{ATTEMPT}"
+READS = [MANIFEST, f"GET /pieces/{ATTEMPT}/p0", CHUNK]
 SUBSCRIBE = {role: f"GET /subscribe/{role}" for role in ROLES}
 HEALTH = ["GET /healthz", "GET /readyz"]
 WATCH = ["GET /status", "GET /metrics"]
@@ -68,7 +69,7 @@ GRANTED = {
     | grant(["POST /secure", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
-    | grant([CHUNK, "POST /head"], "relay", "worker")
+    | grant([MANIFEST, CHUNK, "POST /head"], "relay", "worker")
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant([SUBSCRIBE["worker"], "POST /goodbye"], "worker"),

@@ -27,7 +27,7 @@ from weightrelay.io.node.stopping import Errands
 from weightrelay.io.pieces.archive import DiskArchive
 from weightrelay.io.pieces.checks import open_manifest, open_signed_piece
 from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.pieces.paths import ITEM_PATHS, item_of
+from weightrelay.io.pieces.paths import item_of
 from weightrelay.io.pieces.stores import Stores
 from weightrelay.io.process import metrics
 from weightrelay.io.process.retries import forever
@@ -181,7 +181,7 @@ class Store:
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
                 *self._depot.routes(),
-                *(web.get(path, errand(self._get_item)) for path in ITEM_PATHS),
+                web.get("/pieces/{attempt}/{leaf}", errand(self._get_piece)),
                 web.post("/head", self._heads.post_head),
                 web.get(r"/news/{version:[0-9]{1,19}}", self._heads.get_news),
             ],
@@ -215,11 +215,9 @@ class Store:
         self._chronicle.put(messages.decode(await request.read(), Publication))
         return web.Response(text=self._name)
 
-    async def _get_item(self, request: web.Request) -> web.StreamResponse:
+    async def _get_piece(self, request: web.Request) -> web.StreamResponse:
         """For the trainer and the command line, which keep no subscription."""
         item = item_of(request)
-        if isinstance(item, Attempt):
-            return web.Response(body=(await self._depot.manifest(item)).encoded)
         await self._depot.obtain(item)
         return await send_blocks(request, self._depot.blocks(item))
 

@@ -100,6 +100,7 @@ class Depot:
 
     def routes(self) -> list[web.RouteDef]:
         return [
+            web.get("/manifests/{attempt}", self._get_manifest),
             web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
             web.get("/filler", Filler().get),
         ]
@@ -296,6 +297,11 @@ class Depot:
         return route if all(map(self._holds, pieces_under(route, step, index))) else None
 
     # Routes.
+
+    async def _get_manifest(self, request: web.Request) -> web.Response:
+        """For the trainer and the command line, which keep no subscription."""
+        manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
+        return web.Response(body=manifest.encoded)
 
     async def _get_chunk(self, request: web.Request) -> web.Response:
         manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
