@@ -130,13 +130,18 @@ class Versions:
             weights[index] = chunk_bytes * self._random.lognormvariate(0, 0.4)
         unit_bytes = job.delta_share * job.model_bytes / sum(weights)
         sizes = [int(weight * unit_bytes) for weight in weights]
-        names: list[PieceName] = []  # by chunk
+        holding: list[list[PieceName]] = []  # by chunk: its piece, or its slices
         for number, chunks in enumerate(self._ranges):
             cut = cut_range(layout, number, chunks.start, sizes[chunks.start : chunks.stop])
-            for index, part in cut.items():
-                name = PieceName(attempt(version), index)
-                self._sizes_bytes[name] = 120 + sum(sizes[part.start : part.stop])
-                self.covered[name] = layout.span_bytes(part) / layout.size_bytes
-                names += [name] * len(part)
-        self.pieces[version] = list(dict.fromkeys(names))
-        self.under[version] = [list(dict.fromkeys(names[s.start : s.stop])) for s in self.spans]
+            for indexes, run in cut.items():
+                names = [PieceName(attempt(version), index) for index in indexes]
+                for name in names:
+                    self._sizes_bytes[name] = 120 + sum(sizes[run.start : run.stop]) // len(names)
+                    self.covered[name] = layout.span_bytes(run) / layout.size_bytes / len(names)
+                holding += [names] * len(run)
+
+        def pieces_of(chunks: range) -> list[PieceName]:
+            return list({name: None for chunk in chunks for name in holding[chunk]})
+
+        self.pieces[version] = pieces_of(range(layout.chunk_count))
+        self.under[version] = list(map(pieces_of, self.spans))
