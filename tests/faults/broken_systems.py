@@ -174,7 +174,7 @@ BROKEN = {
         stage.calm,
         promises.once,
         "link carried",
-        [before("protocol/scheduler.py", "        in_region = [", "return ALL")],
+        [Patch("protocol/scheduler.py", "(self._owned(series) & ~in_region)", "ALL")],
     ),
     "stops without draining": Broken(
         stage.worker_stopped,
