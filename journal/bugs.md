@@ -462,6 +462,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   changes. The fuzzer found the same with an announcement that it had garbled. A source now repeats itself to a subscriber that has stalled.
 - **`doctor` on a worker's host couldn't learn the model's size.** It reads the head's manifest from a relay, and that route had gone
   with the old way of fetching pieces. `make test-deploy` found it. Stores and relays now share the route.
+- **One refusal could send a joiner to the relay's keyframe.** When its peers swap, they all refuse what it had requested of the old snapshot,
+  and it stopped believing their announcements. It now does so only after more refusals in a row than one queue of requests explains.
 
 ## Still open
 

@@ -90,6 +90,18 @@ def test_a_source_that_refuses_is_not_asked_for_that_item_again_and_comes_last()
     assert node.requests() == [("honest", 1), ("honest", 2), ("liar", 3)]
 
 
+def test_a_peer_that_has_just_moved_on_is_counted_on_but_not_one_that_only_refuses() -> None:
+    """At each swap, every peer refuses what was requested of the snapshot that it held before."""
+    node, counted_on = Node(), []
+    node.connect("peer", PEER)
+    node.want(ALL)
+    for _ in range(2):
+        for _, position in node.requests():
+            node.scheduler.refused("peer", V1.item_at(position), node.now_s)
+        counted_on.append(node.scheduler.is_available(SNAPSHOT.item_at(1)))
+    assert counted_on == [True, False]
+
+
 # 2. The least busy source is asked for the lowest missing item.
 
 

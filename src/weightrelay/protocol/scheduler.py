@@ -244,11 +244,16 @@ class Scheduler:
         return list({s: None for source in self._sources.values() for s in source.announced.series})
 
     def is_available(self, item: Item) -> bool:
-        """Whether a reliable source in this region has announced it, or is sending it."""
+        """Whether a source in this region has announced it, or is sending it, and can be believed.
+
+        An honest one refuses a whole queue of requests if it has moved on while they waited.
+        """
         return any(
             item in source.announced or item in source.requested
             for source in self._sources.values()
-            if source.is_reliable and not source.kind.is_across_link
+            if source.state is not State.OVERDUE
+            and source.refusals <= source.kind.depth
+            and not source.kind.is_across_link
         )
 
     # Choosing.
