@@ -2,16 +2,19 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator, Callable
 from typing import Any
 from unittest.mock import Mock
 
+import pytest
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
 from weightrelay.io.process.tasks import cancel
 from weightrelay.io.process.waiting import Changes
+from weightrelay.protocol.announcements import Draft, ItemSet
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
@@ -29,6 +32,8 @@ class Region:
     """Stands in for the relay's view of the head, and for its depot."""
 
     first_version = 1
+    prefetcher: Prefetcher
+    held = ItemSet()
 
     def __init__(self) -> None:
         self.state = LogState("test")
@@ -98,7 +103,7 @@ class Region:
 async def level_at_version_2() -> AsyncIterator[Region]:
     region: Any = Region()
     link = Mock(**{"fetcher.changes": Changes(), "scheduler.announced_series.return_value": []})
-    prefetcher = Prefetcher(Settings(), region, link, region)
+    prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region)
     running = asyncio.create_task(prefetcher.run())
     try:
         async with asyncio.timeout(20):
@@ -174,5 +179,21 @@ def test_a_chain_that_workers_still_want_goes_on_ahead_of_newer_versions() -> No
             await region.until_asked(7, PIECES - 1)
             chain = [(v, index) for index in range(PIECES) for v in (3, 4, 5, 6)]
             assert region.asked == [*chain, *((7, index) for index in range(PIECES))]
+
+    asyncio.run(scenario())
+
+
+def test_a_keyframe_that_is_sent_waits_for_a_draft_but_not_for_ever(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("weightrelay.relay.prefetch.is_sent", lambda *_: True)
+
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.prefetcher.fetch_draft(Draft(Attempt(3, 1, 1), Attempt(2, 1, 1)))
+            began_s = time.monotonic()
+            region.fold(2, HEAVY_BYTES)
+            await region.changes.until(lambda: region.keyframe_asked == 2)
+            assert time.monotonic() - began_s > 1  # A slow machine can only help this to pass.
 
     asyncio.run(scenario())
