@@ -50,7 +50,7 @@ Each with how it showed, its cause and its fix.
 `tests/security` and `tests/fuzz` hold each of these. [security.md](security.md) has the figures.
 
 - **A relay that said it was ready could hold a version back for good**, even beside an honest one,
-  which waited for it too. Only silence was ever judged. Now pace is (`protocol/patience.py`).
+  which waited for it too. Only silence was ever judged. Now pace is (`protocol/patience` at 334e68c).
 - **Another user could plant a worker's folder in `/dev/shm`.** As its owner they could swap the
   buffers that engines map; as a link, the worker emptied whatever it pointed to. Both are refused.
 - **A manifest was parsed before its signature was checked**, and a few KB of it, or of a delta file,
@@ -223,7 +223,7 @@ Still open, all by reading:
 - **One refusal sent a joiner to the relays' keyframe** (`fleet900`, 1 x 300, seed 1611660947: 24 copies
   in a version). Its donor had not built the head within 10 s. A keyframe weighs 56 deltas there, so this
   was the largest cause of excess copies, and not the loans. A joiner now keeps trying until it has gained
-  nothing for 25 s. `tests/worker/test_joiner.py` holds this, the next entry, and the failed gift above.
+  nothing for 25 s. `tests/worker/test_joiner` at 334e68c holds this, the next entry, and the failed gift above.
 - **A join that outlasted retention started again from the keyframe.** The oldest version that it had
   gathered never advanced. What it has is now brought level whenever a newer keyframe appears.
 - **Most workers' spares changed whenever a row came or went**, as they were counted round the last level.
@@ -275,7 +275,7 @@ Still open, all by reading:
 - **With half the workers lying, an honest one was 48 and 32 s late** (`hostile` seeds 5273423 and 5273436).
   It gave a piece up after 2.5 s, and would have insisted after 5. And it waited up to 11 s before insisting on
   each manifest and each piece in turn. It now holds on while a relay declines, and having insisted once,
-  doesn't wait again for 20 s (`tests/worker/test_stripe.py`). Both seeds are now under 15 s. What that costs the
+  doesn't wait again for 20 s (`tests/worker/test_stripe` at 334e68c). Both seeds are now under 15 s. What that costs the
   relays of a fleet that is short of cores has not been measured.
 - **`kill_rank` and `freeze_rank` never struck at `--size 10MB`**, which CI uses. Since deltas have half as
   many pieces, the last rank stores none, so it could not be held. The second rank is now the victim.

@@ -1,7 +1,7 @@
 # Fan-out: how a version spreads through a region
 
 Two relays can't send 300 copies, so workers pass pieces on. We chose striped trees
-(`protocol/fanout.py`).
+(`protocol/fanout` at 334e68c).
 
 ## The design, and what was turned down on paper
 
@@ -31,7 +31,7 @@ and the stripe stays with whoever delivers. All four went.
 | Who watches a piece that only a peer asked for? | That peer. | Its feeder too, which made more offers to no purpose. |
 
 So the 4 copies hold by construction unless a worker is starved for that long. [fleet900.md](fleet900.md)
-has the real runs. The simulator has the new rule and reads its times from `protocol/fanout.py`, but
+has the real runs. The simulator has the new rule and reads its times from `protocol/fanout` at 334e68c, but
 **the tables below are from the old one**, and from deltas of 17 pieces. With 7 pieces and four loans,
 ten seeds of fleet900's 300 workers took 6.3 s at the median, no fault added more than 0.7 s to that, and
 no relay passed 3.91 copies. That is a second slower than before, probably for the larger pieces.
@@ -49,7 +49,7 @@ All of it ran on a shared 32-core Xeon (Sapphire Rapids), whose load average was
 `make bench-fanout` follows every piece through the encoder, stores, link, relays and workers. Flows
 share each NIC equally, each request costs time on one event loop, and workers poll for the head.
 Machines differ in speed by 5%, and pieces in size by 40%. It uses the real seating, and a copy of
-`worker/fanout/stripe.py`'s rule. It leaves out TCP's losses and ramp, TLS handshakes, disks, hedged polls
+the rule of `worker/fanout/stripe` at 334e68c. It leaves out TCP's losses and ramp, TLS handshakes, disks, hedged polls
 and joiners: churn only kills.
 
 - **One tree** is our code with rows of one, and two below each.

@@ -47,7 +47,7 @@ from the return of `publish`, one run each.
 | sends altered pieces | 0.6 | 1.2 |
 
 The third row shows no gain: with 30 pieces there are only a few rounds to delay. It matters with
-thousands, and that is checked only by arithmetic, in `tests/protocol/test_patience.py`.
+thousands, and that is checked only by arithmetic, in `tests/protocol/test_patience` at 334e68c.
 
 | Option | Verdict |
 |---|---|

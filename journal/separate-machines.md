@@ -137,7 +137,7 @@ workers drew their usual share, so the excess went to joiners.
 | 32 and 33 | 4.7 and 5.9 | The last 71 joiners were fetching the deltas that bring them level. |
 
 The likely cause of the first, from the timing and the code alone: a new keyframe tells every joiner at
-the same moment to bring what it has level (`worker/building/joiner.py`), and each then wants ten old deltas.
+the same moment to bring what it has level (`worker/building/joiner` at 334e68c), and each then wants ten old deltas.
 These count against the version in which they were sent, although they are copies of older ones.
 
 **The simulator** gives 2.4 s for 10 and 2.9 s for 300: off by +13 to +16%, and -6%. It has no joiners.

@@ -52,7 +52,7 @@ The reading found no wrong answer, and [two small bugs](bugs.md#planned-stops-at
   roles:15 service:6 crowd:9 hostile:6 peer:6"`). Every count was the same but for 16 fewer events, which
   were a wake-up that had been sent twice.
 - Left: a request that is too early is still handled in three places, since each has a different thing not to
-  do. `relay/drafts.py` now tells the whole of it. The rule for leaving a feeder keeps all its cases, each of
+  do. `relay/drafts` at 334e68c now tells the whole of it. The rule for leaving a feeder keeps all its cases, each of
   which a failure paid for.
 
 4,805 lines became 5,083: nothing was dead, and new modules have headers and imports.
