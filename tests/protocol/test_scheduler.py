@@ -168,6 +168,21 @@ def test_a_large_piece_may_take_long_but_a_trickle_may_not(bytes_per_s: int, sta
     assert node.scheduler.state_of("peer") is state
 
 
+def test_one_slow_reply_does_not_set_the_pace_that_a_trickle_is_held_to() -> None:
+    node = Node()
+    node.connect("peer", PEER)
+    node.learn_pace("peer", MB)
+    node.learn_pace("peer", MB)
+    node.want(bits(1))
+    node.requests()
+    node.now_s += 1000
+    node.deliver("peer", 1)
+    node.want(bits(2))
+    node.requests()
+    node.wait(2 * TIMING.deadline_s, peer=10_000)
+    assert node.scheduler.state_of("peer") is State.OVERDUE
+
+
 def test_no_amount_of_sending_keeps_a_request_from_others_for_long() -> None:
     """The bytes may be heartbeats or padding. If they are the item's, it may still finish."""
     node = Node()

@@ -16,9 +16,12 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 """
 
 import math
+from bisect import bisect_left
+from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum
+from itertools import accumulate
 from typing import NamedTuple
 
 from weightrelay.codec.piece import Item, attempt_of, is_folded
@@ -58,8 +61,8 @@ def worker_timing(spacing_s: float) -> Timing:
 
 # A source is making progress as long as it is at most this many times slower than is usual.
 _SLOWDOWN = 6
-# The weight that the usual pace keeps as each new reply is averaged in.
-_PACE_MEMORY = 0.9
+# The usual pace is that of this many recent replies.
+_PACE_REPLIES = 16
 
 
 class Kind(NamedTuple):
@@ -88,18 +91,24 @@ class Overdue(NamedTuple):
 
 
 class _Pace:
-    """The seconds that a byte has lately taken to come from one source."""
+    """The seconds that a byte has lately taken to come from one source.
+
+    It is the median over bytes. A mean would let one slow source set the pace that it is held to.
+    """
 
     def __init__(self) -> None:
-        self._bytes = self._seconds = 0.0
+        self._replies = deque[tuple[float, int]](maxlen=_PACE_REPLIES)
+        self._s_per_byte = math.inf
 
     def add(self, size_bytes: int, took_s: float) -> None:
-        self._bytes = _PACE_MEMORY * self._bytes + size_bytes
-        self._seconds = _PACE_MEMORY * self._seconds + took_s
+        if size_bytes:
+            self._replies.append((took_s / size_bytes, size_bytes))
+            paces, sizes = zip(*sorted(self._replies), strict=True)
+            self._s_per_byte = paces[bisect_left(list(accumulate(sizes)), sum(sizes) / 2)]
 
     def allowance_s(self, size_bytes: int) -> float:
         """How long this many bytes may take. Before any have been timed, there is no limit."""
-        return _SLOWDOWN * size_bytes * self._seconds / self._bytes if self._bytes else math.inf
+        return _SLOWDOWN * max(size_bytes, 1) * self._s_per_byte
 
 
 @dataclass(eq=False)

@@ -60,7 +60,9 @@ class _Subscription:
     pinged_at_s: float = field(default_factory=now_s)
     has_work: asyncio.Event = field(default_factory=asyncio.Event)
     given_up: str | None = None  # why it is to be disconnected
-    counted_bytes: int = 0
+    arrived_bytes: int = 0  # on the connection, when they were last counted
+    framed_bytes: int = 0  # likewise, when the last whole frame was read
+    credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
     announced_bytes: dict[Series, int] = field(default_factory=dict)
     reply: bytearray = field(default_factory=bytearray)  # its blocks so far
     is_checking: bool = False
@@ -68,6 +70,10 @@ class _Subscription:
     def send(self, message: FromSubscriber) -> None:
         self.outbox.append(message)
         self.has_work.set()
+
+    def take_reply(self) -> bytearray:
+        reply, self.reply, self.credited_bytes = self.reply, bytearray(), 0
+        return reply
 
 
 @dataclass
@@ -240,14 +246,17 @@ class Fetcher(Generic[T]):
         return now_s() - self._ticked_at_s > TIMING.deadline_s
 
     def _count_bytes(self, address: str, subscription: _Subscription) -> None:
-        arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.counted_bytes)
-        new_bytes = arrived_bytes - subscription.counted_bytes
-        subscription.counted_bytes = arrived_bytes
-        self._scheduler.received(address, new_bytes, self._clock_s())
+        """Any byte shows that the source is alive. But only the reply's blocks are progress, and
+        the frame that is still arriving, which may be one. Or chatter would put off a deadline."""
+        arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.arrived_bytes)
+        if arrived_bytes > subscription.arrived_bytes or subscription.is_checking:
+            subscription.arrived_bytes, subscription.heard_at_s = arrived_bytes, self._clock_s()
+        reply_bytes = len(subscription.reply) + max(0, arrived_bytes - subscription.framed_bytes)
+        if (new_bytes := reply_bytes - subscription.credited_bytes) > 0:
+            subscription.credited_bytes = reply_bytes
+            self._scheduler.received(address, new_bytes, self._clock_s())
         if subscription.is_checking:
             self._scheduler.checking(address, self._clock_s())
-        if new_bytes or subscription.is_checking:
-            subscription.heard_at_s = self._clock_s()
 
     def _check_heartbeat(self, address: str, subscription: _Subscription) -> None:
         if now_s() - subscription.pinged_at_s >= subscription.heartbeat_s:
@@ -303,7 +312,9 @@ class Fetcher(Generic[T]):
 
     async def _listen(self, address: str, subscription: _Subscription) -> None:
         while True:
-            for message in await subscription.channel.receive(list[FromSource]):
+            batch = await subscription.channel.receive(list[FromSource])
+            subscription.framed_bytes = subscription.channel.arrived_bytes()
+            for message in batch:
                 match message:
                     case Announcement():
                         self._take_announcement(address, subscription, message)
@@ -335,16 +346,16 @@ class Fetcher(Generic[T]):
         if not self._scheduler.owes(address, item):
             raise Corrupt(f"it has sent {item}, which was not requested")
         if isinstance(message, Refusal):
-            subscription.reply = bytearray()
+            subscription.take_reply()
             self._scheduler.refused(address, item, self._clock_s())
             return
         subscription.reply += message.data
         if len(subscription.reply) > limit_of(item):
             raise Corrupt(f"its {item} is too long")
         if message.is_last:
-            data, subscription.reply = subscription.reply, bytearray()
-            logger.debug("received %s from %s: %d bytes", item, address, len(data))
             self._count_bytes(address, subscription)
+            data = subscription.take_reply()
+            logger.debug("received %s from %s: %d bytes", item, address, len(data))
             subscription.is_checking = True
             await self._hand_over(address, item, data)
             subscription.is_checking = False
