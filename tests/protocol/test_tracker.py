@@ -56,6 +56,13 @@ def test_seeds_are_spread_over_the_region() -> None:
     assert max(tracker.shown_to(worker, V1).bit_count() for worker in range(10)) < 150
 
 
+def test_no_worker_is_seeded_twice_before_each_has_been_once() -> None:
+    tracker = region(12)
+    for index in range(12 // OWNER_SEEDS):
+        tracker.seed(PieceName(V1.attempt, index), is_owner=True)
+    assert [tracker.shown_to(worker, V1).bit_count() for worker in range(12)] == [1] * 12
+
+
 def test_a_region_s_only_worker_is_shown_everything_and_a_stranger_nothing() -> None:
     assert [region(1).shown_to(worker, V1) for worker in (0, 1)] == [ALL, 0]
 

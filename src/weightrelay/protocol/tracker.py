@@ -63,6 +63,7 @@ class Tracker(Generic[W]):
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
+        self._turns: list[W] = []  # those that have not been seeded in this pass over them all
         # Unchoking goes in rounds, as long as the wait after which a stalled worker asks again.
         self._round_began_s = -math.inf
         self._quota = _LEAST_UNCHOKED
@@ -81,9 +82,15 @@ class Tracker(Generic[W]):
         self._workers.pop(worker, None)
 
     def seed(self, item: Item, *, is_owner: bool) -> None:
+        """Workers take turns, in random order, since a seed sends more copies than the others."""
         count = min(OWNER_SEEDS if is_owner else 1, len(self._workers))
-        for worker in self._rng.sample(list(self._workers.values()), count):
-            worker.seeded.add(item)
+        seeds: set[W] = set()
+        while len(seeds) < count:
+            if not self._turns:
+                self._turns = self._rng.sample(list(self._workers), len(self._workers))
+            if (worker := self._turns.pop()) in self._workers:
+                seeds.add(worker)
+                self._workers[worker].seeded.add(item)
 
     def forget(self, series: Series) -> None:
         for worker in self._workers.values():

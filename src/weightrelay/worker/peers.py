@@ -5,8 +5,6 @@ peers has two. A peer that fails is simply replaced: nobody has a place that oth
 """
 
 import asyncio
-import contextlib
-from collections import Counter
 from collections.abc import Callable
 from typing import Any
 
@@ -22,10 +20,10 @@ from weightrelay.protocol.tracker import PICKED_PEERS
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
-_MOST_CALLERS = 3 * PICKED_PEERS
+# The more peers a worker has, the sooner it gets each piece and the more copies it sends. The first
+# workers to start are on every list, so they would send most of them.
+_MOST_CALLERS = PICKED_PEERS + 1
 _MOST_SUBSCRIBERS = 32
-# Fewer than it needs, so that a relay that lies can't fill all its places.
-_MOST_FROM_ONE_LIST = PICKED_PEERS - 1
 
 
 class Peers(Uploader):
@@ -44,9 +42,10 @@ class Peers(Uploader):
         self._scheduler = scheduler
         self._fetcher = fetcher
         self._subscriptions: dict[str, asyncio.Task[None]] = {}
-        self._picked: list[str] = []  # oldest first
+        self._picked: dict[str, str] = {}  # with the relay that listed each, oldest first
+        self._untried: dict[str, list[str]] = {}  # the rest of each relay's last list
         self._callers: dict[Subscriber, str] = {}  # the peers that have picked this worker
-        self._replacing = Counter[str]()  # by relay: 1 if its next list is to replace a peer
+        self._replacing: set[str] = set()  # the relays whose next list is to replace a peer
         self._losses = Changes()
 
     async def keep_enough(self) -> None:
@@ -57,36 +56,50 @@ class Peers(Uploader):
                 self._fetcher.send(relay, self.hello)
 
     async def close(self) -> None:
+        self._untried.clear()
         await cancel(self._subscriptions.values())
 
     def report_stall(self, stalled: Stalled) -> None:
         """The relays answer with workers that have stalled too, and which they may be feeding."""
         for relay in self._relays():
-            self._replacing[relay] = 1
+            self._replacing.add(relay)
             self._fetcher.send(relay, stalled)
 
     def take_list(self, relay: str, addresses: list[str]) -> None:
-        vacancies = min(PICKED_PEERS - len(self._picked), _MOST_FROM_ONE_LIST)
-        known = {*self._subscriptions, *self._relays(), self.hello.address}
-        strangers = [address for address in dict.fromkeys(addresses) if address not in known]
-        for address in strangers[: max(vacancies, self._replacing.pop(relay, 0))]:
-            if len(self._picked) < PICKED_PEERS or self._drop_one():
-                self._picked.append(address)
-                self._subscribe(address, [self.hello])
+        self._untried[relay] = list(addresses)
+        if relay in self._replacing:
+            self._replacing.remove(relay)
+            if any(map(self._is_stranger, addresses)) and not self._has_place_for(relay):
+                self._drop_one(relay)
+        self._pick_from(relay)
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         if len(self._subscribers) >= _MOST_SUBSCRIBERS:
             raise Declined("this worker has enough peers")
         return await super().handle(request)
 
-    def _drop_one(self) -> bool:
-        """The oldest pick that is not in the middle of sending something."""
-        for address in self._picked:
-            if self._scheduler.state_of(address) is not State.SENDING:
-                self._picked.remove(address)
+    def _is_stranger(self, address: str) -> bool:
+        return address not in {*self._subscriptions, *self._relays(), self.hello.address}
+
+    def _has_place_for(self, relay: str) -> bool:
+        """One place is kept for the other relays' lists, so a relay that lies can't fill all."""
+        own = list(self._picked.values()).count(relay)
+        return len(self._picked) < PICKED_PEERS and own < PICKED_PEERS - (len(self._relays()) > 1)
+
+    def _pick_from(self, relay: str) -> None:
+        untried = self._untried.get(relay)
+        while untried and self._has_place_for(relay):
+            if self._is_stranger(address := untried.pop(0)):
+                self._picked[address] = relay
+                self._subscribe(address, [self.hello])
+
+    def _drop_one(self, relay: str) -> None:
+        """The oldest pick from that relay's lists that is not in the middle of sending something."""
+        for address, lister in self._picked.items():
+            if lister == relay and self._scheduler.state_of(address) is not State.SENDING:
+                del self._picked[address]
                 self._subscriptions[address].cancel()
-                return True
-        return False
+                return
 
     def _subscribe(self, address: str, greeting: list[Hello]) -> None:
         async def subscribe() -> None:
@@ -98,8 +111,8 @@ class Peers(Uploader):
         def on_end(task: asyncio.Task[None]) -> None:
             mark_seen(task)
             del self._subscriptions[address]
-            with contextlib.suppress(ValueError):
-                self._picked.remove(address)
+            if relay := self._picked.pop(address, None):
+                self._pick_from(relay)
             self._losses.announce()
 
         self._subscriptions[address] = asyncio.create_task(subscribe())
@@ -111,7 +124,7 @@ class Peers(Uploader):
         if len(self._callers) >= _MOST_CALLERS:
             raise Declined("this worker has enough peers")
         self._callers[subscriber] = address = message.address
-        if address not in {*self._subscriptions, *self._relays(), self.hello.address}:
+        if self._is_stranger(address):
             self._subscribe(address, [])
 
     def _on_leave(self, subscriber: Subscriber) -> None:
