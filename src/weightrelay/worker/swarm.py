@@ -129,7 +129,7 @@ class Swarm:
 
     async def piece(self, step: Step, index: int) -> Piece:
         if step.folded:
-            self._awaited_snapshots[step.manifest.attempt] = step.manifest
+            self._await_snapshot(step)
         piece = await self._take(step.piece(index))
         assert isinstance(piece, Piece)
         try:
@@ -222,6 +222,15 @@ class Swarm:
         self._evict([*self._taken, *self._untaken])
 
     # Fetching.
+
+    def _await_snapshot(self, step: Step) -> None:
+        """No relay seeds a compacted keyframe, so if no peer has it, only a stall would bring it.
+        A joiner can wait for that. A worker that is serving would be too far behind by then."""
+        attempt = step.manifest.attempt
+        series, is_new = Series(attempt, folded=True), attempt not in self._awaited_snapshots
+        self._awaited_snapshots[attempt] = step.manifest
+        if is_new and self._buffers.version and not self._scheduler.announced_by_any(series):
+            self._on_stalled(series, ItemSet(step.pieces())[series])
 
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cached(item):
