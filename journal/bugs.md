@@ -464,6 +464,19 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   with the old way of fetching pieces. `make test-deploy` found it. Stores and relays now share the route.
 - **One refusal could send a joiner to the relay's keyframe.** When its peers swap, they all refuse what it had requested of the old snapshot,
   and it stopped believing their announcements. It now does so only after more refusals in a row than one queue of requests explains.
+- **A peer's chatter counted as progress on its reply.** One that withheld a piece and kept announcing cost its victim 20 s (`peer`
+  tier). Only the reply's blocks count now, and the frame that is still arriving.
+- **One slow reply set the pace that its sender was held to.** The usual pace was a mean, so after its first trickle a peer's next ones
+  looked normal, and it cost the others 18 s (`peer`). The pace is now the median over the bytes of the last 16 replies.
+- **A relay that listed false peers ended up with all of a worker's places**, since it answered first at each vacancy, and each stall
+  dropped a good peer for it. Workers were up to 59 s late (`hostile`). One place is now kept for the other relays' lists, and a
+  relay's list replaces only a peer that it had listed.
+- **Some workers sent 5.5 copies of a version.** The first to start were on every list and had up to 12 peers, and random seeding gave
+  one worker six pieces of eight. A worker now accepts four callers, a refused one tries the rest of its list, and seeds take turns.
+- **Workers that all needed a compacted keyframe waited 5 s for it**, since no relay seeds one. After a drain of 10 s that left them four
+  versions behind, and they refused (`service`). A worker that is serving now asks its relays at once if no peer has any of it.
+- **A relay that had just come back crossed for its share while its sibling did too**, as the sibling had not noticed it yet. A relay
+  now takes its share only once the others have subscribed to it and sent a heartbeat.
 
 ## Still open
 

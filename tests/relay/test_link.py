@@ -27,13 +27,15 @@ def first_of_relays(count: int) -> Link:
 
 
 @pytest.mark.parametrize(
-    ("sibling", "crossings"), [(Presence.UNKNOWN, 0), (Presence.UP, 4), (Presence.DOWN, 8)]
+    ("sibling", "followers", "crossings"),
+    [(Presence.UNKNOWN, 1, 0), (Presence.UP, 0, 0), (Presence.UP, 1, 4), (Presence.DOWN, 0, 8)],
 )
 def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
-    monkeypatch: pytest.MonkeyPatch, sibling: Presence, crossings: int
+    monkeypatch: pytest.MonkeyPatch, sibling: Presence, followers: int, crossings: int
 ) -> None:
     monkeypatch.setattr(Fetcher, "presence_of", lambda _, it: sibling if it == "r1:1" else None)
-    scheduler = first_of_relays(2).scheduler
+    link = first_of_relays(2)
+    scheduler, link.count_followers = link.scheduler, lambda: followers
     scheduler.connected("store:1", ACROSS_LINK)
     scheduler.announced("store:1", SERIES, 0xFF)
     scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)

@@ -47,6 +47,7 @@ class Link:
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled = _log_stall
         self.traffic = Traffic()
+        self.count_followers: Callable[[], int] = lambda: 0  # the relays that know this one is up
 
     async def run(self) -> None:
         # Under a limit, a full queue of requests would arrive as one burst at the link's own rate.
@@ -71,9 +72,10 @@ class Link:
         return [relay for relay in relays if self.fetcher.presence_of(relay) is not Presence.DOWN]
 
     def _owned(self, series: Series) -> int:
+        """Until the others know that this relay is up, they take its share themselves."""
         living = self._living_relays()
-        rank = living.index(self._node.address)
-        return owned_by(rank, len(living), series) if self.knows_siblings() else 0
+        is_agreed = self.knows_siblings() and self.count_followers() >= len(living) - 1
+        return owned_by(living.index(self._node.address), len(living), series) if is_agreed else 0
 
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)

@@ -47,6 +47,7 @@ class Subscriber:
         self.outbox: dict[object, FromSource] = {}
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
+        self.has_pinged = False
 
     def send(self, message: FromSource) -> None:
         self.outbox[message.series if isinstance(message, Announcement) else type(message)] = (
@@ -76,6 +77,10 @@ class Uploader:
     def announce(self, series: Series) -> None:
         self._changed[series] = None
         self._changes.announce()
+
+    def count_settled(self) -> int:
+        """The subscribers that have stayed for a heartbeat, and so know that this node is up."""
+        return sum(subscriber.has_pinged for subscriber in self._subscribers)
 
     def pass_on(self, draft: Draft) -> None:
         self._draft = draft
@@ -144,6 +149,7 @@ class Uploader:
                 if isinstance(message, Request):
                     _enqueue(subscriber, message.series.item_at(message.position))
                 elif isinstance(message, Ping):
+                    subscriber.has_pinged = True
                     subscriber.send(message)
                 else:
                     if isinstance(message, Stalled) and message.series in subscriber.announced:
