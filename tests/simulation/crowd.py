@@ -76,6 +76,10 @@ class Crowd(RealFleet):
             owed + len(scheduler._wants) + len(fetcher._waiters) + len(self._wire.sockets[worker])
         )
 
+    def peers_of(self, worker: str) -> list[str]:
+        connected = {end.other.name for end in self._wire.sockets[worker]}
+        return [name for name in self.workers if name in connected]
+
     def busiest_worker(self) -> str:
         def sent_by(worker: str) -> int:
             return sum(count for (sender, _), count in self.sent.items() if sender == worker)

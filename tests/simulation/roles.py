@@ -74,6 +74,7 @@ class RealFleet(Fleet):
         self._root = root
         self._wire = Wire(self, self._send)
         self._forger = Forger(self)
+        self._loops: list[Loop] = []  # Those of the dead too, or the collector would unwind them.
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
@@ -192,7 +193,8 @@ class RealFleet(Fleet):
     # Processes.
 
     def boot(self, name: str) -> None:
-        self._wire.loops[name] = Loop(self.world, self.processes[name])
+        self._loops.append(Loop(self.world, self.processes[name]))
+        self._wire.loops[name] = self._loops[-1]
         self._spawn(self._main(name))
 
     def kill(self, name: str) -> None:

@@ -1,7 +1,6 @@
 """Ways in which a relay once came to send a keyframe's pieces that peers had, or nobody wanted."""
 
 import asyncio
-import contextlib
 import multiprocessing
 from collections.abc import Callable
 from functools import partial
@@ -14,12 +13,10 @@ from tests.simulation.fleet import TRAINERS, Shape
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.world import World
-from weightrelay.codec.piece import PieceName
 from weightrelay.errors import WrongBase
 from weightrelay.io.pieces.chain import Supply, find_route
-from weightrelay.io.pieces.paths import path_of
+from weightrelay.protocol.announcements import Request, Series, Stalled
 from weightrelay.protocol.catchup import Route
-from weightrelay.protocol.fanout import STRIPES
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 
@@ -64,24 +61,21 @@ def _join(fleet: Crowd, joiners: list[str]) -> None:
 
 
 def _ask_for_a_keyframe_and_leave(fleet: Crowd) -> None:
-    """The worker that is asked has a silent feeder, and finds that out at the next delta."""
+    """The worker that is asked has a silent peer, and finds that out at the next delta."""
     fleet.has_rollouts = False
     _stop_trainer(fleet, past_fold=2)
     fleet.world.run(15)
-    guides = {name: worker._heads.guide for name, worker in fleet._workers.items()}
-    asked = next(name for name, guide in guides.items() if len(guide.feeders_of(0)) > 1)
-    fleet.peer_lies[guides[asked].feeders_of(0)[0].split(":")[0]] = "withholds"
-    asker = next(name for name in fleet.workers if name != asked)
+    asked, asker = fleet.workers[:2]
+    silent = next(name for name in fleet.peers_of(asked) if name != asker)
+    fleet.peer_lies[silent] = "withholds"
+    keyframe = Series(fleet.ledger.state.keyframes[-1].entry.attempt, folded=True)
 
-    async def ask(index: int) -> None:
-        name = PieceName(fleet.ledger.state.keyframes[-1].entry.attempt, index, folded=True)
-        with contextlib.suppress(TimeoutError):
-            url = f"http://{asked}:1{path_of(name)}"
-            async with asyncio.timeout(3), fleet._wire.request("GET", url, None):
-                pass
+    async def ask() -> None:
+        async with fleet._wire.connect(f"{asked}:1", "/subscribe/worker", 3) as end:
+            end.say([Request(keyframe, 1), Request(keyframe, 5), Stalled(keyframe, b"\xfe")])
+            await asyncio.sleep(3)
 
-    for index in (0, STRIPES):
-        fleet.world.after(0, fleet.processes[asker], fleet._spawn, ask(index))
+    fleet.world.after(0, fleet.processes[asker], fleet._spawn, ask())
     fleet.world.run(30)
     fleet.world.thaw(fleet.processes[TRAINERS[0]])
     fleet.world.run(8)
@@ -113,20 +107,23 @@ def test_a_joiner_whose_donors_all_withhold_that_version_takes_it_from_a_relay()
     assert keyframe_pieces_from_relays(_join_at_a_fold_among_liars) > 0
 
 
-def _join_as_donors_leave(fleet: Crowd) -> None:
-    """Their relay still names them when the joiner first asks."""
+def _join_as_donors_leave(fleet: Crowd, how: str) -> None:
+    """About half of them. The relays still list those that froze when the joiner first asks."""
     _stop_trainer(fleet, past_fold=2)
     fleet.world.run(15)
     joiner, *others = fleet.workers
     relays = {name: worker._heads._relays.addresses[0] for name, worker in fleet._workers.items()}
     for name in others:
-        if relays[name] == relays[joiner]:
+        if relays[name] == relays[joiner] and how == "die":
             fleet.kill(name)
+        elif relays[name] == relays[joiner]:
+            fleet.processes[name].freezes += 1
     _join(fleet, [joiner])
 
 
-def test_a_joiner_whose_relay_loses_its_donors_finds_those_of_the_other() -> None:
-    assert keyframe_pieces_from_relays(_join_as_donors_leave) == 0
+@pytest.mark.parametrize("how", ["die", "freeze"])
+def test_a_joiner_that_loses_half_of_its_donors_finds_the_others(how: str) -> None:
+    assert keyframe_pieces_from_relays(partial(_join_as_donors_leave, how=how)) == 0
 
 
 def _find_the_chain_broken(fleet: Crowd) -> None:

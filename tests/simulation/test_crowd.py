@@ -23,14 +23,15 @@ def _play(tier: Tier, how: str, workers: int) -> str | None:
     return world.violation
 
 
-@pytest.mark.parametrize("how", ["boasts", "pesters"])
+@pytest.mark.parametrize("how", ["boasts", "pesters", "misleads", "trickles"])
 def test_one_bad_peer_costs_the_others_3_seconds_at_most(how: str) -> None:
     assert violation(one_bad_peer, how, workers=10) is None
 
 
-def test_one_honest_relay_is_enough_though_the_other_names_black_holes() -> None:
-    assert violation(hostile, "black holes", workers=5) is None
+@pytest.mark.parametrize("workers", [5, 19])
+def test_one_honest_relay_is_enough_though_the_other_names_black_holes(workers: int) -> None:
+    assert violation(hostile, "black holes", workers) is None
 
 
-def test_a_worker_whose_feeder_and_spares_all_deny_it_turns_to_a_relay() -> None:
+def test_workers_are_in_time_though_half_of_them_deny_every_piece() -> None:
     assert violation(hostile, "denies", workers=13) is None

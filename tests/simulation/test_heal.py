@@ -42,7 +42,7 @@ def _long_cut(seed: int) -> str | None:
 
 
 def _brief_cut(seed: int) -> str | None:
-    """Too brief to unseat anyone, so those that change relays have a seat at each."""
+    """Too brief for any subscription to be given up, though workers change relays for the head."""
     with Crowd.running(world := World(seed), _SHAPE) as fleet:
         _start(fleet)
         world.run(12)
@@ -56,7 +56,7 @@ def _brief_cut(seed: int) -> str | None:
 @pytest.mark.parametrize(
     ("cut", "seed"), [*product([_long_cut], [1, 2, 3]), *product([_brief_cut], [4, 13, 19])]
 )
-def test_workers_that_both_relays_have_seated_do_not_wait_for_each_other(
+def test_workers_do_not_wait_for_each_other_after_a_cut(
     cut: Callable[[int], str | None], seed: int
 ) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:

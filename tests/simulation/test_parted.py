@@ -1,4 +1,4 @@
-"""A worker that reaches its relays, and none of its peers, while versions come quickly."""
+"""A worker that reaches its relays, and one of its peers or none, while versions come every 1.3 s."""
 
 import multiprocessing
 
@@ -13,18 +13,21 @@ from tests.simulation.world import Trouble, World
 _SHAPE = Shape(1, workers=26, cutoff_s=4, second_cutoff_s=4, keyframe_every=6, step_s=0)
 
 
-def _part(seed: int) -> str | None:
+def _part(seed: int, reached: int) -> str | None:
     with Crowd.running(world := World(seed), _SHAPE) as fleet:
         fleet.has_rollouts = False
         Schedule(fleet).settle()
         world.run(5)
         victim = [world.rng.choice(fleet.workers)]
-        fleet.network.troubles += [Trouble(victim, fleet.workers), Trouble(fleet.workers, victim)]
+        kept = world.rng.sample(fleet.peers_of(victim[0]), reached)
+        lost = [worker for worker in fleet.workers if worker not in kept]
+        fleet.network.troubles += [Trouble(victim, lost), Trouble(lost, victim)]
         Schedule(fleet).expect_service(victim)
         return world.violation
 
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
-def test_a_worker_that_is_parted_from_its_peers_keeps_up(seed: int) -> None:
+@pytest.mark.parametrize("reached", [0, 1])
+def test_a_worker_that_is_parted_from_its_peers_keeps_up(seed: int, reached: int) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
-        assert pool.apply(_part, [seed]) is None
+        assert pool.apply(_part, [seed, reached]) is None

@@ -1,5 +1,6 @@
 """Schedules that once showed a bug, written out so that they don't depend on a seed's luck."""
 
+import asyncio
 import dataclasses
 import multiprocessing
 from collections.abc import Callable
@@ -13,6 +14,7 @@ from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
+from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble, World
 from weightrelay.io.pieces.stores import Stores, ask_head
 from weightrelay.publisher.leader import Leader
@@ -253,3 +255,37 @@ def _crossed_twice_as_relays_return(fleet: RealFleet) -> list[str]:
 
 def test_a_relay_that_comes_back_crosses_for_nothing_that_its_sibling_does() -> None:
     assert play(_crossed_twice_as_relays_return) == []
+
+
+def _mend_beside_a_relay_that_holds_the_chunk(fleet: RealFleet, liar: str) -> list[str]:
+    """The liar says that it is ready, and the other relay fails once. Returns who was asked."""
+    world, servers, asked = fleet.world, dict(fleet._wire.servers), list[str]()
+
+    async def handle(request: Request) -> Reply:
+        if request.path.startswith("/chunks"):
+            asked.append(request.receiver)
+            if request.receiver == liar:
+                await asyncio.Event().wait()
+            if asked.count(request.receiver) == 1:
+                return Reply(503)
+        return await servers[request.receiver](request)
+
+    fleet.publishing = False
+    world.run(30)
+    fleet._wire.servers |= dict.fromkeys(fleet.relays, handle)
+    buffers = fleet._workers[fleet.workers[0]]._buffers
+    for buffer in filter(None, (buffers.active, buffers._standby)):
+        buffer.data[0] ^= 1
+        fleet._rotten.add(buffer)
+    world.require(world.run_until(lambda: asked, 30), "no chunk was asked for")
+    world.require(world.run_until(lambda: not buffers.damaged, 5), "6: the worker is not mended")
+    return asked
+
+
+def test_a_relay_that_failed_once_is_asked_again_while_the_other_holds_a_chunk() -> None:
+    """Whichever of them is asked first."""
+    one, other = relays = "relay-0", "relay-1"
+    scenarios = (partial(_mend_beside_a_relay_that_holds_the_chunk, liar=it) for it in relays)
+    first, second = map(play, scenarios)
+    assert first[0] == second[0]
+    assert (first.count(other) >= 2, second.count(one) >= 2) == (True, True)

@@ -22,6 +22,12 @@ def test_no_schedule_breaks_a_rule(tier: str, schedules: int, workers: int | Non
     assert all(outcome.counts["activations"] for outcome in outcomes)
 
 
+def test_the_seed_in_which_a_relay_once_held_up_a_build_passes() -> None:
+    """It draws another run whenever the code changes. `test_scenarios.py` has the bug itself."""
+    [outcome] = run("crowd", range(567660, 567661), None, jobs=1)
+    assert outcome.violation is None
+
+
 @pytest.mark.parametrize("tier", ["protocol", "roles"])
 def test_a_seed_repeats_its_run_exactly(tier: str) -> None:
     forwards = list(run(tier, range(3), None, jobs=1))
