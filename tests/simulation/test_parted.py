@@ -1,4 +1,4 @@
-"""A worker that reaches its relays, and one of its peers or none, while versions come every 1.3 s."""
+"""A worker that reaches its relays, and one peer or none, while versions come every 1.3 s."""
 
 import multiprocessing
 

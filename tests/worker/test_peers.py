@@ -69,6 +69,16 @@ def test_a_worker_that_has_stalled_tells_every_relay_and_takes_one_new_peer_from
         assert [call.args for call in worker.send.call_args_list] == [(r, stalled) for r in RELAYS]
         assert await worker.hear("liar:1", "d:1", "e:1") == ["b:1", "c:1", "d:1"]
         assert await worker.hear("liar:1", "e:1") == ["b:1", "c:1", "d:1"]
-        assert await worker.hear("honest:1", "f:1") == ["c:1", "d:1", "f:1"]
+        assert await worker.hear("honest:1", "f:1") == ["b:1", "d:1", "f:1"]
+
+    asyncio.run(scenario())
+
+
+def test_a_relay_that_answers_first_at_every_vacancy_still_leaves_the_other_a_place() -> None:
+    async def scenario() -> None:
+        worker = Worker()
+        await worker.hear("liar:1", "a:1", "b:1")
+        assert await worker.hear("liar:1", "c:1", "d:1") == ["a:1", "b:1"]
+        assert await worker.hear("honest:1", "e:1") == ["a:1", "b:1", "e:1"]
 
     asyncio.run(scenario())

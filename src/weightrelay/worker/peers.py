@@ -51,9 +51,8 @@ class Peers(Uploader):
     async def keep_enough(self) -> None:
         await self._losses.until(lambda: len(self._picked) < PICKED_PEERS)
         await asyncio.sleep(TIMING.deadline_s)
-        if len(self._picked) < PICKED_PEERS:
-            for relay in self._relays():
-                self._fetcher.send(relay, self.hello)
+        for relay in filter(self._has_place_for, self._relays()):
+            self._fetcher.send(relay, self.hello)
 
     async def close(self) -> None:
         self._untried.clear()
@@ -94,7 +93,7 @@ class Peers(Uploader):
                 self._subscribe(address, [self.hello])
 
     def _drop_one(self, relay: str) -> None:
-        """The oldest pick from that relay's lists that is not in the middle of sending something."""
+        """The oldest pick from that relay's lists that is not sending something."""
         for address, lister in self._picked.items():
             if lister == relay and self._scheduler.state_of(address) is not State.SENDING:
                 del self._picked[address]
