@@ -58,7 +58,8 @@ def _run(spec: str, first_seed: int, jobs: int, *, stop: bool) -> dict[str, Any]
         if outcome.violation:
             failures.append({"seed": outcome.seed, "violation": outcome.violation})
             again = ":".join([tier, "1", *size])
-            print(f"{outcome.violation}\n  make simulate ARGS='{again} --seed {outcome.seed}'")
+            command = f"make simulate ARGS='{again} --seed {outcome.seed}'"
+            print(f"{outcome.violation}\n  {command}", flush=True)
             if stop:
                 break
     wall_s = time.monotonic() - began_s

@@ -116,9 +116,8 @@ class Forger:
         """An invented attempt, or the true one, perhaps with the wrong base."""
         head, true = self._fleet.ledger.state.head, list(self._attempts)[-3:]
         attempt = self._rng.choice((self._invented(), *true[-1:]))
-        return Draft(
-            attempt, self._rng.choice((head and head.attempt, self._rng.choice([*true, None])))
-        )
+        any_base = self._rng.choice([*true, None])
+        return Draft(attempt, self._rng.choice((head.attempt if head else None, any_base)))
 
     def request(self) -> Request:
         return Request(Series(self._invented()), self._rng.randrange(200))
