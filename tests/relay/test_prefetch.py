@@ -34,6 +34,7 @@ class Region:
     first_version = 1
     prefetcher: Prefetcher
     held = ItemSet()
+    has_read = True
 
     def __init__(self) -> None:
         self.state = LogState("test")
@@ -197,3 +198,14 @@ def test_a_keyframe_that_is_sent_waits_for_a_draft_but_not_for_ever(
             assert time.monotonic() - began_s > 1  # A slow machine can only help this to pass.
 
     asyncio.run(scenario())
+
+
+def test_a_relay_that_has_not_read_the_log_fetches_no_draft() -> None:
+    """It may be the head, which the region's workers have had for a long time."""
+    heads, link = Mock(state=LogState("test"), has_read=False), Mock()
+    prefetcher = Prefetcher(Settings(), heads, link, Mock(held=ItemSet()))
+    draft = Draft(Attempt(7, 1, 1), None)
+    assert not prefetcher.fetch_draft(draft)
+    heads.has_read = True
+    assert prefetcher.fetch_draft(draft)
+    link.fetcher.prefetch.assert_called_once()

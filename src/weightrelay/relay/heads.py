@@ -58,6 +58,10 @@ class Heads:
         self.changes = Changes()
 
     @property
+    def has_read(self) -> bool:
+        return self._read_at_s > -math.inf
+
+    @property
     def round_trip_s(self) -> float:
         return min(self._round_trips_s)
 
@@ -94,7 +98,7 @@ class Heads:
             raise
         finally:
             self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)
-        if self._read_at_s == -math.inf:
+        if not self.has_read:
             self.first_version = state.version
         self._read_at_s, self._trouble = now_s(), "no store is answering"
         # Whoever is answered asks again at once. If a hurried read answered everyone, a few workers
@@ -139,7 +143,7 @@ class Heads:
 
     async def _until_read_is_due(self) -> bool:
         """Whether it is the periodic read, which answers all. Otherwise it is a hurried one."""
-        if self._read_at_s == -math.inf:  # The relay is of no use until it has read the log.
+        if not self.has_read:  # The relay is of no use until it has read the log.
             self._all_due_at_s = math.inf
             return True
         earliest_s = min(self._may_hurry_at_s, self._all_due_at_s)

@@ -54,9 +54,11 @@ class Prefetcher:
         )
 
     def fetch_draft(self, draft: Draft) -> bool:
-        """Returns whether it is new. Every store tells of it."""
+        """Returns whether it is new. Every store tells a subscriber of its last draft, and only
+        the log can show whether that was committed long ago."""
         attempt, series = draft.attempt, Series(draft.attempt)
-        if attempt in self._drafts or not may_commit(attempt, self._heads.state):
+        is_pending = self._heads.has_read and may_commit(attempt, self._heads.state)
+        if attempt in self._drafts or not is_pending:
             return False
         self._drafts.append(attempt)
         self._link.fetcher.prefetch(series, ALL & ~self._depot.held[series])
