@@ -477,6 +477,11 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   versions behind, and they refused (`service`). A worker that is serving now asks its relays at once if no peer has any of it.
 - **A relay that had just come back crossed for its share while its sibling did too**, as the sibling had not noticed it yet. A relay
   now takes its share only once the others have subscribed to it and sent a heartbeat.
+- **A relay that had just started fetched the head over the link again.** A store tells each new subscriber of its last draft, and before its
+  first read of the log the relay took any draft for a new one. After a trainer's keyframe, that is the whole model. It now ignores drafts until that read.
+- **Repairing a chunk waited for a relay that had no reason to fetch its pieces.** Relays divide the link by piece, which assumes that both want
+  each piece. With no keyframe in the region, a worker whose memory had rotted refused rollouts for 16 s in a fault campaign, until it had fallen
+  far enough behind to start again from its peers. A relay now owns the pieces that it needs for a repair.
 
 ## Still open
 

@@ -17,6 +17,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery, state_tag
+from weightrelay.protocol.manifest import Manifest
 
 RELAYS = ["us-relay-1", "us-relay-2"]
 
@@ -37,6 +38,29 @@ def test_a_version_crosses_the_link_once_however_many_ask(launch: Launch, train:
     local.start("us-worker-1")
     trainer.assert_served(2)
     assert published_bytes < sum(local.network.link_bytes("us")) < 1.1 * published_bytes
+
+
+def test_a_relay_does_not_wait_for_another_to_fetch_what_only_it_needs(
+    launch: Launch, train: Train
+) -> None:
+    """Neither relay holds the keyframe, and only one is asked to repair chunks."""
+    local = launch(workers=0)
+    train(local).publish()
+    for relay in RELAYS:
+        local.wipe(relay)
+    for relay in reversed(RELAYS):  # The one that is asked then finds the other up.
+        local.start(relay)
+    wait_until(lambda: all(files_of(local, relay, 1, "manifest") for relay in RELAYS))
+    manifest = Manifest(files_of(local, RELAYS[0], 1, "manifest")[0].read_bytes())
+
+    async def repair() -> None:
+        async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
+            for span in manifest.spans[:3]:
+                path = f"/chunks/{manifest.attempt}/{span.start}"
+                await client.transfer(local.address(RELAYS[0]), "GET", path)
+
+    asyncio.run(repair())
+    assert "not passing on" not in local.log_path(RELAYS[0]).read_text()
 
 
 def test_a_relay_killed_in_mid_transfer_leaves_nothing_half_done(

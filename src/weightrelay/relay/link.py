@@ -18,7 +18,7 @@ from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import together
-from weightrelay.protocol.announcements import Series
+from weightrelay.protocol.announcements import ItemSet, Series
 from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler
 from weightrelay.protocol.tracker import owned_by
 from weightrelay.relay.traffic import Traffic
@@ -43,6 +43,7 @@ class Link:
         limits_mbit_per_s = cluster.settings.link_limit_mbit_per_s
         self._limit_bits_per_s = limits_mbit_per_s.get(node.region, math.inf) * 1e6
         self._paid_until_s = -math.inf
+        self._unshared = ItemSet()
         self.scheduler = Scheduler(self._owned)
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled = _log_stall
@@ -58,6 +59,15 @@ class Link:
             self.fetcher.follow(lambda now: addresses_of(now.stores), stores),
             self.fetcher.follow(self._siblings, SERVER, heartbeat_s=TIMING.relay_heartbeat_s),
         )
+
+    async def fetch_unshared(self, item: Item) -> None:
+        """For an item that the other relays have no reason to want. Its usual owner would never
+        bring it over the link, so this relay owns it."""
+        self._unshared.add(item)
+        try:
+            await self.fetcher.fetch(item)
+        finally:
+            self._unshared.discard(item)
 
     def knows_siblings(self) -> bool:
         """Whether each has said what it holds, or is known to be down."""
@@ -75,7 +85,8 @@ class Link:
         """Until the others know that this relay is up, they take its share themselves."""
         living = self._living_relays()
         is_agreed = self.knows_siblings() and self.count_followers() >= len(living) - 1
-        return owned_by(living.index(self._node.address), len(living), series) if is_agreed else 0
+        share = owned_by(living.index(self._node.address), len(living), series) if is_agreed else 0
+        return share | self._unshared[series]
 
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)

@@ -51,6 +51,7 @@ class Relay:
             may_fold=lambda state, version: (
                 not is_sent(state, version, settings.send_keyframe_every)
             ),
+            repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
         self._roll = Roll(cluster.data_dir(node), self._heads, self._link.traffic)
         self._prefetcher = Prefetcher(settings, self._heads, self._link, self._depot)

@@ -24,10 +24,10 @@ from weightrelay.io.pieces.chain import find_route, manifests_after, named_manif
 from weightrelay.io.pieces.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.io.pieces.folding import Folding, keyframe_before, pieces_under
 from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.tasks import SingleFlight
+from weightrelay.io.process.tasks import SingleFlight, together
 from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.announcements import ItemSet
-from weightrelay.protocol.catchup import Route, Step, newest_keyframe
+from weightrelay.protocol.catchup import Route, Step, newest_keyframe, trace
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
@@ -79,12 +79,16 @@ class Depot:
         state: Callable[[], LogState],
         *,
         may_fold: Callable[[LogState, int], bool],
+        repair_upstream: Upstream | None = None,
     ) -> None:
-        """`may_fold` says whether a version's keyframe may be made here rather than fetched."""
+        """`may_fold` says whether a version's keyframe may be made here rather than fetched.
+
+        `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
+        """
         self.archive = archive
         self._open_manifest = partial(open_manifest, keys)
         self._open_signed_piece = partial(open_signed_piece, keys)
-        self._upstream = upstream
+        self._upstream, self._repair_upstream = upstream, repair_upstream
         self._state = state
         self._may_fold = may_fold
         self._spill = None if archive.durable else _Spill()
@@ -309,6 +313,9 @@ class Depot:
         if index >= manifest.layout.chunk_count:
             raise Missing(f"version {manifest.version} has no chunk {index}")
         route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
+        _, moves = trace(route, manifest.layout.chunks[index].key, ())
+        names = [move.step.piece(number) for move in moves for number in move.piece_indexes]
+        await together(*(self.obtain(name, self._repair_upstream) for name in names))
         return web.Response(body=await self._folding.code_chunk(route, manifest, index))
 
 
