@@ -482,6 +482,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **Repairing a chunk waited for a relay that had no reason to fetch its pieces.** Relays divide the link by piece, which assumes that both want
   each piece. With no keyframe in the region, a worker whose memory had rotted refused rollouts for 16 s in a fault campaign, until it had fallen
   far enough behind to start again from its peers. A relay now owns the pieces that it needs for a repair.
+- **`restore` failed if the head had a sliced chunk.** It repeated the head's pieces as unchanged ones, and so named that chunk once for each
+  slice. The first fault campaign with dense steps and a lost log found it. It now makes one piece of all the slices.
 
 ## Still open
 

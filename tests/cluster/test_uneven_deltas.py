@@ -12,7 +12,7 @@ from tests.waiting import wait_until
 from weightrelay.weights.layout import CHUNK_BYTES
 
 
-def test_an_uneven_delta_is_cut_small_served_rolled_back_folded_and_exported(
+def test_an_uneven_delta_is_cut_small_served_rolled_back_folded_exported_and_restored(
     launch: Launch, tmp_path: Path
 ) -> None:
     local, rng = (
@@ -57,3 +57,5 @@ def test_an_uneven_delta_is_cut_small_served_rolled_back_folded_and_exported(
     path = tmp_path / "head.safetensors"
     assert cli("export", "--config", local.config_path, "-o", path).returncode == 0
     assert path.read_bytes().endswith(history[last])
+    assert cli("restore", "--config", local.config_path).returncode == 0
+    assert_served(last + 1, bits_of=last)

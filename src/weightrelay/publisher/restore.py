@@ -131,7 +131,8 @@ async def _upload_again(
 ) -> Manifest:
     """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
-    for index, span in old.piece_chunks.items():
+    for span in dict.fromkeys(old.piece_chunks.values()):  # A chunk's slices share one span.
+        index = old.pieces_of(span.start).start
         name = PieceName(attempt, index)
         data = encode_piece(name, span.start, [UNCHANGED] * len(span), sign)
         pieces.append(PieceInfo.of(index, span, data))
