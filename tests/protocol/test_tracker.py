@@ -99,3 +99,19 @@ def test_a_relay_that_has_been_idle_has_saved_up_no_help() -> None:
         for worker in range(40):
             tracker.help(worker, version, now_s)
     assert len(unchoked(tracker, V2)) == 2
+
+
+def test_a_worker_that_lacks_one_version_is_shown_the_later_ones_too() -> None:
+    tracker = region(10)
+    tracker.seed(V2.attempt, is_owner=True)
+    tracker.help(0, 1, 0.0)
+    assert tracker.shown_to(0, V2) == ALL
+
+
+def test_a_relay_whose_unchoked_workers_stall_too_does_not_take_on_ever_more() -> None:
+    tracker, counts = region(100), []
+    for round_ in range(12):
+        for worker in range(100):
+            tracker.help(worker, 1, round_ * STALL_S)
+        counts.append(len(unchoked(tracker)))
+    assert max(counts) <= 8

@@ -5,18 +5,18 @@ other, and the relay is their tracker, as in BitTorrent. It gives each worker a 
 and announces each new piece to only one or two workers (super-seeding).
 
 That leaves the workers whose peers can't or won't supply them. They report that they have stalled.
-The relay then *unchokes* a few, which means that it announces to them all that it holds up to that
-version, and it introduces the others to those few.
+The relay then *unchokes* a few, which means that it announces to them all that it holds so far,
+and it introduces the others to those few.
 """
 
 import math
 import random
-from collections.abc import Hashable
+from collections.abc import Container, Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Generic, TypeVar
 
-from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Item
+from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Item, attempt_of
 from weightrelay.protocol.announcements import ALL, ItemSet, Series
 
 W = TypeVar("W", bound=Hashable)
@@ -30,6 +30,7 @@ OWNER_SEEDS = 2
 
 _LISTED_PEERS = 6
 _LEAST_UNCHOKED = 2
+_MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 
 
 def owned_by(rank: int, relay_count: int, series: Series) -> int:
@@ -56,6 +57,27 @@ class _Worker:
     unchoked_version: int = 0
 
 
+@dataclass
+class _Round(Generic[W]):
+    """Unchoking goes in rounds, as long as the wait after which a stalled worker asks again."""
+
+    began_s: float
+    quota: int = _LEAST_UNCHOKED
+    refused: Container[W] = ()  # in the round before. For these the quota is twice as large.
+    stalled: dict[W, bool] = field(default_factory=dict)  # each with whether it was admitted
+    unhelped: int = 0  # how many of those were unchoked already
+
+    def admit(self, worker: W) -> bool:
+        quota = 2 * self.quota if worker in self.refused else self.quota
+        return self.stalled.setdefault(worker, sum(self.stalled.values()) < quota)
+
+    def next(self, now_s: float, stall_s: float) -> "_Round[W]":
+        if now_s - self.began_s >= 3 * stall_s:
+            return _Round(now_s)
+        refused = {worker for worker, was_admitted in self.stalled.items() if not was_admitted}
+        return _Round(now_s, max(self.quota, len(self.stalled) - len(refused)), refused)
+
+
 class Tracker(Generic[W]):
     """A worker is known by its connection, `W`, so that none can speak in another's name."""
 
@@ -64,10 +86,8 @@ class Tracker(Generic[W]):
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
         self._turns: list[W] = []  # those that have not been seeded in this pass over them all
-        # Unchoking goes in rounds, as long as the wait after which a stalled worker asks again.
-        self._round_began_s = -math.inf
-        self._quota = _LEAST_UNCHOKED
-        self._stalled: dict[W, None] = {}  # in this round, and the first `_quota` are unchoked
+        self._round = _Round[W](-math.inf)
+        self._newest_version = 0
 
     def __len__(self) -> int:
         return len(self._workers)
@@ -83,6 +103,7 @@ class Tracker(Generic[W]):
 
     def seed(self, item: Item, *, is_owner: bool) -> None:
         """Workers take turns, in random order, since a seed sends more copies than the others."""
+        self._newest_version = max(self._newest_version, attempt_of(item).version)
         count = min(OWNER_SEEDS if is_owner else 1, len(self._workers))
         seeds: set[W] = set()
         while len(seeds) < count:
@@ -106,20 +127,24 @@ class Tracker(Generic[W]):
     def help(self, worker: W, version: int, now_s: float) -> list[str]:
         """For a stalled worker that needs something that the relay holds. Returns peers for it.
 
-        Usually many stall for the same reason, and the first two can feed the rest. If workers go
-        on stalling they can't reach each other, so the quota doubles with each round.
+        Usually many stall for the same reason, and the first two can feed the rest. If the rest go
+        on stalling they can't reach those, so the quota doubles. But if many that are unchoked
+        stall too, it is the relay that can't keep up, so it chokes them all and starts again.
         """
         if (known := self._workers.get(worker)) is None:
             return []
-        if (age_s := now_s - self._round_began_s) >= self._stall_s:
-            asked = len(self._stalled) if age_s < 3 * self._stall_s else 0
-            self._quota = max(_LEAST_UNCHOKED, min(asked, 2 * self._quota))
-            self._round_began_s, self._stalled = now_s, {}
-        self._stalled[worker] = None
-        if worker in list(self._stalled)[: self._quota]:
-            known.unchoked_version = max(known.unchoked_version, version)
-        return self._sample(self._stalled, worker) or self._sample(self._workers, worker)
+        if now_s - self._round.began_s >= self._stall_s:
+            self._round = self._round.next(now_s, self._stall_s)
+        if version <= known.unchoked_version and worker not in self._round.stalled:
+            self._round.unhelped += 1
+        if self._round.unhelped > _MOST_UNHELPED:
+            self._round = _Round(now_s)
+            for other in self._workers.values():
+                other.unchoked_version = 0
+        if self._round.admit(worker):  # One that lacks a version needs the later ones too.
+            known.unchoked_version = max(known.unchoked_version, version, self._newest_version)
+        return self._sample(self._round.stalled, worker) or self._sample(self._workers, worker)
 
-    def _sample(self, among: dict[W, _Worker] | dict[W, None], but: W) -> list[str]:
+    def _sample(self, among: Iterable[W], but: W) -> list[str]:
         others = [self._workers[it].address for it in among if it != but and it in self._workers]
         return self._rng.sample(others, min(_LISTED_PEERS, len(others)))
