@@ -484,6 +484,11 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   far enough behind to start again from its peers. A relay now owns the pieces that it needs for a repair.
 - **`restore` failed if the head had a sliced chunk.** It repeated the head's pieces as unchanged ones, and so named that chunk once for each
   slice. The first fault campaign with dense steps and a lost log found it. It now makes one piece of all the slices.
+- **Joiners had nothing to give each other.** All took spans from the lowest up, so they moved at the pace of one holder shared by six peers.
+  Each now takes a span that a peer has announced, going round from a random place ([the simulation](mesh-simulation.md)).
+- **Snapshot pieces pushed every delta out of a joiner's cache**, and the others then needed a relay to follow the head. One now goes when its span is built.
+- **A busy relay took on ever more workers.** Any stall doubled its quota, also those that its own load had caused, and a cold region never finished.
+  The quota now doubles only for workers that were refused, and a relay whose unchoked workers stall too starts again from two.
 
 ## Still open
 

@@ -1,16 +1,17 @@
 """What a store, a relay and a worker want, and whom they subscribe to."""
 
 import random
-from collections import Counter
 from collections.abc import Callable, Iterable
 from functools import partial
+from operator import or_
 
 from benchmarks.fanout import jobs
 from benchmarks.fanout.events import Queue
 from benchmarks.fanout.jobs import attempt
 from benchmarks.fanout.node import Node, Subscription, Task, World, each
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_folded
-from weightrelay.protocol.announcements import ALL, ItemSet, Series
+from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
+from weightrelay.protocol.catchup import Unclaimed
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.scheduler import ACROSS_LINK, PEER, SERVER, TIMING, Scheduler, State
 from weightrelay.protocol.tracker import PICKED_PEERS, Tracker, owned_by
@@ -131,9 +132,10 @@ class Worker(Node):
         self._relays = relays
         self._threads = Queue(self.clock, self.job.threads)
         self._width = 8 if self.job.threads == 1 else 23
-        self._picked: list[str] = []
+        self._picked: dict[str, Relay] = {}
+        self._untried: dict[Relay, list[str]] = {}
         self._callers: dict[Subscription, str] = {}
-        self._replacing = Counter[Relay]()
+        self._replacing = set[Relay]()
         self._taken: dict[Item, int] = {}
         self._untaken: dict[Item, int] = {}
         self._cached_bytes = self._untaken_bytes = 0
@@ -158,20 +160,24 @@ class Worker(Node):
     # Peers.
 
     def take_list(self, relay: Relay, names: list[str]) -> None:
-        vacancies = min(PICKED_PEERS - len(self._picked), PICKED_PEERS - 1)
-        strangers = [name for name in names if name not in self.sources]
-        for name in strangers[: max(vacancies, self._replacing.pop(relay, 0))]:
-            if len(self._picked) >= PICKED_PEERS:
-                idle = [
-                    it for it in self._picked if self.scheduler.state_of(it) is not State.SENDING
-                ]
-                if not idle:
-                    continue
-                self.sources[idle[0]].close()
-            peer = self.world.nodes[name]
+        self._untried[relay] = [name for name in names if name not in self.sources]
+        if relay in self._replacing and self._untried[relay] and not self._has_place_for(relay):
+            own = (name for name, lister in self._picked.items() if lister is relay)
+            for name in [it for it in own if self.scheduler.state_of(it) is not State.SENDING][:1]:
+                self.sources[name].close()
+        self._replacing.discard(relay)
+        self._pick_from(relay)
+
+    def _has_place_for(self, relay: Relay) -> bool:
+        own = list(self._picked.values()).count(relay)
+        return len(self._picked) < PICKED_PEERS and own < PICKED_PEERS - (len(self._relays) > 1)
+
+    def _pick_from(self, relay: Relay) -> None:
+        while self.is_running and self._untried[relay] and self._has_place_for(relay):
+            peer = self.world.nodes[self._untried[relay].pop(0)]
             assert isinstance(peer, Worker)
-            if self._can_reach(peer) and peer._can_reach(self):
-                self._picked.append(name)
+            if peer.name not in self.sources and self._can_reach(peer) and peer._can_reach(self):
+                self._picked[peer.name] = relay
                 subscription = self.subscribe(peer, PEER)
                 subscription.tell(partial(peer._on_hello, subscription))
 
@@ -181,7 +187,7 @@ class Worker(Node):
         return self.fault != "no peer"
 
     def _on_hello(self, subscription: Subscription) -> None:
-        if len(self._callers) >= 3 * PICKED_PEERS:
+        if len(self._callers) >= PICKED_PEERS + 1:
             return subscription.close()
         self._callers[subscription] = subscription.subscriber.name
         if subscription.subscriber.name not in self.sources:
@@ -190,7 +196,8 @@ class Worker(Node):
 
     def on_lost(self, subscription: Subscription) -> None:
         super().on_lost(subscription)
-        self._picked = [name for name in self._picked if name != subscription.source.name]
+        if relay := self._picked.pop(subscription.source.name, None):
+            self._pick_from(relay)
 
     def on_left(self, subscription: Subscription) -> None:
         super().on_left(subscription)
@@ -203,12 +210,12 @@ class Worker(Node):
             due_s = self.clock.now_s + TIMING.deadline_s
             while self.clock.now_s < due_s:
                 yield
-            if len(self._picked) < PICKED_PEERS:
+            if any(map(self._has_place_for, self._relays)):
                 self._tell_relays(Relay.on_hello)
 
     def on_stalled(self, series: Series) -> None:
         self.stalls += 1
-        self._replacing = Counter(self._relays)
+        self._replacing = set(self._relays)
         self._tell_relays(Relay.on_stall_report, series, self.awaited[series])
 
     def _tell_relays(self, method: Callable[..., None], *arguments: object) -> None:
@@ -224,7 +231,7 @@ class Worker(Node):
             self._taken[item] = self._untaken.pop(item)
             self._untaken_bytes -= self._taken[item]
             self._pace_prefetching()
-        return item in self._taken
+        return item in self._taken or (isinstance(item, Attempt) and item in self.held)
 
     def keep(self, source: Node, item: Item) -> None:
         if item not in self._taken and item not in self._untaken:
@@ -281,7 +288,8 @@ class Worker(Node):
         spans = range(len(self.versions.spans))
         while True:
             if not self.version:
-                filling = each(map(self._join_span, spans), self._width)
+                unclaimed = Unclaimed(spans, self.world.random.choice(spans))
+                filling = each((self._join_span(unclaimed) for _ in spans), self._width)
                 yield from each([filling, self._follow_head()], 2)
             while self.version and self.head <= self.version:
                 yield from self._stage_draft()
@@ -330,35 +338,49 @@ class Worker(Node):
         """Each further step of a chain costs half as much as the first, which is hashed too."""
         yield from self._apply(self.versions.span_bytes[span] * (1 + steps) / 2)
         if not self.version:
-            former = PieceName(attempt(self._built.get(span, 0)), span, folded=True)
-            if former not in self._taken:
-                self.held.discard(former)
+            for item in list(filter(is_folded, self._taken)):
+                if locate(item)[1] == span + 1:
+                    self._evict(item)
+            self.held.discard(PieceName(attempt(self._built.get(span, 0)), span, folded=True))
             self._built[span] = target
             self.held.add(attempt(target))
             self.held.add(PieceName(attempt(target), span, folded=True))
 
-    def _join_span(self, span: int) -> Task:
+    def _join_span(self, unclaimed: Unclaimed) -> Task:
         def is_within_reach(item: Item) -> bool:
             return item in self._taken or item in self._untaken or self.scheduler.is_available(item)
 
         def best_start(versions: Iterable[int]) -> int:
-            return next(
-                (v for v in versions if is_within_reach(PieceName(attempt(v), span, True))), 1
+            names = (PieceName(attempt(version), span, True) for version in versions)
+            return next((name.attempt.version for name in names if is_within_reach(name)), 1)
+
+        def offered() -> tuple[int, int]:
+            head, base, keyframe = (
+                self.scheduler.available(Series(attempt(version), True)) >> 1
+                for version in (self.head, self.head - 1, 1)
             )
+            return head | base, keyframe
 
         def has_better_start() -> bool:
-            is_in_hand = all(map(is_within_reach, pieces))
-            return not is_in_hand and best_start([self.head, target, target - 1]) != start
+            if is_within_reach(pieces[0]):
+                return False
+            anywhere = or_(*offered())
+            has_other_span = not anywhere >> span & 1 and unclaimed.has_any(anywhere)
+            return has_other_span or best_start([self.head, target, target - 1]) != start
 
-        while span not in self._built:
+        while True:
             target = self.head
             yield from self.take([attempt(target)])
+            span = unclaimed.claim(*offered())
             start = best_start([target, target - 1])
             pieces = [PieceName(attempt(start), span, True), *self._under(span, start, target)]
             for version in range(target - 1, start - 1, -1):
-                yield from self.take([attempt(version)], has_better_start)
-            if (yield from self.take(pieces, has_better_start)):
-                yield from self._finish_span(span, target, 1 + target - start)
+                if not (yield from self.take([attempt(version)], has_better_start)):
+                    break
+            else:
+                if (yield from self.take(pieces, has_better_start)):
+                    return (yield from self._finish_span(span, target, 1 + target - start))
+            unclaimed.give_back(span)
 
     def _follow_head(self) -> Task:
         followed = self.head

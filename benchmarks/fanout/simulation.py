@@ -7,6 +7,7 @@ import math
 import statistics
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from itertools import product
 
 from benchmarks.fanout import jobs
 from benchmarks.fanout.events import Queue
@@ -61,11 +62,13 @@ class Simulation:
         job, clock = self._job, self._clock
         relays_had = 0 if job.relays_are_empty else self._start
         for nodes, version in ((self._stores, job.head), (self._relays, relays_had)):
-            for item in self._items(0, version):
-                self._add(nodes, item)
+            self._add(nodes, *self._items(0, version))
         for relay in self._relays:
             relay.relays = self._relays
             relay.run(self._start)
+            self._add(
+                [relay], *map(attempt, range(1, self._start + 1))
+            )  # It fetches these at its start.
             for store in self._stores:
                 clock.at(0 if job.missed else -1, relay.subscribe, store, ACROSS_LINK)
         for worker in self._workers:
@@ -109,8 +112,8 @@ class Simulation:
         if isinstance(item, Attempt):
             self._clock.at(stored_s + COMMIT_S, self._commit, item.version)
 
-    def _add(self, nodes: Sequence[Node], item: Item) -> None:
-        for node in nodes:
+    def _add(self, nodes: Sequence[Node], *items: Item) -> None:
+        for node, item in product(nodes, items):
             node.held.add(item)
 
     def _commit(self, version: int) -> None:

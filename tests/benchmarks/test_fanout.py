@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from benchmarks.fanout.events import Clock, Pipe
-from benchmarks.fanout.jobs import APPLY_BYTES_PER_S, FLEET900, MACHINES, Fault
+from benchmarks.fanout.jobs import APPLY_BYTES_PER_S, FLEET900, KEYFRAME_SHARE, MACHINES, Fault, Job
 from benchmarks.fanout.simulation import simulate
 from benchmarks.fanout.studies import FAULTS
 
@@ -65,3 +65,34 @@ def test_a_delta_crosses_once_however_it_is_spread(changes: dict[str, float]) ->
     outcome = simulate(replace(SMALL, workers=10, **changes))  # type: ignore[arg-type]
     assert outcome.link_copies == 1
     assert outcome.relay_copies <= MOST_RELAY_COPIES
+
+
+def keyframe_s(job: Job) -> float:
+    """What a worker's NIC needs for one."""
+    return KEYFRAME_SHARE * job.model_bytes / (2.5 * job.link_bytes_per_s)
+
+
+def test_joiners_feed_each_other_and_do_not_delay_the_workers_that_serve() -> None:
+    outcome = simulate(job := replace(SMALL, workers=30, late=27, versions=3))
+    assert outcome.caught_up_s < 2.5 * keyframe_s(job)
+    assert outcome.worst_s < 6
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
+
+
+def test_a_cold_region_does_not_swamp_its_relays() -> None:
+    outcome = simulate(job := replace(SMALL, workers=30, late=30, versions=3))
+    assert outcome.caught_up_s < 4 * keyframe_s(job)
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
+
+
+def test_workers_that_were_paused_catch_up_on_few_copies() -> None:
+    outcome = simulate(replace(SMALL, late=15, behind=15))
+    assert outcome.caught_up_s < 60
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
+
+
+def test_a_region_that_missed_versions_takes_little_longer_than_its_link() -> None:
+    outcome = simulate(replace(MACHINES, workers=10, missed=7, versions=1))
+    assert outcome.caught_up_s < 1.5 * outcome.link_s
+    assert outcome.relay_copies <= MOST_RELAY_COPIES
+    assert outcome.link_copies == 1

@@ -54,6 +54,9 @@ class Region:
         """No worker is shown the relay's keyframe until it has stalled."""
         return not name.folded or self.peers_hold(name.attempt.version)
 
+    def offered_pieces(self, attempt: Attempt, *, folded: bool) -> int:
+        return (1 << SPANS) - 1 if self.peers_hold(attempt.version) else 0
+
     def offer_span(self, manifest: Manifest, index: int) -> None: ...
 
     async def manifest(self, attempt: Attempt) -> Manifest:
@@ -99,15 +102,15 @@ def test_a_span_whose_peers_move_on_does_not_cost_those_that_have_come(tmp_path:
     region = Region()
     region.commit()
 
-    async def send(span: int) -> None:
-        if span == 2 and region.taken[span] == 1:
+    async def send(_: int) -> None:
+        if len(region.starts) == 3:
             region.commit()
             await asyncio.sleep(0.01)
             region.commit()
             await asyncio.Event().wait()
 
     assert region.join(tmp_path, send, width=3) == region.version == 4
-    assert region.taken == dict.fromkeys(range(SPANS), 1) | {2: 2}
+    assert sorted(region.taken.values()) == [1] * (SPANS - 1) + [2]
 
 
 def test_peers_that_have_yet_to_build_the_head_are_preferred_to_the_relay(tmp_path: Path) -> None:
@@ -122,8 +125,8 @@ def test_peers_that_have_yet_to_build_the_head_are_preferred_to_the_relay(tmp_pa
 def test_what_is_gathered_follows_the_head_so_that_no_old_delta_is_needed(tmp_path: Path) -> None:
     region = Region()
 
-    async def send_in_a_whole_step(span: int) -> None:
-        if span < SPANS - 1:
+    async def send_in_a_whole_step(_: int) -> None:
+        if len(region.starts) < SPANS:
             region.commit()
         await asyncio.sleep(0.01)
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from weightrelay.codec.piece import PieceName
 from weightrelay.errors import Missing, WrongBase
+from weightrelay.protocol.announcements import lowest
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.weights.layout import ChunkKey
@@ -62,6 +63,33 @@ class Move(NamedTuple):
     @property
     def piece_indexes(self) -> range:
         return self.step.pieces_of(self.chunk_index)
+
+
+class Unclaimed:
+    """The spans that a joiner has yet to begin, and which it takes next. Sets of them are bitmaps.
+
+    Joiners that all took spans in the same order would want the same one from the few nodes that
+    hold it, and would have nothing to give each other. So each goes round from its own `start`.
+    """
+
+    def __init__(self, numbers: Iterable[int], start: int) -> None:
+        self._bits = sum(1 << number for number in numbers)
+        self._start = start
+
+    def has_any(self, offered: int) -> bool:
+        return bool(self._bits & offered)
+
+    def claim(self, from_peers: int, from_keyframe: int) -> int:
+        """It prefers a span that a peer offers to one of the keyframe, which a relay may have to
+        send. If neither is offered it takes the lowest, as every other joiner does: a piece that a
+        relay has seeded spreads only through the workers that want it."""
+        choices = self._bits & from_peers or self._bits & from_keyframe
+        number = lowest(choices >> self._start << self._start or choices or self._bits)
+        self._bits &= ~(1 << number)
+        return number
+
+    def give_back(self, number: int) -> None:
+        self._bits |= 1 << number
 
 
 def newest_keyframe(state: LogState, version: int) -> Keyframe:

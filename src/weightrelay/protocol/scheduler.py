@@ -252,18 +252,24 @@ class Scheduler:
     def announced_series(self) -> list[Series]:
         return list({s: None for source in self._sources.values() for s in source.announced.series})
 
-    def is_available(self, item: Item) -> bool:
-        """Whether a source in this region has announced it, or is sending it, and can be believed.
+    def available(self, series: Series) -> int:
+        """What sources in this region have announced, or are sending, if they can be believed.
 
         An honest one refuses a whole queue of requests if it has moved on while they waited.
         """
-        return any(
-            item in source.announced or item in source.requested
-            for source in self._sources.values()
-            if source.state is not State.OVERDUE
-            and source.refusals <= source.kind.depth
-            and not source.kind.is_across_link
+        return _union(
+            [
+                source.announced[series] | source.requested[series]
+                for source in self._sources.values()
+                if source.state is not State.OVERDUE
+                and source.refusals <= source.kind.depth
+                and not source.kind.is_across_link
+            ]
         )
+
+    def is_available(self, item: Item) -> bool:
+        series, position = locate(item)
+        return bool(self.available(series) >> position & 1)
 
     # Choosing.
 

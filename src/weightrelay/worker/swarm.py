@@ -38,6 +38,7 @@ from weightrelay.protocol.announcements import (
     PeerList,
     Series,
     Stalled,
+    locate,
     may_commit,
     pack,
 )
@@ -183,10 +184,19 @@ class Swarm:
     def is_within_reach(self, item: Item) -> bool:
         return self._cached(item) is not None or self._scheduler.is_available(item)
 
+    def offered_pieces(self, attempt: Attempt, *, folded: bool) -> int:
+        """A bitmap of those that a source has announced, by their indexes."""
+        return self._scheduler.available(Series(attempt, folded)) >> 1
+
     # What the builder tells it.
 
     def offer_span(self, manifest: Manifest, index: int) -> None:
-        """The standby buffer now holds this span of this version, and no longer of any other."""
+        """The standby buffer now holds this span of this version, and no longer of any other.
+
+        The snapshot piece that it was made from goes, or these would soon push every delta out of
+        the cache, and the other joiners need those to follow the head.
+        """
+        self._evict([it for it in self._taken if is_folded(it) and locate(it)[1] == index + 1])
         for attempt in self._snapshots:
             if not self._cached(name := PieceName(attempt, index, folded=True)):
                 self._held.discard(name)

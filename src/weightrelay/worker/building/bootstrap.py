@@ -3,18 +3,21 @@
 Each span is taken from a peer's snapshot of the head at that moment, so nothing comes twice however
 many versions the whole takes, and neither the relay nor the link is involved. A span that no peer
 announces is built from the newest keyframe and its chain instead. Finished spans are announced at
-once, so workers that start together feed each other, and they follow the head by deltas.
+once, and each joiner takes them in an order of its own, so workers that start together feed each
+other. They follow the head by deltas.
 """
 
+import secrets
 from collections.abc import Awaitable, Callable
-from functools import partial
+from functools import partial, reduce
+from operator import or_
 
 from weightrelay.codec.piece import PieceName
 from weightrelay.errors import Unavailable, WrongBase
 from weightrelay.io.pieces.chain import find_route, named_manifest
 from weightrelay.io.pieces.folding import pieces_under
 from weightrelay.io.process.tasks import each, first_of, together
-from weightrelay.protocol.catchup import Route, Step, newest_keyframe
+from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.worker.buffers import Buffer, Buffers
@@ -42,11 +45,12 @@ class Bootstrap:
         standby = await self._buffers.claim_standby(target.layout)
         self._keep_usable_spans(standby)
         lacking = [number for number in range(len(target.spans)) if number not in self._built]
+        unclaimed = Unclaimed(lacking, start=secrets.randbits(32) % max(len(target.spans), 1))
         is_full = False
 
         async def take_all() -> None:
             nonlocal is_full
-            await each(lacking, partial(self._take, standby), width=self._width)
+            await each(lacking, lambda _: self._take_one(standby, unclaimed), width=self._width)
             is_full = True
             self._heads.changes.announce()
 
@@ -86,13 +90,15 @@ class Bootstrap:
 
     # Taking a span.
 
-    async def _take(self, standby: Buffer, number: int) -> None:
-        while not await self._try_to_take(standby, await self._head(standby), number):
+    async def _take_one(self, standby: Buffer, unclaimed: Unclaimed) -> None:
+        while not await self._try_to_take(standby, await self._head(standby), unclaimed):
             pass
 
-    async def _try_to_take(self, standby: Buffer, target: Manifest, number: int) -> bool:
-        """It gives up if its pieces are out of reach while there is another place to start from."""
+    async def _try_to_take(self, standby: Buffer, target: Manifest, unclaimed: Unclaimed) -> bool:
+        """It gives up if its pieces are out of reach while there is another place to start from,
+        or another span to go on with."""
         recent = [target.entry, *filter(None, [target.base])]
+        number = unclaimed.claim(*self._offered(target, recent))
         start = self._best_start(recent, number) or newest_keyframe(self._state, target.version)
         pieces: list[PieceName] = []
 
@@ -106,7 +112,11 @@ class Bootstrap:
             if pieces and all(map(self._swarm.is_within_reach, pieces)):
                 return False
             assert self._state.head is not None
-            best = self._best_start([self._state.head, *recent], number)
+            versions = [self._state.head, *recent]
+            offered = or_(*self._offered(target, versions))
+            if not offered >> number & 1 and unclaimed.has_any(offered):
+                return True
+            best = self._best_start(versions, number)
             return (best or self._state.keyframes[-1]) != start
 
         async def give_up() -> bool:
@@ -114,7 +124,20 @@ class Bootstrap:
             await self._swarm.changes.until(has_better_start)
             return False
 
-        return await first_of(build(), give_up())
+        if not (is_taken := await first_of(build(), give_up())):
+            unclaimed.give_back(number)
+        return is_taken
+
+    def _offered(self, target: Manifest, versions: list[Entry]) -> tuple[int, int]:
+        """The spans that are announced as snapshots of these versions, and those of the keyframe.
+
+        A trainer may have cut its keyframe elsewhere, so that one counts only if it is all there.
+        """
+        offered, keyframe = self._swarm.offered_pieces, self._state.keyframes[-1]
+        kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
+        pieces = offered(keyframe.entry.attempt, folded=keyframe.folded)
+        counts = keyframe.folded or pieces.bit_count() >= len(target.spans)
+        return reduce(or_, (offered(it, folded=True) for it in kept), 0), pieces if counts else 0
 
     def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
         """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
