@@ -169,28 +169,29 @@ def test_a_piece_that_is_wanted_too_early_is_requested_only_from_the_store_that_
     asyncio.run(scenario())
 
 
-def test_a_delta_overtakes_snapshot_pieces_that_were_requested_before_it(
-    tmp_path: Path,
+@pytest.mark.parametrize(("urgent", "folded"), [(UNANNOUNCED, True), (UNANNOUNCED.attempt, False)])
+def test_a_delta_overtakes_snapshot_pieces_and_a_manifest_overtakes_any(
+    tmp_path: Path, urgent: Item, folded: bool
 ) -> None:
-    snapshots = [PieceName(Attempt(1, 1, 1), index, folded=True) for index in range(4)]
+    earlier = [PieceName(Attempt(3, 1, 1), index, folded) for index in range(4)]
 
     async def scenario() -> None:
         fetching: list[asyncio.Task[None]] = []
 
-        async def send_as_a_delta_begins(store: Store, item: Item) -> Blocks:
+        async def send_once_it_is_requested(store: Store, item: Item) -> Blocks:
             if not fetching:
-                fetching.append(asyncio.create_task(fetcher.fetch(UNANNOUNCED)))
+                fetching.append(asyncio.create_task(fetcher.fetch(urgent)))
                 [subscriber] = store.uploader._subscribers
-                while not subscriber.deltas:
+                while urgent not in subscriber.deltas:
                     await asyncio.sleep(0.01)
             async for block in honestly(store, item):
                 yield block
 
         async with two_stores(tmp_path) as (fetcher, [store, _]):
-            store.send = send_as_a_delta_begins
-            for item in [UNANNOUNCED, *snapshots]:
+            store.send = send_once_it_is_requested
+            for item in [urgent, *earlier]:
                 store.held.add(item)
-            await asyncio.gather(*map(fetcher.fetch, snapshots))
-            assert store.requested == [snapshots[0], UNANNOUNCED, *snapshots[1:]]
+            await asyncio.gather(*map(fetcher.fetch, earlier))
+            assert store.requested == [earlier[0], urgent, *earlier[1:]]
 
     asyncio.run(scenario())

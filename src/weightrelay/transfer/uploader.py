@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Item, is_folded
+from weightrelay.codec.piece import Attempt, Item, is_folded
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.io.net import channel
 from weightrelay.io.net.channel import Channel
@@ -185,7 +185,10 @@ class Uploader:
 def _enqueue(subscriber: Subscriber, item: Item) -> None:
     if len(subscriber.deltas) + len(subscriber.snapshots) >= ACROSS_LINK.depth:
         raise Corrupt("it has requested more at once than any node does")
-    (subscriber.snapshots if is_folded(item) else subscriber.deltas).append(item)
+    if isinstance(item, Attempt):  # It is announced last, but a keyframe can't be built without it.
+        subscriber.deltas.appendleft(item)
+    else:
+        (subscriber.snapshots if is_folded(item) else subscriber.deltas).append(item)
     subscriber.has_work.set()
 
 

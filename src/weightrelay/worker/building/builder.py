@@ -93,7 +93,7 @@ class Builder:
     # Before the commit.
 
     async def _until_buildable(self) -> None:
-        """The manifest is the last item to arrive, so staging goes on until it has."""
+        """The manifest is the last item to be announced, so staging goes on until it has."""
         await self._heads.changes.until(self._is_needed)
         assert self._heads.state and self._heads.state.head
         if not self._buffers.standby_pins:  # Otherwise their time to drain starts now.
