@@ -1,194 +1,268 @@
-"""Ways to fetch pieces over mutual TLS, by what each costs the receiver's one event loop.
+"""Event loops and HTTP clients, by what it costs them to move pieces over mutual TLS.
 
-`python -m benchmarks.alternatives.transports`, on loopback, so only CPU counts. Those whose
-library is not installed (uvloop, pycurl, pyreqwest) are left out. journal/link.md has the figures.
+`python -m benchmarks.alternatives.transports` runs on loopback, so only CPU and memory count.
+A way whose library is not installed (aiofastnet, pycurl) is left out. The HTTP pipeline that called
+OpenSSL through `ctypes` is measured by this command at commit 334e68c. journal/transport.md has the
+figures.
 """
 
 import asyncio
+import contextlib
+import http.client
 import importlib
+import importlib.util
 import multiprocessing
 import os
 import socket
 import tempfile
+import threading
 import time
-from collections.abc import Awaitable, Callable
-from concurrent.futures import ThreadPoolExecutor
-from functools import partial
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import aiohttp
 import typer
+import uvloop
 from aiohttp import web
 
-from weightrelay.config import Cluster, Security, StoreNode
+from benchmarks.process import loop_cpu_s, memory_status
+from weightrelay.config import Cluster, Security
 from weightrelay.io.keys.authority import Authority
 from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.bodies import send_bytes
-from weightrelay.io.net.pipeline import Pipeline
-from weightrelay.io.net.transport import listening, take_over_connections
-from weightrelay.io.process.tasks import each
+from weightrelay.io.net.bodies import read_body
 
-ADDRESS, NAME = "127.0.0.1:20987", Role.STORE.host_name
-COUNT_OF_SIZE = {11_000_000: 120, 180_000: 4000}
-CONNECTIONS = 8
+T = TypeVar("T")
 
-Check = Callable[[bytes | bytearray], None]
+HOST, NAME = "127.0.0.1", Role.STORE.host_name
+# The size of a piece, how many are fetched, and how many requests are outstanding.
+DOWNLOADS = [(11_000_000, 100, 32), (1_500_000, 700, 32), (47_000, 5000, 1), (100, 10_000, 1)]
+MESSAGE_BYTES, BLOCK_BYTES = 2 << 20, 256 << 10
+IDLE_CONNECTIONS = 200
+STORES, UPLOADS_AT_ONCE, UPLOAD_BYTES, UPLOAD_S = 3, 4, 11_000_000, 2.0
 
-
-class Trial:
-    def __init__(self, cluster: Cluster, size_bytes: int, check: Check) -> None:
-        assert cluster.keys_dir
-        self.tls = Keyring(cluster, Role.RELAY).client_context(Role.STORE)
-        self.identity, self.trust = (
-            cluster.keys_dir / f for f in ("relay/tls.pem", "trust/ca.pem")
-        )
-        self.path, self.count, self.check = f"/{size_bytes}", COUNT_OF_SIZE[size_bytes], check
-
-    async def repeat(self, get: Callable[[int], Awaitable[Any]], width: int = CONNECTIONS) -> None:
-        async def get_and_check(number: int) -> None:
-            self.check(await get(number))
-
-        await each(range(self.count), get_and_check, width=width)
+LOOPS: dict[str, Callable[[], asyncio.AbstractEventLoop]] = {
+    "asyncio": asyncio.new_event_loop,
+    "uvloop": uvloop.new_event_loop,
+    "aiofastnet": lambda: importlib.import_module("aiofastnet").loop_factory()(),
+}
+PROCESSES = multiprocessing.get_context("spawn")
 
 
-async def with_aiohttp(trial: Trial, *, fast: bool = False) -> None:
-    async def get(_: int) -> bytearray:
-        url, body = f"https://{ADDRESS}{trial.path}", bytearray()
-        async with session.get(url, ssl=trial.tls or True, server_hostname=NAME) as response:
-            async for block in response.content.iter_any():
-                body += block
-        return body
-
-    if fast:
-        take_over_connections(Role.STORE)
-    async with aiohttp.ClientSession(read_bufsize=1 << 20) as session:
-        await trial.repeat(get)
+def run_on(loop: str, work: Coroutine[Any, Any, T]) -> T:
+    with asyncio.Runner(loop_factory=LOOPS[loop]) as runner:
+        return runner.run(work)
 
 
-async def with_pipelines(trial: Trial) -> None:
-    async def go_on(_: int) -> None: ...
+def serve(cluster: Cluster, loop: str, listener: socket.socket) -> None:
+    noise = memoryview(os.urandom(MESSAGE_BYTES))
 
-    async def get(number: int) -> bytearray:
-        return (await pipelines[number % CONNECTIONS].get(trial.path, 1 << 30, go_on))[1]
-
-    pipelines = [Pipeline(ADDRESS, trial.tls, NAME) for _ in range(CONNECTIONS)]
-    for pipeline in pipelines:
-        pipeline.set_window(1 << 26)
-    await trial.repeat(get, 4 * CONNECTIONS)
-    for pipeline in pipelines:
-        pipeline.close()
-
-
-async def with_threads(trial: Trial) -> None:
-    """Blocking sockets. Each 16 KB record gives up the GIL and must win it back."""
-
-    def fetch(count: int) -> None:
-        assert trial.tls
-        plain = socket.create_connection(("127.0.0.1", int(ADDRESS.partition(":")[2])))
-        with trial.tls.wrap_socket(plain, server_hostname=NAME) as connection:
-            reader = connection.makefile("rb")
-            for _ in range(count):
-                connection.sendall(f"GET {trial.path} HTTP/1.1\r\nHost: x\r\n\r\n".encode())
-                while reader.readline().strip():
-                    pass
-                trial.check(reader.read(int(trial.path[1:])))
-
-    _on_threads(fetch, trial)
-
-
-async def with_curl(trial: Trial) -> None:
-    pycurl = importlib.import_module("pycurl")
-
-    def fetch(count: int) -> None:
-        curl = pycurl.Curl()
-        curl.setopt(pycurl.URL, f"https://{NAME}{trial.path}")
-        curl.setopt(pycurl.CONNECT_TO, [f"::{ADDRESS}"])
-        curl.setopt(pycurl.PROXY, "")
-        curl.setopt(pycurl.SSLCERT, str(trial.identity))
-        curl.setopt(pycurl.CAINFO, str(trial.trust))
-        curl.setopt(pycurl.BUFFERSIZE, 1 << 20)
-        for _ in range(count):
-            trial.check(curl.perform_rb())
-
-    _on_threads(fetch, trial)
-
-
-async def with_reqwest(trial: Trial) -> None:
-    """Rust, with threads of its own."""
-
-    async def get(_: int) -> Any:
-        reply = await client.get(f"https://{NAME}:{port}{trial.path}").build().send()
-        return memoryview(await reply.bytes())
-
-    port = int(ADDRESS.partition(":")[2])
-    builder = importlib.import_module("pyreqwest.client").ClientBuilder().no_proxy()
-    builder = builder.resolve(NAME, "127.0.0.1", port).identity_pem(trial.identity.read_bytes())
-    async with builder.add_root_certificate_pem(trial.trust.read_bytes()).build() as client:
-        await trial.repeat(get)
-
-
-def _on_threads(fetch: Callable[[int], None], trial: Trial) -> None:
-    with ThreadPoolExecutor(CONNECTIONS) as pool:
-        list(pool.map(fetch, [trial.count // CONNECTIONS] * CONNECTIONS))
-
-
-def serve(cluster: Cluster, bodies: dict[int, bytes]) -> None:
     async def handle(request: Any) -> web.StreamResponse:
-        return await send_bytes(request, bodies[int(request.path[1:])])
+        if request.method == "PUT":
+            return web.Response(text=str(len(await read_body(request, UPLOAD_BYTES))))
+        channel = web.WebSocketResponse(compress=False)
+        await channel.prepare(request)
+        async for message in channel:
+            for left_bytes in range(int(message.data), 0, -MESSAGE_BYTES):
+                await channel.send_frame(noise[:left_bytes], aiohttp.WSMsgType.BINARY)  # type: ignore[arg-type]
+        return channel
 
     async def listen() -> None:
-        async with listening(ADDRESS, Keyring(cluster, Role.STORE), web.Server(handle)):
-            await asyncio.Event().wait()
+        tls = Keyring(cluster, Role.STORE).server_context()
+        await asyncio.get_running_loop().create_server(web.Server(handle), sock=listener, ssl=tls)
+        await asyncio.Event().wait()
 
-    asyncio.run(listen())
-
-
-def measure(cluster: Cluster, body: bytes, way: Any, loop_module: str) -> str:
-    def check(data: bytes | bytearray) -> None:
-        assert len(data) == len(body) and bytes(data[-4096:]) == body[-4096:]
-
-    trial = Trial(cluster, len(body), check)
-    began_s, cpu_s = time.monotonic(), time.process_time()
-    importlib.import_module(loop_module).run(way(trial))
-    wall_s, cpu_s = time.monotonic() - began_s, time.process_time() - cpu_s
-    bits = 8e-9 * len(body) * trial.count
-    return f"{bits / wall_s:.1f} | {bits / cpu_s:.1f} | {1e6 * cpu_s / trial.count:.0f}"
+    run_on(loop, listen())
 
 
-WAYS = {
-    "aiohttp on asyncio": (with_aiohttp, "asyncio"),
-    "aiohttp on uvloop": (with_aiohttp, "uvloop"),
-    "aiohttp on aiofastnet": (partial(with_aiohttp, fast=True), "asyncio"),
-    "pipelines": (with_pipelines, "asyncio"),
-    "pipelines on uvloop": (with_pipelines, "uvloop"),
-    "threads and ssl": (with_threads, "asyncio"),
-    "threads and libcurl": (with_curl, "asyncio"),
-    "reqwest": (with_reqwest, "asyncio"),
+@contextlib.contextmanager
+def server(cluster: Cluster, loop: str) -> Iterator[tuple[int, int]]:
+    """Gives its port and its process id."""
+    with socket.create_server((HOST, 0)) as listener:
+        process = PROCESSES.Process(target=serve, args=(cluster, loop, listener))
+        process.start()
+        try:
+            assert process.pid
+            yield listener.getsockname()[1], process.pid
+        finally:
+            process.kill()
+
+
+async def download(cluster: Cluster, port: int, server_pid: int) -> list[str]:
+    tls = Keyring(cluster, Role.RELAY).client_context(Role.STORE)
+
+    async def fetch(size_bytes: int, count: int, outstanding: int) -> None:
+        """On a new connection, which stays open."""
+        url = f"https://{HOST}:{port}/"
+        channel = await session.ws_connect(url, ssl=tls or True, server_hostname=NAME)
+        channels.append(channel)
+        for number in range(-outstanding, count):
+            if number >= 0:
+                parts = [await channel.receive_bytes() for _ in range(0, size_bytes, MESSAGE_BYTES)]
+                assert len(b"".join(parts)) == size_bytes
+            if number + outstanding < count:
+                await channel.send_str(str(size_bytes))
+
+    def resident_kb() -> list[int]:
+        return [memory_status(pid)["VmRSS"] // 1000 for pid in (os.getpid(), server_pid)]
+
+    cells, channels = [], list[aiohttp.ClientWebSocketResponse]()
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        await fetch(1, 1, 1)
+        cells.append(f"{resident_kb()[0] / 1000:.1f}")
+        for size_bytes in (47_000, 1_500_000):
+            before = resident_kb()
+            for _ in range(IDLE_CONNECTIONS):
+                await fetch(size_bytes, 3, 1)
+            grown = (new - old for new, old in zip(resident_kb(), before, strict=True))
+            cells.append(", ".join(str(kb // IDLE_CONNECTIONS) for kb in grown))
+        for size_bytes, count, outstanding in DOWNLOADS:
+            began_s, ours_s, theirs_s = (
+                time.monotonic(),
+                time.process_time(),
+                loop_cpu_s(server_pid),
+            )
+            await fetch(size_bytes, count, outstanding)
+            used_s = time.process_time() - ours_s, loop_cpu_s(server_pid) - theirs_s
+            cells.append(", ".join(f"{1e6 * each_s / count:.0f}" for each_s in used_s))
+            if outstanding > 1:
+                cells[-1] += (
+                    f"; {8e-9 * size_bytes * count / (time.monotonic() - began_s):.1f} Gbit/s"
+                )
+    return cells
+
+
+def measure_downloads(cluster: Cluster, loop: str) -> list[str]:
+    with server(cluster, loop) as (port, pid):
+        return run_on(loop, download(cluster, port, pid))
+
+
+class Uploads:
+    """Sends a keyframe's pieces to three stores for a while, and counts those that arrive."""
+
+    def __init__(self, cluster: Cluster, ports: list[int]) -> None:
+        assert cluster.keys_dir
+        self._keys_dir = cluster.keys_dir
+        self._tls = Keyring(cluster, Role.TRAINER).client_context(Role.STORE)
+        self._ports, self._body = ports * UPLOADS_AT_ONCE, os.urandom(UPLOAD_BYTES)
+        self._began_s, self._replies = time.monotonic(), list[bytes]()
+
+    def gbit_per_s(self) -> float:
+        assert set(self._replies) == {str(UPLOAD_BYTES).encode()}
+        return 8e-9 * UPLOAD_BYTES * len(self._replies) / (time.monotonic() - self._began_s)
+
+    def with_aiohttp(self, loop: str) -> None:
+        async def blocks() -> AsyncIterator[memoryview]:
+            for start in range(0, UPLOAD_BYTES, BLOCK_BYTES):
+                yield memoryview(self._body)[start : start + BLOCK_BYTES]
+
+        async def send(port: int) -> None:
+            async with aiohttp.ClientSession() as session:
+                while self._has_time():
+                    url, tls = f"https://{HOST}:{port}/", self._tls or True
+                    reply = await session.put(url, data=blocks(), ssl=tls, server_hostname=NAME)
+                    self._replies.append(await reply.read())
+
+        async def send_all() -> None:
+            await asyncio.gather(*map(send, self._ports))
+
+        run_on(loop, send_all())
+
+    def with_ssl(self) -> None:
+        def send(port: int) -> None:
+            assert self._tls
+            with contextlib.closing(http.client.HTTPConnection(HOST, port)) as connection:
+                connection.connect()
+                connection.sock = self._tls.wrap_socket(connection.sock, server_hostname=NAME)
+                while self._has_time():
+                    connection.request("PUT", "/", self._body)
+                    self._replies.append(connection.getresponse().read())
+
+        self._on_threads(send)
+
+    def with_curl(self) -> None:
+        pycurl = importlib.import_module("pycurl")
+
+        def send(port: int) -> None:
+            curl = pycurl.Curl()
+            curl.setopt(pycurl.URL, f"https://{NAME}/")
+            curl.setopt(pycurl.CONNECT_TO, [f"::{HOST}:{port}"])
+            curl.setopt(pycurl.PROXY, "")
+            curl.setopt(pycurl.SSLCERT, str(self._keys_dir / "trainer/tls.pem"))
+            curl.setopt(pycurl.CAINFO, str(self._keys_dir / "trust/ca.pem"))
+            curl.setopt(pycurl.CUSTOMREQUEST, "PUT")
+            curl.setopt(pycurl.HTTPHEADER, ["Expect:"])
+            while self._has_time():
+                curl.setopt(pycurl.POSTFIELDS, self._body)
+                self._replies.append(curl.perform_rb())
+
+        self._on_threads(send)
+
+    def _has_time(self) -> bool:
+        return time.monotonic() < self._began_s + UPLOAD_S
+
+    def _on_threads(self, send: Callable[[int], None]) -> None:
+        with ThreadPoolExecutor(len(self._ports)) as pool:
+            list(pool.map(send, self._ports))
+
+
+UPLOADERS: dict[str, Callable[[Uploads], None]] = {
+    "aiohttp on asyncio": lambda uploads: uploads.with_aiohttp("asyncio"),
+    "aiohttp on uvloop": lambda uploads: uploads.with_aiohttp("uvloop"),
+    "aiohttp on aiofastnet": lambda uploads: uploads.with_aiohttp("aiofastnet"),
+    "threads and ssl": Uploads.with_ssl,
+    "threads and pycurl": Uploads.with_curl,
 }
 
 
+@contextlib.contextmanager
+def busy_thread() -> Iterator[None]:
+    """The worst that a trainer can do after `submit`: run Python, and never release the GIL."""
+    done, until_s = threading.Event(), time.monotonic() + 5 * UPLOAD_S
+
+    def spin() -> None:
+        while not done.is_set() and time.monotonic() < until_s:
+            pass
+
+    threading.Thread(target=spin).start()
+    try:
+        yield
+    finally:
+        done.set()
+
+
+def measure_uploads(cluster: Cluster, ports: list[int], name: str) -> list[str]:
+    cells = []
+    for trainer in (contextlib.nullcontext(), busy_thread()):
+        uploads = Uploads(cluster, ports)
+        with trainer:
+            UPLOADERS[name](uploads)
+        cells.append(f"{uploads.gbit_per_s():.2f}")
+    return cells
+
+
+def is_installed(way: str) -> bool:
+    return importlib.util.find_spec(way.split()[-1]) is not None
+
+
 def main() -> None:
-    bodies = {size: os.urandom(size) for size in COUNT_OF_SIZE}
-    with tempfile.TemporaryDirectory() as folder:
-        cluster = Cluster(
-            cluster="transports",
-            etcd=["127.0.0.1:1"],
-            security=Security(keys_dir=str(Path(folder, "keys"))),
-            stores=[StoreNode(name="store", address=ADDRESS)],
-        )
+    with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:
+        security = Security(keys_dir=str(Path(folder, "keys")))
+        cluster = Cluster(cluster="transports", etcd=[f"{HOST}:1"], security=security, stores=[])
         Authority(cluster).create()
-        server = multiprocessing.Process(target=serve, args=(cluster, bodies), daemon=True)
-        server.start()
-        time.sleep(1.0)
-        print("| Way" + " | Gbit/s | Gbit for a second of CPU | CPU for a piece, us" * 2 + " |")
-        for name, (way, loop_module) in WAYS.items():
-            try:
-                cells = [measure(cluster, body, way, loop_module) for body in bodies.values()]
-            except ModuleNotFoundError:
-                continue
-            print(f"| {name} | {' | '.join(cells)} |", flush=True)
-        server.kill()
+        print("Pairs are the receiver's and the sender's.")
+        print("| Loop | Process, MB | Idle connection after 47 kB, kB | after 1.5 MB", end=" | ")
+        print(" | ".join(f"{size:,} bytes, µs of CPU" for size, *_ in DOWNLOADS), "|")
+        for loop in filter(is_installed, LOOPS):
+            with ProcessPoolExecutor(1, PROCESSES) as fresh:
+                cells = fresh.submit(measure_downloads, cluster, loop).result()
+            print(f"| {loop} | {' | '.join(cells)} |", flush=True)
+        ports = [stack.enter_context(server(cluster, "uvloop"))[0] for _ in range(STORES)]
+        time.sleep(2.0)  # The servers import their modules.
+        print("| Uploads | Gbit/s | Beside a busy thread |")
+        for name in filter(is_installed, UPLOADERS):
+            print(f"| {name} | {' | '.join(measure_uploads(cluster, ports, name))} |", flush=True)
 
 
 if __name__ == "__main__":
