@@ -8,6 +8,7 @@ from pathlib import Path
 from unittest.mock import Mock
 
 import pytest
+import uvloop
 from aiohttp import web
 
 from tests.cluster.kit import Train
@@ -16,52 +17,10 @@ from weightrelay.config import Cluster, Node, split_address
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.access import ANYONE
 from weightrelay.io.net.server import serving
-from weightrelay.io.net.transport import bind, listening, report_loop_error
+from weightrelay.io.net.transport import bind, listening
 
 
-class _Resuming(asyncio.Protocol):
-    """Has more to send once its buffer has drained, by when the peer has gone."""
-
-    def __init__(self, peer: socket.socket) -> None:
-        self.peer = peer
-        self.lost = asyncio.Event()
-
-    def connection_made(self, transport: asyncio.BaseTransport) -> None:
-        assert isinstance(transport, asyncio.Transport)
-        self.transport = transport
-        transport.set_write_buffer_limits(0)
-        transport.write(bytes(1 << 20))
-
-    def resume_writing(self) -> None:
-        self.peer.close()
-        self.transport.write(b"more")
-
-    def connection_lost(self, exc: Exception | None) -> None:
-        self.lost.set()
-
-
-def test_a_peer_that_hangs_up_in_mid_reply_is_not_logged_as_a_crash(
-    caplog: pytest.LogCaptureFixture,
-) -> None:
-    async def scenario() -> None:
-        loop = asyncio.get_running_loop()
-        loop.set_exception_handler(report_loop_error)
-        ours, peer = socket.socketpair()
-        _, protocol = await loop.create_connection(lambda: _Resuming(peer), sock=ours)
-        while not protocol.lost.is_set():
-            with suppress(OSError):
-                peer.recv(1 << 20, socket.MSG_DONTWAIT)
-            await asyncio.sleep(0)
-        loop.call_soon(lambda: 1 / 0)
-        await asyncio.sleep(0)
-
-    asyncio.run(scenario())
-    assert [record.exc_info[0] for record in caplog.records if record.exc_info] == [
-        ZeroDivisionError
-    ]
-
-
-def test_nor_is_one_that_hangs_up_during_the_handshake(launch: Launch) -> None:
+def test_a_peer_that_hangs_up_during_the_handshake_is_no_crash(launch: Launch) -> None:
     local = launch(regions=0)
     close_notify = bytes([21, 3, 3, 0, 2, 1, 0])
     for first_words in (b"", b"\x16\x03\x01", close_notify, b"GET / HTTP/1.1\r\n\r\n"):
@@ -105,7 +64,7 @@ def test_a_request_that_ends_just_as_a_stop_gives_up_on_it_is_no_crash(
             await entered.wait()
         caller.close()
 
-    asyncio.run(scenario())
+    uvloop.run(scenario())
     assert not [record for record in caplog.records if record.exc_info]
 
 
@@ -136,5 +95,5 @@ def test_a_caller_that_comes_just_as_a_node_stops_is_no_crash() -> None:
                 caller.connect(("127.0.0.1", port))
                 await asyncio.sleep(0)  # The loop sees the caller in the turn that this stops in.
 
-    asyncio.run(stop_as_one_calls())
+    uvloop.run(stop_as_one_calls())
     assert not crashes

@@ -14,11 +14,11 @@ from tests import unexpected
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.io.net.access import ANYONE
 from weightrelay.io.net.server import make_app
-from weightrelay.io.net.transport import report_loop_error
 from weightrelay.io.node.stopping import run_and_drain
 from weightrelay.io.process import metrics
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import SingleFlight, cancel, together
+from weightrelay.io.process.unexpected import report_loop_error
 
 
 def errors_in(scenario: Callable[[], Awaitable[object]]) -> list[str]:

@@ -132,7 +132,7 @@ class RealFleet(Fleet):
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
                 self._wire, self, connector
             ),
-            "weightrelay.io.net.client._Connector": lambda socket_factory, **_: socket_factory,
+            f"{aiohttp.__name__}.TCPConnector": lambda socket_factory, **_: socket_factory,
             f"{web.__name__}.StreamResponse": Reply,
             "weightrelay.io.net.client.Client.connect": self._wire.connect,
             "weightrelay.io.net.channel.new_response": Reply,

@@ -1,9 +1,9 @@
-import asyncio
 from collections import Counter
 from enum import StrEnum
 from typing import Annotated
 
 import typer
+import uvloop
 
 from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
 from weightrelay.config import Node, find_node, load_cluster
@@ -43,7 +43,7 @@ def run(
             node = find_node(cluster.relays, name or default_name())
         case HostRole.STORE:
             node = find_node(cluster.stores, name or default_name())
-    verdicts = asyncio.run(_report(Doctor(cluster, Role(role), node, parse_size(size or "0"))))
+    verdicts = uvloop.run(_report(Doctor(cluster, Role(role), node, parse_size(size or "0"))))
     fitness = "not fit" if verdicts["fail"] else "fit"
     typer.echo(f"{fitness} to be a {role}: {verdicts['fail']} failed, {verdicts['warn']} warned")
     raise typer.Exit(1 if verdicts["fail"] else 0)

@@ -13,6 +13,8 @@ from functools import partial
 from pathlib import Path
 from typing import Any, NoReturn, Protocol, Self, TypeVar
 
+import uvloop
+
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.io.files.tensorfile import TensorFiles
@@ -21,6 +23,7 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import cancel
 from weightrelay.io.process.threads import core_count
+from weightrelay.io.process.unexpected import report_loop_error
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.leader import Leader
@@ -54,7 +57,8 @@ class Publisher:
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time = asyncio.Lock()
         self._calls = itertools.count(1)
-        self._loop = asyncio.new_event_loop()
+        self._loop = uvloop.new_event_loop()
+        self._loop.set_exception_handler(report_loop_error)
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
         try:

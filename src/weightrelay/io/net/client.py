@@ -2,10 +2,11 @@
 
 import asyncio
 import contextlib
+import itertools
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
-from typing import Any, Self, TypeVar
+from typing import Self, TypeVar
 
 import aiohttp
 from aiohttp.http import HttpProcessingError
@@ -16,9 +17,9 @@ from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.channel import MAX_FRAME_BYTES, Channel, reset_on_close
 from weightrelay.io.net.liveness import Liveness
 from weightrelay.io.net.membership import follow
-from weightrelay.io.net.pipeline import Pipeline
 from weightrelay.io.net.refusals import error_in
-from weightrelay.io.net.transport import make_control_socket, make_socket, take_over_connections
+from weightrelay.io.net.transport import connect, make_control_socket, make_socket
+from weightrelay.io.net.upload import BlockingConnection
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import cancel, mark_seen
 from weightrelay.io.process.waiting import Changes
@@ -42,18 +43,16 @@ class Client:
         self.member_changes = Changes()
         self._node = node
         self._roles = _roles_in(cluster)
-        self._session = _new_session(make_socket)
-        self._control_session = _new_session(make_control_socket)
+        self._pool = _ConnectionPool(make_socket)
+        self._control_pool = _ConnectionPool(make_control_socket)
+        self._pools = [self._pool, self._control_pool]
         self._channel_session = _new_session(make_socket, middlewares=[_refuse_redirects])
-        self._sessions = [self._session, self._control_session, self._channel_session]
         self._liveness = Liveness(self._roles, partial(self.request, method="GET", path="/readyz"))
-        self._pipelines: list[Pipeline] = []
-        self._idle_uploaders: dict[str, list[Pipeline]] = {}
+        self._idle_connections: dict[str, list[BlockingConnection]] = {}
         self._lingering: list[asyncio.Future[bytearray]] = []
         self._is_closed = False
 
     async def __aenter__(self) -> Self:
-        take_over_connections(self.keys.role)
         self._following = [asyncio.create_task(forever("follow the members", self._follow_members))]
         if self.keys.is_secure:
             self._following.append(asyncio.ensure_future(forever("renew keys", self.keys.follow)))
@@ -62,10 +61,11 @@ class Client:
     async def __aexit__(self, *_: object) -> None:
         await cancel([*self._following, *self._liveness.watches, *self._lingering])
         self._is_closed = True
-        for pipeline in self._pipelines:
-            pipeline.close()
-        for session in self._sessions:
-            await session.close()
+        for connection in itertools.chain(*self._idle_connections.values()):
+            connection.close()
+        for pool in self._pools:
+            await pool.close()
+        await self._channel_session.close()
 
     async def _follow_members(self) -> None:
         async for cluster in follow(self.cluster, self._node):
@@ -94,7 +94,7 @@ class Client:
     ) -> bytearray:
         if body and len(body) > _LARGE_BODY_BYTES:
             return await self._upload(address, method, path, body, timeout_s, limit_bytes)
-        return await self._send(self._session, address, method, path, body, timeout_s, limit_bytes)
+        return await self._send(self._pool, address, method, path, body, timeout_s, limit_bytes)
 
     async def ask(
         self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float
@@ -105,7 +105,7 @@ class Client:
         that is late for want of CPU would otherwise be given a handshake to do for each question.
         """
         sent = self._send(
-            self._control_session,
+            self._control_pool,
             address,
             method,
             path,
@@ -126,9 +126,9 @@ class Client:
 
     def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> Post:
         """For requests that share no connection with any others, and have no timeout."""
-        self._sessions.append(session := _new_session(sockets))
+        self._pools.append(pool := _ConnectionPool(sockets))
         return lambda path, body: self._send(
-            session, address, "POST", path, body, None, _SMALL_REPLY_BYTES
+            pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES
         )
 
     def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
@@ -138,7 +138,7 @@ class Client:
 
     async def _send(
         self,
-        session: aiohttp.ClientSession,
+        pool: "_ConnectionPool",
         address: str,
         method: str,
         path: str,
@@ -150,7 +150,7 @@ class Client:
             raise Unavailable(f"{address}: this client has been closed")
         peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
         tls = self.keys.client_context(peer)
-        with self._blaming(address):
+        with self._blaming(address), pool.session_for(address) as session:
             async with (
                 asyncio.timeout(timeout_s),
                 session.request(
@@ -175,16 +175,26 @@ class Client:
         timeout_s: float | None,
         limit_bytes: int,
     ) -> bytearray:
-        idle = self._idle_uploaders.setdefault(address, [])
-        pipeline = self.pipeline(address, idle.pop() if idle else None)
         with self._blaming(address):
             async with asyncio.timeout(timeout_s):
-                status, reply = await pipeline.upload(method, path, body, limit_bytes)
-        idle.append(pipeline)
+                connection = await self._blocking_connection(address)
+                status, reply = await connection.send(method, path, body, limit_bytes)
         if status != 200:
-            raise error_in(address, status, bytes(reply[:2048]))
+            raise error_in(address, status, reply[:2048])
+        self._idle_connections[address].append(connection)
         self._liveness.hear(address)
-        return reply
+        return bytearray(reply)
+
+    async def _blocking_connection(self, address: str) -> BlockingConnection:
+        """An idle one, unless it has been closed or the keys have changed since it was made."""
+        peer = self._roles.get(address, Role.WORKER)
+        tls = self.keys.client_context(peer)
+        idle = self._idle_connections.setdefault(address, [])
+        while idle:
+            if (connection := idle.pop()).is_open and connection.tls is tls:
+                return connection
+            connection.close()
+        return BlockingConnection(await connect(address), tls, peer.host_name)
 
     async def transfer(
         self,
@@ -200,18 +210,6 @@ class Client:
             return await self.request(
                 address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
             )
-
-    def pipeline(self, address: str, last: Pipeline | None) -> Pipeline:
-        """`last`, unless it is closed or the keys have changed since it was made."""
-        peer = self._roles.get(address, Role.WORKER)
-        tls = self.keys.client_context(peer)
-        if last and not last.is_closed and last.tls is tls:
-            return last
-        if last:
-            last.retire()
-        made = Pipeline(address, tls, peer.host_name)
-        self._pipelines = [*(each for each in self._pipelines if not each.is_closed), made]
-        return made
 
     @contextlib.asynccontextmanager
     async def connect(self, address: str, path: str, timeout_s: float) -> AsyncIterator[Channel]:
@@ -262,16 +260,32 @@ class Client:
             raise Unavailable(f"{address}: {reason}") from None
 
 
-class _Connector(aiohttp.TCPConnector):
-    """Reuses the connection that was last in use, so that those which a burst opened can expire.
+class _ConnectionPool:
+    """Lets the connections that a burst opened expire.
 
-    aiohttp takes them in turn, and so would keep as many as were ever needed at once.
+    An aiohttp session uses its idle connections in turn, so it keeps as many as were ever needed at
+    once. Here a session has at most one to each address, and the first free session is used.
     """
 
-    def _release(self, key: Any, protocol: Any, *, should_close: bool = False) -> None:
-        super()._release(key, protocol, should_close=should_close)
-        if (idle := self._conns.get(key)) and idle[-1][0] is protocol:
-            idle.rotate()
+    def __init__(self, sockets: aiohttp.SocketFactoryType) -> None:
+        self._sockets = sockets
+        self._sessions: list[aiohttp.ClientSession] = []
+        self._busy: set[tuple[str, int]] = set()
+
+    @contextlib.contextmanager
+    def session_for(self, address: str) -> Iterator[aiohttp.ClientSession]:
+        index = next(n for n in itertools.count() if (address, n) not in self._busy)
+        if index == len(self._sessions):
+            self._sessions.append(_new_session(self._sockets))
+        self._busy.add((address, index))
+        try:
+            yield self._sessions[index]
+        finally:
+            self._busy.remove((address, index))
+
+    async def close(self) -> None:
+        for session in self._sessions:
+            await session.close()
 
 
 def _roles_in(cluster: Cluster) -> dict[str, Role]:
@@ -298,7 +312,7 @@ def _new_session(
 ) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         middlewares=middlewares,
-        connector=_Connector(limit=0, keepalive_timeout=300, socket_factory=sockets),
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=sockets),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
         auto_decompress=False,

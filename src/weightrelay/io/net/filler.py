@@ -5,19 +5,17 @@ import contextlib
 import os
 from functools import cache
 
+import aiohttp
 from aiohttp import web
 
 from weightrelay.errors import Declined, Unavailable
 from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.stream import Stream
-from weightrelay.io.net.transport import connect
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.tasks import cancel
 
 _STREAMS = 4
 _WARM_UP_S, _MEASURE_S = 1.0, 2.0
 _LONGEST_S = 6.0
-_READ_BYTES = 2 << 20
 
 
 class Filler:
@@ -52,19 +50,19 @@ async def measure_bits_per_s(
 
     async def receive() -> None:
         nonlocal received_bytes
-        stream = Stream(await connect(address), keys.client_context(peer), peer.host_name)
-        with contextlib.closing(stream):
-            await stream.shake_hands()
-            stream.write(f"GET /filler HTTP/1.1\r\nHost: {address}\r\n\r\n".encode())
-            block = memoryview(bytearray(_READ_BYTES))
-            await stream.read(block, 12)
-            if bytes(block[:12]) != b"HTTP/1.1 200":
+        tls = keys.client_context(peer)
+        url, name = f"{'https' if tls else 'http'}://{address}/filler", peer.host_name
+        async with (
+            aiohttp.ClientSession() as session,
+            session.get(url, ssl=tls or True, server_hostname=name if tls else None) as response,
+        ):
+            if response.status != 200:
                 raise Declined("it is being measured by another host, or runs an older release")
-            while True:  # In steps that grow with the speed, so that neither end of it is coarse.
-                step = block[: max(4096, received_bytes >> 8)]
-                await stream.read(step, len(step))
-                received_bytes += len(step)
+            # In steps that grow with the speed, so that neither end of its range is coarse.
+            while block := await response.content.read(max(4096, received_bytes >> 8)):
+                received_bytes += len(block)
                 await asyncio.sleep(began_s + 8 * received_bytes / limit_bits_per_s - now_s())
+        raise ConnectionResetError("the connection was lost")
 
     streams = [asyncio.create_task(receive()) for _ in range(_STREAMS)]
     try:
@@ -74,7 +72,7 @@ async def measure_bits_per_s(
         for failed in filter(asyncio.Task.done, streams):
             failed.result()
         return 8 * (received_bytes - warm_bytes) / (now_s() - warm_s)
-    except OSError as error:
+    except (aiohttp.ClientError, OSError) as error:
         raise Unavailable(f"{address}: {error}") from None
     finally:
         await cancel(streams)

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any, Protocol, TypeVar
 
 import prometheus_client
+import uvloop
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import BadConfig
@@ -19,6 +20,7 @@ from weightrelay.io.net.client import Client
 from weightrelay.io.net.server import Service, serving
 from weightrelay.io.node.stopping import Drains, run_and_drain
 from weightrelay.io.process.logging import start_logging
+from weightrelay.io.process.unexpected import report_loop_error
 
 N = TypeVar("N", bound=Node)
 _M_ARENA_MAX = -8
@@ -36,13 +38,14 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     _share_one_heap()
 
     async def until_signalled() -> None:
+        asyncio.get_running_loop().set_exception_handler(report_loop_error)
         task = asyncio.create_task(main)
         for number in (signal.SIGTERM, signal.SIGINT):
             asyncio.get_running_loop().add_signal_handler(number, task.cancel)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
-    asyncio.run(until_signalled())
+    uvloop.run(until_signalled())
 
 
 async def run_service(

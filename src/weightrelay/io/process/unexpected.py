@@ -6,6 +6,9 @@ answers 500, and a background task just ends. So that this hides nothing, each o
 error here. An alert fires on the count, and every test with a cluster fails on the line in the log.
 """
 
+import asyncio
+from typing import Any
+
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.process import metrics
 from weightrelay.io.process.logging import logger
@@ -20,3 +23,12 @@ def report(what: str, error: BaseException) -> None:
         vars(error)["is_reported"] = True
         metrics.UNEXPECTED_ERRORS.inc()
         logger.error(f"{MESSAGE} while trying to {what}: %r", error, exc_info=error)
+
+
+def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+    """An event loop's exception handler."""
+    error = context.get("exception")
+    if error and not isinstance(error, EXPECTED):
+        report("run a callback or a task", error)
+    else:
+        loop.default_exception_handler(context)

@@ -1,4 +1,4 @@
-"""A pipeline's connection, over real TLS, with and without OpenSSL's help."""
+"""An upload's connection, over real TLS."""
 
 import asyncio
 import contextlib
@@ -14,24 +14,17 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import uvloop
 from aiohttp import web
 
 from weightrelay.config import Cluster, Security, split_address
 from weightrelay.io.keys.authority import Authority
 from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net import openssl
-from weightrelay.io.net.bodies import read_body, send_bytes
-from weightrelay.io.net.pipeline import Pipeline
-from weightrelay.io.net.stream import Stream
-from weightrelay.io.net.transport import listening
+from weightrelay.io.net.bodies import read_body
+from weightrelay.io.net.transport import connect, listening
+from weightrelay.io.net.upload import BlockingConnection
 
 BODY = random.Random(1).randbytes(20_000_000)  # more than the kernel's buffers hold
-
-
-@pytest.fixture(autouse=True, params=["in bulk", "a record at a time"])
-def way(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
-    if request.param != "in bulk":
-        monkeypatch.setattr(openssl, "_OPENSSL", None)
 
 
 class Store:
@@ -48,13 +41,11 @@ class Store:
             await asyncio.Future()
         if request.path == "/refusal":
             return web.Response(status=403, text="no")
-        return await send_bytes(request, await read_body(request, len(BODY)) or BODY)
+        return web.Response(body=await read_body(request, len(BODY)))
 
-    def pipeline(self, address: str = "", role: Role = Role.STORE) -> Pipeline:
-        tls = Keyring(self.cluster, Role.RELAY).client_context(role)
-        pipeline = Pipeline(address or self.address, tls, role.host_name)
-        pipeline.set_window(1 << 26, binding=False)
-        return pipeline
+    async def connect(self, address: str = "", role: Role = Role.STORE) -> BlockingConnection:
+        tls = Keyring(self.cluster, Role.TRAINER).client_context(role)
+        return BlockingConnection(await connect(address or self.address), tls, role.host_name)
 
 
 def against_a_store(folder: Path, scenario: Callable[[Store], Awaitable[None]]) -> None:
@@ -66,11 +57,13 @@ def against_a_store(folder: Path, scenario: Callable[[Store], Awaitable[None]]) 
             store.address = f"127.0.0.1:{port}"
             await scenario(store)
 
-    asyncio.run(run())
+    uvloop.run(run())
 
 
-async def get(pipeline: Pipeline, path: str = "/") -> tuple[int, bytearray]:
-    return await pipeline.get(path, len(BODY), lambda _: asyncio.sleep(0))
+async def put(
+    connection: BlockingConnection, path: str = "/", body: bytes = BODY
+) -> tuple[int, bytes]:
+    return await connection.send("PUT", path, body, len(BODY))
 
 
 async def until(condition: Callable[[], object]) -> None:
@@ -90,7 +83,7 @@ async def flipping_a_bit(address: str, at_byte: int) -> AsyncIterator[str]:
 
     async def join(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         far_reader, far_writer = await asyncio.open_connection(*split_address(address))
-        await asyncio.gather(carry(reader, far_writer, -1), carry(far_reader, writer, at_byte))
+        await asyncio.gather(carry(reader, far_writer, at_byte), carry(far_reader, writer, -1))
 
     async with await asyncio.start_server(join, "127.0.0.1") as proxy:
         yield f"127.0.0.1:{proxy.sockets[0].getsockname()[1]}"
@@ -98,11 +91,9 @@ async def flipping_a_bit(address: str, at_byte: int) -> AsyncIterator[str]:
 
 def test_uploads_and_replies_arrive_whole_on_one_connection(tmp_path: Path) -> None:
     async def scenario(store: Store) -> None:
-        with contextlib.closing(store.pipeline()) as pipeline:
+        with contextlib.closing(await store.connect()) as connection:
             for body in (BODY, BODY[7:20_000], BODY[:1]):
-                assert (await pipeline.upload("PUT", "/", body, len(BODY)))[1] == body
-            for status, reply in await asyncio.gather(get(pipeline), get(pipeline)):
-                assert (status, reply == BODY) == (200, True)
+                assert await put(connection, body=body) == (200, body)
         assert len(set(store.callers)) == 1
 
     against_a_store(tmp_path, scenario)
@@ -110,8 +101,17 @@ def test_uploads_and_replies_arrive_whole_on_one_connection(tmp_path: Path) -> N
 
 def test_an_upload_that_is_refused_unread_gives_the_reason(tmp_path: Path) -> None:
     async def scenario(store: Store) -> None:
-        with contextlib.closing(store.pipeline()) as pipeline:
-            assert await pipeline.upload("PUT", "/refusal", BODY, 99) == (403, bytearray(b"no"))
+        assert await put(await store.connect(), "/refusal") == (403, b"no")
+
+    against_a_store(tmp_path, scenario)
+
+
+def test_a_reply_that_is_too_long_ends_the_connection(tmp_path: Path) -> None:
+    async def scenario(store: Store) -> None:
+        connection = await store.connect()
+        with pytest.raises(OSError, match="too long"):
+            await connection.send("PUT", "/", bytes(100), 99)
+        assert not connection.is_open
 
     against_a_store(tmp_path, scenario)
 
@@ -119,19 +119,19 @@ def test_an_upload_that_is_refused_unread_gives_the_reason(tmp_path: Path) -> No
 def test_a_bit_flipped_on_the_way_ends_the_connection(tmp_path: Path) -> None:
     async def scenario(store: Store) -> None:
         async with flipping_a_bit(store.address, 1_000_000) as address:
-            pipeline = store.pipeline(address)
+            connection = await store.connect(address)
             with pytest.raises(OSError):
-                await get(pipeline)
+                await put(connection)
             assert store.callers
-            assert pipeline.is_closed
+            assert not connection.is_open
 
     against_a_store(tmp_path, scenario)
 
 
-def test_a_node_of_another_role_is_asked_nothing(tmp_path: Path) -> None:
+def test_a_node_of_another_role_is_sent_nothing(tmp_path: Path) -> None:
     async def scenario(store: Store) -> None:
         with pytest.raises(OSError, match="mismatch"):
-            await get(store.pipeline(role=Role.WORKER))
+            await put(await store.connect(role=Role.WORKER))
         assert not store.callers
 
     against_a_store(tmp_path, scenario)
@@ -139,27 +139,45 @@ def test_a_node_of_another_role_is_asked_nothing(tmp_path: Path) -> None:
 
 def test_an_idle_connection_notices_that_the_other_end_has_left(tmp_path: Path) -> None:
     async def scenario(store: Store) -> None:
-        await get(pipeline := store.pipeline())
-        assert not pipeline.is_closed
-        store.callers[0].abort()
-        await until(lambda: pipeline.is_closed)
+        with contextlib.closing(await store.connect()) as connection:
+            await put(connection)
+            assert connection.is_open
+            store.callers[0].abort()
+            await until(lambda: not connection.is_open)
 
     against_a_store(tmp_path, scenario)
 
 
-def test_a_cancelled_request_leaves_no_thread_and_no_descriptor(tmp_path: Path) -> None:
+def test_a_cancelled_upload_leaves_no_thread_and_no_descriptor(tmp_path: Path) -> None:
     def held() -> set[object]:
-        streams = (each for each in threading.enumerate() if each.name.startswith("stream"))
-        return {*streams, *os.listdir("/proc/self/fd")}  # noqa: PTH208
+        threads = (each for each in threading.enumerate() if each.name.startswith("upload"))
+        return {*threads, *os.listdir("/proc/self/fd")}  # noqa: PTH208
 
     async def scenario(store: Store) -> None:
-        pipeline, before = store.pipeline(), held()
-        asking = asyncio.create_task(get(pipeline, "/silence"))
-        await until(lambda: store.callers)
-        asking.cancel()
+        await put(first := await store.connect())  # libuv opens a spare descriptor on first use.
+        before = held()
+        sending = asyncio.create_task(put(await store.connect(), "/silence", b"small"))
+        await until(lambda: len(store.callers) == 2)
+        sending.cancel()
         await until(lambda: held() <= before)
+        first.close()
 
     against_a_store(tmp_path, scenario)
+
+
+def test_a_cancelled_upload_is_reset_rather_than_left_for_the_kernel_to_finish() -> None:
+    async def give_up(listener: socket.socket) -> None:
+        connection = BlockingConnection(
+            socket.create_connection(listener.getsockname()), None, "anyone"
+        )
+        with listener.accept()[0] as far:  # It never reads.
+            sending = asyncio.create_task(put(connection))
+            await until(lambda: select.select([far], [], [], 0)[0])
+            sending.cancel()
+            await until(lambda: far.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR))
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        uvloop.run(asyncio.wait_for(give_up(listener), 30))
 
 
 def test_a_node_that_leaves_before_the_handshake_is_only_a_lost_connection() -> None:
@@ -171,5 +189,5 @@ def test_a_node_that_leaves_before_the_handshake_is_only_a_lost_connection() -> 
     poll = select.poll()
     poll.register(plain, select.POLLERR)
     assert poll.poll(30_000)
-    with pytest.raises(ConnectionError):
-        Stream(plain, ssl.create_default_context(), "anyone")
+    with pytest.raises(OSError, match="not connected"):
+        uvloop.run(put(BlockingConnection(plain, ssl.create_default_context(), "anyone")))
