@@ -23,7 +23,7 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
                 with await admission.admit() as pin:
                     await _lend(pin, reader, writer)
             except Stale as refusal:
-                writer.write(msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
+                _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
 
     with socket_path(folder) as path:
         server = await asyncio.start_unix_server(serve, path, backlog=1024)
@@ -35,13 +35,19 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     grant = Grant(pin.version, pin.hash, pin.buffer.path.name, labels=pin.manifest.labels)
-    writer.write(msgspec.json.encode(grant) + b"\n")
+    _tell(writer, msgspec.json.encode(grant) + b"\n")
     # Told from inside the revocation, so the reader can know before the first byte is written.
-    pin.on_revoked = lambda: writer.write(REVOKED)
+    pin.on_revoked = lambda: _tell(writer, REVOKED)
     endings = [asyncio.ensure_future(reader.read(1)), asyncio.ensure_future(pin.revoked.wait())]
     try:
         await asyncio.wait(endings, return_when=asyncio.FIRST_COMPLETED)
     finally:
         await cancel(endings)
     if not pin.revoked.is_set():
-        writer.write(SOUND)
+        _tell(writer, SOUND)
+
+
+def _tell(writer: asyncio.StreamWriter, line: bytes) -> None:
+    """The reader may have left, and uvloop raises on a write to a closed connection."""
+    if not writer.is_closing():
+        writer.write(line)
