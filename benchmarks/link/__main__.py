@@ -14,17 +14,18 @@ from weightrelay.local.units import parse_size
 
 def main(
     names: Annotated[list[str] | None, typer.Argument()] = None,
+    relays: int = 1,
     idle_s: float = 90.0,
-    size: str = "7GB",
+    size: str = "3GB",
     output: Path = Path("results/link.json"),
 ) -> None:
     """Runs these, or all:
     intake standin fleet900 rate_limit stuck_regions keyframe backlog failover.
 
-    `intake` sends a model of SIZE, and needs about five times that on disk.
+    `intake` sends a model of SIZE to RELAYS relays. Each node needs twice SIZE on disk.
     """
     scenarios: dict[str, Callable[[], Figures]] = {
-        "intake": lambda: intake(idle_s, parse_size(size)),
+        "intake": lambda: intake(relays, idle_s, parse_size(size)),
         "standin": sharing.standin,
         "fleet900": sharing.fleet900,
         "rate_limit": sharing.rate_limit,

@@ -1,10 +1,10 @@
-"""One relay, on eight cores, across 10 Gbit/s and 150 ms."""
+"""One region's relays, on eight cores each, across 10 Gbit/s and 150 ms."""
 
 import os
 import time
 from collections.abc import Callable
 from functools import partial
-from itertools import accumulate
+from itertools import chain
 from unittest import mock
 
 import weightrelay
@@ -13,24 +13,26 @@ from weightrelay.config import Settings
 from weightrelay.local.synth import Synth
 from weightrelay.weights.layout import CHUNK_BYTES
 
-RELAY = "us-relay-1"
 RELAY_CORES = 8
 SYNTH_BYTES = 1000 * MB
 # A delta of 140 GB has this many pieces, of 1.4 MB: what so many bytes of weights code to.
 SMALL_PIECES, SMALL_SPAN_BYTES = 1045, 2 << 20
 
 
-def intake(idle_s: float, size_bytes: int) -> Figures:
-    synth = make_synth(SYNTH_BYTES)
-    cores = sorted(os.sched_getaffinity(0))[-RELAY_CORES:]
-    settings = Settings(scrub_pause_s=3600.0)
-    with open_rig(10e9, relays=1, settings=settings, cpus={RELAY: cores}) as rig:
+def intake(relays: int, idle_s: float, size_bytes: int) -> Figures:
+    synth, cores = make_synth(SYNTH_BYTES), sorted(os.sched_getaffinity(0), reverse=True)
+    cpus = {
+        f"us-relay-{n + 1}": (cores * relays)[n * RELAY_CORES :][:RELAY_CORES] or cores
+        for n in range(relays)
+    }
+    with open_rig(10e9, relays=relays, settings=Settings(scrub_pause_s=3600.0), cpus=cpus) as rig:
         large = partial(rig.publisher.publish, _tiled(synth, size_bytes), keyframe=True)
         small = partial(_publish_small_pieces, rig, synth)
         return {
             "large_pieces_on_new_connections": _time(rig, large, 0),
             "large_pieces_after_idling": _time(rig, large, idle_s),
             "small_pieces_after_idling": _time(rig, small, idle_s),
+            "relays": relays,
             "idle_s": idle_s,
             "relay_memory_mb": rig.peak_memory_mb("relay"),
             "store_memory_mb": rig.peak_memory_mb("store"),
@@ -54,37 +56,43 @@ def _publish_small_pieces(rig: Rig, synth: Synth) -> weightrelay.Version:
 
 
 def _time(rig: Rig, publish: Callable[[], weightrelay.Version], idle_s: float) -> Figures:
+    """A store disconnects a relay that stays frozen for long, which `handshakes` would show."""
+    time.sleep(idle_s)
     with rig.frozen():
         called_at = time.monotonic()
         version = publish()
         publish_s = time.monotonic() - called_at
         lacked = rig.await_stores(version.number)
-        time.sleep(max(2.0, called_at + idle_s - time.monotonic()))
-        cpu_s = {role: rig.cpu_s(role) for role in ("relay", "store")}
-        resent, sent = rig.tcp_count("store", "RetransSegs"), rig.tcp_count("store", "OutSegs")
+        before = _counters(rig)
     woke_at = time.time()
     ended_at = rig.await_version(version.number)
-    times, sizes, _ = zip(*rig.arrivals(RELAY, version.number), strict=True)
-    totals, half = list(accumulate(sizes)), len(times) // 2
-    figures = {
-        "pieces": len(times),
-        "bytes": totals[-1],
+    used = {name: count - before[name] for name, count in _counters(rig).items()}
+    arrivals = [rig.arrivals(name, version.number) for name in rig.relays()]
+    # A piece is in the region once any relay has it, since that relay can pass it on.
+    in_region_at = {index: at for at, _, index in sorted(chain(*arrivals), reverse=True)}
+    began_at, crossed_at = min(in_region_at.values()), max(in_region_at.values())
+    gbit = 8e-9 * version.size_bytes
+    rig.assert_exact(version.number)
+    return {
+        "pieces": len(in_region_at),
+        "bytes": version.size_bytes,
         "publish_s": publish_s,
         "pieces_that_a_store_then_lacked": lacked,
-        "first_piece_s": times[0] - woke_at,
-        "last_piece_s": ended_at - woke_at,
-        "gbit_per_s": 8e-9 * (totals[-1] - totals[0]) / (times[-1] - times[0]),
-        "second_half_gbit_per_s": 8e-9 * (totals[-1] - totals[half]) / (times[-1] - times[half]),
-        "gbit_in_each_second": [
-            8e-9
-            * sum(size for at, size in zip(times, sizes, strict=True) if int(at - times[0]) == n)
-            for n in range(int(times[-1] - times[0]))
-        ],
-        "pieces_per_s": (len(times) - 1) / (times[-1] - times[0]),
-        **{f"{role}_cpu_s": rig.cpu_s(role) - before_s for role, before_s in cpu_s.items()},
-        "resent_share": (rig.tcp_count("store", "RetransSegs") - resent)
-        / (rig.tcp_count("store", "OutSegs") - sent),
+        "first_piece_s": began_at - woke_at,
+        "in_the_region_s": crossed_at - woke_at,
+        "on_every_relay_s": ended_at - woke_at,
+        "gbit_per_s": gbit / (crossed_at - began_at),
+        "link_bytes_ratio": used.pop("link_bytes") / version.size_bytes,
+        **used,
         "load": os.getloadavg()[0],
     }
-    rig.assert_exact(version.number)
-    return figures
+
+
+def _counters(rig: Rig) -> dict[str, float]:
+    return {
+        "link_bytes": sum(rig.network.link_bytes("us")),
+        "relay_cpu_s": rig.cpu_s("relay"),
+        "store_cpu_s": rig.cpu_s("store"),
+        "resent_packets": rig.tcp_count("store", "RetransSegs"),
+        "handshakes": rig.tcp_count("store", "PassiveOpens"),
+    }
