@@ -23,7 +23,7 @@ from weightrelay.io.process.logging import start_logging
 from weightrelay.io.process.unexpected import report_loop_error
 
 N = TypeVar("N", bound=Node)
-_M_ARENA_MAX = -8
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
 
 
 class Daemon(Service, Drains, Protocol):
@@ -51,6 +51,7 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
 async def run_service(
     cluster: Cluster, node: N, role: Role, make: Callable[[Cluster, N, Client], Daemon]
 ) -> None:
+    _keep_freed_memory()
     with own_folder(cluster.data_dir(node)):
         async with Client(cluster, Keyring(cluster, role), node) as client:
             service = make(cluster, node, client)
@@ -62,6 +63,14 @@ def _share_one_heap() -> None:
     """glibc gives each thread a heap, and each keeps the most pieces that it ever held at once."""
     with contextlib.suppress(AttributeError):  # another C library
         ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
+def _keep_freed_memory() -> None:
+    """Otherwise each piece's buffer goes back to the kernel, and faulting in the next one takes a
+    quarter of the event loop's time."""
+    with contextlib.suppress(AttributeError):
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 64 << 20)
 
 
 @contextlib.contextmanager
