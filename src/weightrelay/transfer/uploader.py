@@ -37,6 +37,9 @@ from weightrelay.protocol.scheduler import ACROSS_LINK, TIMING
 # is no longer held.
 Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
 
+# TLS keeps a buffer as large as the largest frame for as long as the connection lasts.
+_FRAME_BYTES = 256 << 10
+
 
 class Subscriber:
     """What is waiting to be sent on one connection."""
@@ -177,9 +180,11 @@ class Uploader:
                 except (WeightRelayError, OSError):
                     await connection.send([Refusal(series, position)])
                     return
-                block = Block(series, position, data, is_last)
                 metrics.SENT_BYTES.inc(len(data))
-                await connection.send([*subscriber.take_outbox(), block])
+                for start in range(0, len(data), _FRAME_BYTES):
+                    stop = start + _FRAME_BYTES
+                    block = Block(series, position, data[start:stop], is_last and stop >= len(data))
+                    await connection.send([*subscriber.take_outbox(), block])
 
 
 def _enqueue(subscriber: Subscriber, item: Item) -> None:
