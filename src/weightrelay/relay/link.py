@@ -97,12 +97,17 @@ class Link:
         await self._keep(item, data, has_crossed)
 
     async def _keep_to_limit(self, size_bytes: int) -> None:
-        """The store gets its next request only after this, which is what slows the link down."""
+        """The store gets its next request only after this, which is what slows the link down.
+
+        A piece waits for those before it, and not for itself, so that its own share of the time
+        can be spent on the round trip for the next.
+        """
         if self._limit_bits_per_s < math.inf:
             share_bits_per_s = self._limit_bits_per_s / len(self._living_relays())
             cost_s = size_bytes * _WIRE_BITS_PER_BYTE / share_bits_per_s
-            self._paid_until_s = max(self._paid_until_s, now_s() - TIMING.announce_s) + cost_s
-            await asyncio.sleep(self._paid_until_s - now_s())
+            turn_s = max(self._paid_until_s, now_s())
+            self._paid_until_s = turn_s + cost_s
+            await asyncio.sleep(turn_s - now_s())
 
 
 def _log_stall(series: Series, _: int) -> None:
