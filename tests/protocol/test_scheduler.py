@@ -231,6 +231,16 @@ def test_a_relay_crosses_only_for_its_own_share_of_what_the_region_lacks() -> No
     assert node.requests() == [("store", 3), ("sibling", 1)]
 
 
+def test_what_a_silent_relay_had_requested_crosses_without_waiting_for_a_stall() -> None:
+    node = Node()
+    node.connect("sibling", SERVER, held=0, crossing=bits(1))
+    node.connect("store", ACROSS_LINK)
+    node.want(bits(1))
+    assert node.requests() == []
+    node.scheduler.fell_silent("sibling")
+    assert node.requests() == [("store", 1)]
+
+
 def test_a_second_store_is_used_only_when_the_first_has_a_full_queue() -> None:
     node = Node()
     node.connect("a", ACROSS_LINK)

@@ -183,6 +183,10 @@ class Scheduler:
         source = self._sources[name]
         source.announced[series], source.crossing[series] = held, crossing
 
+    def fell_silent(self, name: str) -> None:
+        """A relay has missed its heartbeats, so what it had requested must cross for another."""
+        self._sources[name].crossing = ItemSet()
+
     def received(self, name: str, size_bytes: int, now_s: float) -> None:
         """Bytes have arrived, which puts off the deadline: a large piece may take as long as it
         needs. In the region they count for their size, so that a trickle doesn't."""

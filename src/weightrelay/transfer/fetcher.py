@@ -270,6 +270,7 @@ class Fetcher(Generic[T]):
             and silent_s > subscription.heartbeat_s + TIMING.link_deadline_s
         ):
             self._presence[address] = Presence.DOWN
+            self._scheduler.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
         """It is Missing only if every source has shown that it lacks the item."""
