@@ -34,6 +34,7 @@ is true now.
 - [link](link.md): filling a long link, and sharing it
 - [backlog](backlog.md): what a region has missed, in the order in which its workers build
 - [intake](intake.md): TLS on more than one core
+- [transport](transport.md): uvloop and plain `ssl`, in place of patches to other projects and a congestion window
 - [folding](folding.md): making keyframes in the region, or sending them
 - [fanout](fanout.md): how a version spreads among workers
 - [seats](seats.md): a worker that both relays have seated
