@@ -13,11 +13,57 @@ from aiohttp import web
 
 from tests.cluster.kit import Train
 from tests.conftest import Launch
-from weightrelay.config import Cluster, Node, split_address
+from weightrelay.config import Cluster, Node, Security, split_address
+from weightrelay.io.keys.authority import Authority
 from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.io.net.access import ANYONE
 from weightrelay.io.net.server import serving
 from weightrelay.io.net.transport import bind, listening
+from weightrelay.io.process.tasks import cancel
+from weightrelay.io.process.unexpected import report_loop_error
+
+
+def test_a_call_that_is_given_up_during_its_handshake_is_not_logged_as_a_crash(
+    tmp_path: Path, caplog: pytest.LogCaptureFixture
+) -> None:
+    security = Security(keys_dir=str(tmp_path / "keys"))
+    cluster = Cluster(cluster="c", etcd=["127.0.0.1:1"], security=security, stores=[])
+    Authority(cluster).create()
+    keys, name = Keyring(cluster, Role.STORE), Role.STORE.host_name
+
+    async def give_up_after(turns: int) -> None:
+        """The other end answers between any two turns of the loop, as it does for a busy node."""
+        ours, theirs = socket.socketpair()
+        theirs.setblocking(False)
+        loop, tls, server = (
+            asyncio.get_running_loop(),
+            keys.client_context(Role.STORE),
+            keys.server_context(),
+        )
+        assert server
+        calling = asyncio.create_task(
+            loop.create_connection(asyncio.Protocol, sock=ours, ssl=tls, server_hostname=name)
+        )
+        with server.wrap_socket(theirs, server_side=True, do_handshake_on_connect=False) as far:
+            for _ in range(turns):
+                await asyncio.sleep(0)
+                with suppress(OSError):
+                    far.do_handshake()
+            await cancel([calling])
+            await asyncio.sleep(0)
+
+    async def scenario() -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_exception_handler(report_loop_error)
+        for turns in range(1, 8):
+            await give_up_after(turns)
+        loop.call_soon(lambda: 1 / 0)
+        await asyncio.sleep(0)
+
+    uvloop.run(scenario())
+    assert [record.exc_info[0] for record in caplog.records if record.exc_info] == [
+        ZeroDivisionError
+    ]
 
 
 def test_a_peer_that_hangs_up_during_the_handshake_is_no_crash(launch: Launch) -> None:

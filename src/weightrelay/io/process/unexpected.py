@@ -26,8 +26,14 @@ def report(what: str, error: BaseException) -> None:
 
 
 def report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    """An event loop's exception handler."""
+    """An event loop's exception handler.
+
+    If a call is cancelled during its TLS handshake, uvloop may close the connection and then try to
+    finish the handshake on it. It reports that as an error, though nothing has gone wrong.
+    """
     error = context.get("exception")
+    if "transport" in context and str(error).endswith("the handler is closed"):
+        return
     if error and not isinstance(error, EXPECTED):
         report("run a callback or a task", error)
     else:
