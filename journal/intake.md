@@ -16,7 +16,7 @@ busy for about two thirds of the time, while half of the cores were idle.
 | A loop over `SSL_read` in C | The build would need the headers of the very OpenSSL that Python uses. Not tried. |
 | **Threads, and OpenSSL's own loop through `ctypes`** | Chosen. `BIO_f_buffer` reads until the buffer is full, so a release of the GIL covers megabytes. |
 
-`io/net/stream.py` is the thread, and `io/net/openssl.py` the calls. The price is one private fact about CPython:
+The thread and the calls are at commit 334e68c; [transport.md](transport.md) says why they went. The price is one private fact about CPython:
 where `_SSLSocket` keeps its `SSL *`. It has been run only on 3.11. Beyond 3.14, or where OpenSSL is
 built in, `ssl` reads a record at a time, and the tests run both ways. Bodies over 256 KiB are sent
 the same way.

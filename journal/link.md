@@ -34,7 +34,7 @@ possible 9.56 (`python -m benchmarks.shaping --mbit 10000 --streams 9 --seconds 
 
 libcurl is the cheapest for large pieces and can use several cores, but it has dropped pipelining,
 and reqwest has none. Both would need a connection for each piece on its way. So crossings use a small
-client of our own (`io/net/pipeline.py`), which sends requests back to back and decrypts into the piece's
+client of our own (at commit 334e68c; see [transport.md](transport.md)), which sends requests back to back and decrypts into the piece's
 buffer. This kernel has no kTLS. Helper processes were not tried.
 
 - **A wrong guess:** that TLS was most of the cost. Under aiohttp, aiofastnet gains little. What the
