@@ -492,14 +492,13 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A worker could not begin to build a trainer's keyframe until all of it had crossed the link.** The manifest is announced last, so
   it waited behind the 32 pieces that were already requested. A source now sends manifests first.
 
-## Still open
+## The two that the trees left open
 
-Both break promise 6 in the simulation, and neither gives a wrong answer. Both are older than the fix above.
+Both broke promise 6 in the simulation, and neither gave a wrong answer. Both went with the change to the mesh.
 
-- **A relay that withholds a chunk can stall a worker's build** (`make simulate ARGS='crowd:1 --seed 567660'`). The lying relay
-  takes the request, never answers it, and says that it is ready. The honest one had failed once, and `Sources.quickest` asks nobody
-  twice, so by the code only the 300 s limit on a transfer ends the wait. It should ask those that failed again for as long as
-  another is silent, as `race` does, whichever of its two requests is the one that hangs.
-- **A worker that is parted from all its peers but one feeder still falls behind** when versions come every 1.3 s: in 4 seeds of 9,
-  with the shape of `test_parted.py`, and in 6 of 6 before the fix above. Any peer's delivery ends its being parted. Keeping that for each
-  stripe cured two of three seeds, so there is another cause. At the default cutoff four seeds passed, and so did one run with real processes.
+- **A relay that withheld a chunk could stall a worker's build** (`make simulate ARGS='crowd:1 --seed 567660'`, at 2b9edb5). The lying relay
+  took the request, never answered it, and said that it was ready. The honest one had failed once, and nobody was asked twice, so only the
+  300 s limit on a transfer ended the wait. `Sources.hedged` now asks a node that failed again for as long as another is silent. That seed
+  draws another run whenever the code changes, so `test_scenarios.py` plays the bug itself, with each relay asked first.
+- **A worker that was parted from all its peers but one feeder fell behind** when versions came every 1.3 s, in 4 seeds of 9. Each feeder
+  carried only its own stripes. In the mesh any one peer has every piece, and `test_parted.py` has the case.

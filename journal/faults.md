@@ -519,5 +519,5 @@ In the last, a `publish` failed 9 s after the killed bucket had been recorded as
 | 636727 | as above, again | 64 | 25,494 | 0 |
 
 `make simulate ARGS="--seed 567591 roles:200 service:60 crowd:120 hostile:40 peer:60"` had **one violation**, and a probe found another
-fault. [Both are open](bugs.md#still-open). This reader judged both changes to the harness as strict as before. The clock's excuse was
+fault. [Both were left open](bugs.md#the-two-that-the-trees-left-open). This reader judged both changes to the harness as strict as before. The clock's excuse was
 compared with the old one over all 262,144 combinations of damage to the stores.
