@@ -474,7 +474,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **Some workers sent 5.5 copies of a version.** The first to start were on every list and had up to 12 peers, and random seeding gave
   one worker six pieces of eight. A worker now accepts four callers, a refused one tries the rest of its list, and seeds take turns.
 - **Workers that all needed a compacted keyframe waited 5 s for it**, since no relay seeds one. After a drain of 10 s that left them four
-  versions behind, and they refused (`service`). A worker that is serving now asks its relays at once if no peer has any of it.
+  versions behind, and they refused (`service`). So it was with the trainer's keyframes and new layouts, which have no draft for a pinned
+  seed to act on. A serving worker that is behind now asks its relays at once for such a piece, if no peer announces it.
 - **A relay that had just come back crossed for its share while its sibling did too**, as the sibling had not noticed it yet. A relay
   now takes its share only once the others have subscribed to it and sent a heartbeat.
 - **A relay that had just started fetched the head over the link again.** A store tells each new subscriber of its last draft, and before its

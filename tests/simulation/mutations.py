@@ -130,8 +130,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "list(filter(is_live, drafts))[-MAX_BEHIND:]", "list(filter(is_live, drafts))"),
     ("a refused item is never announced again", "roles", "transfer/uploader.py",
      "subscriber.send(subscriber.announced[message.series])", "pass"),
-    ("a serving worker waits to stall for a keyframe", "service", "worker/swarm.py",
-     "if is_new and self._buffers.version and not", "if False and not"),
+    ("a worker that is behind waits to stall", "service", "worker/swarm.py",
+     "if version and is_urgent and", "if False and"),
 ]]
 # fmt: on
 

@@ -94,6 +94,7 @@ class Swarm:
         self._arrivals = Changes()
         self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
+        self._hurried = Recent[Series, None](16)  # for which it has asked the relays early
         self._drafts: dict[str, list[Draft]] = {}  # by relay, as one may be inventing them
         self.changes = self._fetcher.changes
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
@@ -130,7 +131,9 @@ class Swarm:
 
     async def piece(self, step: Step, index: int) -> Piece:
         if step.folded:
-            self._await_snapshot(step)
+            self._awaited_snapshots[step.manifest.attempt] = step.manifest
+        if not self.is_within_reach(step.piece(index)):
+            self._ask_relays_if_urgent(step)
         piece = await self._take(step.piece(index))
         assert isinstance(piece, Piece)
         try:
@@ -233,14 +236,16 @@ class Swarm:
 
     # Fetching.
 
-    def _await_snapshot(self, step: Step) -> None:
-        """No relay seeds a compacted keyframe, so if no peer has it, only a stall would bring it.
-        A joiner can wait for that. A worker that is serving would be too far behind by then."""
-        attempt = step.manifest.attempt
-        series, is_new = Series(attempt, folded=True), attempt not in self._awaited_snapshots
-        self._awaited_snapshots[attempt] = step.manifest
-        if is_new and self._buffers.version and not self._scheduler.announced_by_any(series):
-            self._on_stalled(series, ItemSet(step.pieces())[series])
+    def _ask_relays_if_urgent(self, step: Step) -> None:
+        """Without a draft, a piece spreads only through the workers that are building it, and its
+        seeds may be pinned. A compacted keyframe has no seeds at all. A stall would bring either,
+        but a worker that is already behind would have to refuse rollouts by then."""
+        series, version = Series(step.manifest.attempt, step.folded), self._buffers.version
+        has_draft = any(Series(draft.attempt) == series for draft in self._live_drafts())
+        is_urgent = step.folded or 1 < self._heads.version - version <= MAX_BEHIND
+        if version and is_urgent and not has_draft and series not in self._hurried:
+            self._hurried[series] = None
+            self._on_stalled(series, ItemSet(step.pieces())[series] & ~self._held[series])
 
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cached(item):
