@@ -158,6 +158,8 @@ class Crowd(RealFleet):
                 return [forger.announcement(end, series, "held")]
             case "misleads", Hello():
                 return [Hello(forger.address())]
+            case "reneges", Block(series, position) if self.rng.random() < 0.9:
+                return [Refusal(series, position), forger.announcement(end, series, "held")]
             case "denies" | "reneges", Block(series, position) | Refusal(series, position):
                 return [Refusal(series, position)]
             case "dawdles", Block():
@@ -253,7 +255,8 @@ class Crowd(RealFleet):
                 names = [*self.workers[:3], end.other.name, "store-0", "etcd-0", *self.relays]
                 return [PeerList([f"{name}:1" for name in self.rng.sample(names, 6)])]
             case "drafts":
-                return [draft := forger.draft(), forger.pieces_of(end, draft.attempt)]
+                drafts = [forger.draft() for _ in range(8)]
+                return [*drafts, forger.pieces_of(end, drafts[-1].attempt)]
             case "plenty":
                 return [*forger.announcements(end, "held")]
         return []

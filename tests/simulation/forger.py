@@ -130,7 +130,7 @@ class Forger:
         return f"nowhere:{self._rng.randrange(2, 60_000)}"
 
     def _invented(self) -> Attempt:
-        version = self._fleet.ledger.head + self._rng.choice((1, 1, 2, 1 << 40))
+        version = self._fleet.ledger.head + self._rng.choice((1, 2, 99, 1 << 40))
         return Attempt(version, 1 << 30, self._rng.getrandbits(60))
 
     def _recent_series(self) -> list[Series]:
