@@ -249,6 +249,23 @@ def test_a_second_store_is_used_only_when_the_first_has_a_full_queue() -> None:
     assert [name for name, _ in node.requests()] == ["a"] * ACROSS_LINK.depth + ["b"]
 
 
+def test_a_busy_store_that_the_trainer_reaches_last_is_still_the_only_one_used() -> None:
+    """A connection that starts on a full link stays slow for seconds after the link has emptied."""
+    node = Node()
+    node.connect("a", ACROSS_LINK, held=bits(1))
+    node.connect("b", ACROSS_LINK, held=bits(1, 2, 3))
+    node.want(bits(1, 2, 3))
+    assert node.requests() == [("a", 1), ("a", 2), ("a", 3)]
+    for position in (2, 3):
+        node.scheduler.refused("a", V1.item_at(position), node.now_s)
+    assert node.requests() == []
+    node.scheduler.announced("a", V1, bits(1, 2))
+    assert node.requests() == [("a", 2)]
+    node.deliver("a", 1)
+    node.deliver("a", 2)
+    assert node.requests() == [("b", 3)]
+
+
 def test_the_word_of_a_sibling_that_is_overdue_does_not_count() -> None:
     node = Node()
     node.connect("store", ACROSS_LINK)

@@ -120,7 +120,9 @@ class _Source:
     crossing: ItemSet = field(default_factory=ItemSet)
     requested: ItemSet = field(default_factory=ItemSet)
     requested_at_s: dict[Item, float] = field(default_factory=dict)  # oldest first
-    refusals: int = 0  # since its last delivery
+    refusals: int = 0  # of items that it had announced, since its last delivery
+    # What a store has refused that only other stores had announced, since it was last idle.
+    lacking: ItemSet = field(default_factory=ItemSet)
     deadline_s: float = 0.0
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
@@ -214,9 +216,12 @@ class Scheduler:
 
     def refused(self, name: str, item: Item, now_s: float) -> None:
         source = self._sources[name]
+        if source.kind.is_across_link and item not in source.announced:
+            source.lacking.add(item)
+        else:
+            source.refusals += 1
+            source.announced.discard(item)
         self._replied(source, item, now_s)
-        source.refusals += 1
-        source.announced.discard(item)
 
     def tick(self, now_s: float) -> Overdue:
         return Overdue(self._check_deadlines(now_s), self._check_stalls(now_s))
@@ -295,6 +300,7 @@ class Scheduler:
         # The trainer writes to all stores, and a busy one's own word queues behind its pieces.
         witnesses = stores if source.owed and source.is_reliable else [source]
         announced = _union([store.announced[series] for store in witnesses])
+        announced &= source.announced[series] | ~source.lacking[series]
         in_region = _union([other.announced[series] | other.crossing[series] for other in near])
         return announced & ((self._owned(series) & ~in_region) | self._wants[series].stalled)
 
@@ -330,7 +336,7 @@ class Scheduler:
         if source.owed:
             self._await_reply(source, now_s)
         else:
-            source.state = State.IDLE
+            source.state, source.lacking = State.IDLE, ItemSet()
 
     def _await_reply(self, source: _Source, now_s: float) -> None:
         source.state, source.deadline_s = State.SENDING, self._deadline_for(source, now_s)
