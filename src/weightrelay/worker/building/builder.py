@@ -25,7 +25,7 @@ from weightrelay.io.process.tasks import each, first_of, together
 from weightrelay.io.process.threads import core_count, in_thread
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
@@ -56,13 +56,13 @@ class Builder:
         self.swap_pause_s = 0.0
 
     async def work_once(self) -> None:
-        await first_of(self._stage_pending(), self._until_buildable())
+        awaited = await first_of(self._stage_pending(), self._until_buildable())
         was_pinned = bool(self._buffers.standby_pins)
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
         if was_pinned:
             self._heads.timeline.mark(self._heads.version, "drain")
         try:
-            await self._activate()
+            await self._activate(awaited)
             self.trouble = None
         except WeightRelayError as error:
             self.trouble = str(error)
@@ -92,12 +92,16 @@ class Builder:
 
     # Before the commit.
 
-    async def _until_buildable(self) -> None:
-        """The manifest is the last item to be announced, so staging goes on until it has."""
+    async def _until_buildable(self) -> LogState | None:
+        """The manifest is the last item to be announced, so staging goes on until it has arrived.
+        Returns the state whose head it describes."""
         await self._heads.changes.until(self._is_needed)
-        assert self._heads.state and self._heads.state.head
-        if not self._buffers.standby_pins:  # Otherwise their time to drain starts now.
-            await self._swarm.manifest(self._heads.state.head.attempt)
+        state = self._heads.state
+        assert state and state.head
+        if self._buffers.standby_pins:  # Their time to drain starts now.
+            return None
+        await self._swarm.manifest(state.head.attempt)
+        return state
 
     async def _stage_pending(self) -> None:
         """A draft may come to nothing, so it revokes no pin, and its failure is no trouble."""
@@ -133,14 +137,14 @@ class Builder:
 
     # After it.
 
-    async def _activate(self) -> None:
+    async def _activate(self, awaited: LogState | None) -> None:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
         assert self._heads.state is not None
         if choose_keyframe(self._heads.state, held.entry if held else None):
             gathered = await self._bootstrap.fill()
         state = self._heads.state
-        assert state.head is not None
-        target = await named_manifest(self._swarm, state.head)
+        entry = self._choose_target(state, None if gathered else awaited)
+        target = await named_manifest(self._swarm, entry)
         if gathered and gathered.layout == target.layout:
             held = gathered
         route = await self._choose_route(state, held, target)
@@ -164,6 +168,20 @@ class Builder:
         self._bootstrap.forget()
         built_s = self._heads.timeline.since_s(target.version, "receive")
         _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
+
+    def _choose_target(self, state: LogState, awaited: LogState | None) -> Entry:
+        """When deltas queue for the link, the next is committed before this one's manifest arrives.
+        A worker that moved on to it would leave a version that it has received unserved."""
+        assert state.head is not None
+        if (
+            awaited
+            and awaited.head
+            and awaited.epoch == state.epoch
+            and awaited.version > self._buffers.version
+            and not self._swarm.is_within_reach(state.head.attempt)
+        ):
+            return awaited.head
+        return state.head
 
     async def _build_all_but_fresh(self, standby: Buffer, route: Route, target: Manifest) -> None:
         """Nothing scrubs the standby buffer, so what was made long ago is hashed again."""
