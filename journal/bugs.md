@@ -490,6 +490,7 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **Snapshot pieces pushed every delta out of a joiner's cache**, and the others then needed a relay to follow the head. One now goes when its span is built.
 - **A busy relay took on ever more workers.** Any stall doubled its quota, also those that its own load had caused, and a cold region never finished.
   The quota now doubles only for workers that were refused, and a relay whose unchoked workers stall too starts again from two.
+  It refuses what those had requested, or their backlog would keep it just as busy.
 - **A worker could not begin to build a trainer's keyframe until all of it had crossed the link.** The manifest is announced last, so
   it waited behind the 32 pieces that were already requested. A source now sends manifests first.
 

@@ -296,15 +296,18 @@ class Node:
             return
         queue = subscription.deltas or subscription.snapshots
         if queue and self.fault != "withholding":
-            if (item := queue.popleft()) in self.held:
+            series, position = locate(item := queue.popleft())
+            if (self.held[series] & self.shown_to(subscription, series)) >> position & 1:
                 size_bytes, subscription.is_sending = self.versions.size_bytes(item), True
-                self.sent_bytes[locate(item)[0]] += size_bytes
+                self.sent_bytes[series] += size_bytes
                 self.loop.book(self.serve_cost.each_s)
                 self.clock.at(
                     self.read_at_s(item), self._next_block, subscription, item, size_bytes
                 )
             else:
-                subscription.send(item, partial(subscription.subscriber._refused, self, item))
+                refusal = partial(subscription.subscriber._refused, self, item)
+                subscription.outbox[item] = refusal, 40
+                self.announce_to(subscription, [series])
         elif subscription.outbox:
             batch, size_bytes = _take_outbox(subscription)
             wire_s = max([pipe.slip_in(size_bytes) for pipe in subscription.pipes])

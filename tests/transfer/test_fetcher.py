@@ -6,6 +6,7 @@ import random
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import pytest
 from aiohttp import web
@@ -193,5 +194,17 @@ def test_a_delta_overtakes_snapshot_pieces_and_a_manifest_overtakes_any(
                 store.held.add(item)
             await asyncio.gather(*map(fetcher.fetch, earlier))
             assert store.requested == [earlier[0], urgent, *earlier[1:]]
+
+    asyncio.run(scenario())
+
+
+def test_a_source_does_not_send_what_it_has_stopped_showing(tmp_path: Path) -> None:
+    """As a relay does when it chokes a worker, whose requests would keep it busy."""
+
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, stores):
+            with patch.object(stores[0].uploader, "_shown_to", return_value=0):
+                await asyncio.gather(*map(fetcher.fetch, PIECES[:60]))
+            assert not stores[0].requested
 
     asyncio.run(scenario())

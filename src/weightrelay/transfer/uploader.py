@@ -172,6 +172,10 @@ class Uploader:
     async def _reply(self, connection: Channel, subscriber: Subscriber, item: Item) -> None:
         """Announcements go along with the blocks, so they never wait for a whole piece."""
         series, position = locate(item)
+        if not self._shown_to(subscriber, series) >> position & 1:  # It has been choked since.
+            self._announce_to(subscriber, series)
+            await connection.send([*subscriber.take_outbox(), Refusal(series, position)])
+            return
         async with contextlib.aclosing(self._read(item)) as blocks:
             is_last = False
             while not is_last:
