@@ -493,6 +493,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   It refuses what those had requested, or their backlog would keep it just as busy.
 - **A worker could not begin to build a trainer's keyframe until all of it had crossed the link.** The manifest is announced last, so
   it waited behind the 32 pieces that were already requested. A source now sends manifests first.
+- **Workers caught up at the pace of their relays' compaction.** Both relays had restarted and missed a delta. They fetched it slowly, to compact,
+  and seeded each piece, so no worker stalled and asked for it: 8.5 s for 1 MB in a fault campaign. An old piece is now seeded only if a worker has asked for its version.
 
 ## The two that the trees left open
 

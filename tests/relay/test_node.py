@@ -1,4 +1,4 @@
-"""A relay's routes, when it or one of its workers is stopping."""
+"""A relay's routes, when it or one of its workers is stopping, and what it seeds."""
 
 import asyncio
 from pathlib import Path
@@ -9,9 +9,11 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 
 from weightrelay.codec import packing
+from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import Unavailable
 from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Series
 from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
 from weightrelay.protocol.reports import Condition, Report, RollCall
 from weightrelay.relay.heads import Heads
@@ -76,5 +78,26 @@ def test_a_relay_that_drains_takes_the_report_of_a_worker_that_it_sends_away(rel
         with pytest.raises(Unavailable, match="draining"):
             await ask_for_the_head(relay, "worker")
         assert await conditions(relay) == [condition("worker")]
+
+    asyncio.run(scenario())
+
+
+def test_an_old_piece_is_seeded_only_if_a_worker_has_asked_for_its_version(relay: Relay) -> None:
+    """A compaction fetches old deltas slowly. Workers that lacked them would take that for
+    progress, never report a stall, and so catch up at the compaction's pace."""
+    relay._depot = AsyncMock()
+    relay._heads.first_version = 5
+    old, new = (PieceName(Attempt(version, 1, 1), 0) for version in (5, 6))
+
+    async def is_seeded(name: PieceName) -> bool:
+        seeder = relay._seeder = Mock()
+        await relay._keep(name, bytearray(), True)
+        return bool(seeder.seed.called)
+
+    async def scenario() -> None:
+        assert await is_seeded(new)
+        assert not await is_seeded(old)
+        relay._prefetcher.fetch_for_worker(Series(old.attempt), 1)
+        assert await is_seeded(old)
 
     asyncio.run(scenario())

@@ -110,7 +110,8 @@ class Relay:
 
     async def _keep(self, item: Item, data: bytearray, has_crossed: bool) -> None:
         await self._depot.accept(item, data)
-        self._seeder.seed(item, has_crossed=has_crossed)
+        if self._prefetcher.is_for_workers(item):
+            self._seeder.seed(item, has_crossed=has_crossed)
 
     def _on_message(self, _source: str, message: Draft | PeerList) -> None:
         """Workers can apply only a delta ahead of its commit."""

@@ -18,7 +18,7 @@ from weightrelay.io.process import metrics
 from weightrelay.io.process.retries import forever
 from weightrelay.io.process.tasks import SingleFlight, each, first_of, together
 from weightrelay.io.process.threads import in_thread
-from weightrelay.protocol.announcements import ALL, Draft, Series, may_commit
+from weightrelay.protocol.announcements import ALL, Draft, Series, locate, may_commit
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -67,6 +67,13 @@ class Prefetcher:
 
     def fetch_for_worker(self, series: Series, needed: int) -> None:
         self._for_workers.start(series, partial(self._fetch_needed, series, needed))
+
+    def is_for_workers(self, item: Item) -> bool:
+        """Other old pieces come slowly, for a compaction. A worker that was given those would
+        never stall, and so would never ask for the rest."""
+        series, _ = locate(item)
+        is_new = series.version > self._heads.first_version
+        return is_new or isinstance(item, Attempt) or series in self._for_workers
 
     async def _on_change(
         self, work: Callable[[LogState], Awaitable[None]], again_s: float | None = None
