@@ -54,7 +54,7 @@ class Subscription:
     sent_bytes: float = 0.0
     marks: list[float] = field(default_factory=list)  # of the block that is in the pipes
     counted_bytes: int = 0
-    unread: int = 0
+    unread: deque[tuple[list[Message], Item | None]] = field(default_factory=deque)
 
     def send(self, key: object, message: Message, size_bytes: int = 40) -> None:
         self.outbox[key] = message, size_bytes
@@ -227,18 +227,26 @@ class Node:
             subscription.tell(partial(queue.append, item))
 
     def _arrive(self, subscription: Subscription, batch: list[Message], item: Item | None) -> None:
-        work_s = self.fetch_cost.of(self.versions.size_bytes(item)) if item else jobs.MESSAGE_S
-        subscription.unread += bool(item)
-        self.clock.at(self.loop.book(work_s), self._read, subscription, batch, item)
+        subscription.unread.append((batch, item))
+        if len(subscription.unread) == 1:
+            self._read_next(subscription)
 
-    def _read(self, subscription: Subscription, batch: list[Message], item: Item | None) -> None:
+    def _read_next(self, subscription: Subscription) -> None:
+        """Connections take turns, so a long queue on one keeps nothing else from the loop."""
+        _, item = subscription.unread[0]
+        work_s = self.fetch_cost.of(self.versions.size_bytes(item)) if item else jobs.MESSAGE_S
+        self.clock.at(self.loop.book(work_s), self._read, subscription)
+
+    def _read(self, subscription: Subscription) -> None:
+        batch, item = subscription.unread.popleft()
         if not (subscription.is_open and self.is_running):
             return
+        if subscription.unread:
+            self._read_next(subscription)
         for message in batch:
             message()
         if item and subscription.is_open:
             self._count_bytes(subscription)
-            subscription.unread -= 1
             source, size_bytes = subscription.source, self.versions.size_bytes(item)
             self.keep(source, item)
             for missing in self._waiters.pop(item, ()):
