@@ -3,6 +3,8 @@
 Two relays can't send 300 copies, so workers pass pieces on. We chose striped trees
 (`protocol/fanout` at 334e68c).
 
+The commands below are those of that commit. `benchmarks/alternatives/striped_trees.py` runs them.
+
 ## The design, and what was turned down on paper
 
 | Question | Chosen | Turned down |
