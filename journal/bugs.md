@@ -476,6 +476,10 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **Workers that all needed a compacted keyframe waited 5 s for it**, since no relay seeds one. After a drain of 10 s that left them four
   versions behind, and they refused (`service`). So it was with the trainer's keyframes and new layouts, which have no draft for a pinned
   seed to act on. A serving worker that is behind now asks its relays at once for such a piece, if no peer announces it.
+- **Five workers that kept saying they had stalled made a relay choke everyone**, again and again, and the rest were 32 s late (`hostile`).
+  The relay now takes itself to be too slow only on the word of workers whose requests it has queued.
+- **A worker waited for ever for a manifest that had been deleted** just before it came to ask, once the trainer had stopped (`crowd`).
+  Waits were ended only as the log changed. A worker now also checks the log when a wait begins.
 - **A relay that had just come back crossed for its share while its sibling did too**, as the sibling had not noticed it yet. A relay
   now takes its share only once the others have subscribed to it and sent a heartbeat.
 - **A relay that had just started fetched the head over the link again.** A store tells each new subscriber of its last draft, and before its

@@ -115,3 +115,11 @@ def test_a_relay_whose_unchoked_workers_stall_too_does_not_take_on_ever_more() -
             tracker.help(worker, 1, round_ * STALL_S)
         counts.append(len(unchoked(tracker)))
     assert max(counts) <= 8
+
+
+def test_workers_that_only_say_they_have_stalled_do_not_get_the_others_choked() -> None:
+    tracker = region(20)
+    for round_ in range(5):
+        for worker in [*range(10), *(set(range(10, 20)) - unchoked(tracker))]:
+            tracker.help(worker, 1, round_ * STALL_S, is_owed=False)
+    assert len(unchoked(tracker)) == 20

@@ -1,6 +1,7 @@
 """Schedules that once showed a bug, written out so that they don't depend on a seed's luck."""
 
 import asyncio
+import contextlib
 import dataclasses
 import multiprocessing
 from collections.abc import Callable
@@ -16,6 +17,7 @@ from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble, World
+from weightrelay.errors import Missing
 from weightrelay.io.pieces.stores import Stores, ask_head
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
@@ -289,3 +291,24 @@ def test_a_relay_that_failed_once_is_asked_again_while_the_other_holds_a_chunk()
     first, second = map(play, scenarios)
     assert first[0] == second[0]
     assert (first.count(other) >= 2, second.count(one) >= 2) == (True, True)
+
+
+def _ask_for_a_deleted_manifest(fleet: RealFleet) -> bool:
+    """As a build does if the log moves on between two of its steps."""
+    world, ledger, worker = fleet.world, fleet.ledger, fleet.workers[0]
+    first = ledger.state.keyframes[0].entry.attempt
+    world.run_until(lambda: ledger.state.floor > first.version and ledger.head > 12, 300)
+    fleet.publishing, ended = False, []
+    world.run(30)
+
+    async def ask() -> None:
+        with contextlib.suppress(Missing):
+            await fleet._workers[worker]._swarm.manifest(first)
+        ended.append(True)
+
+    world.after(0, fleet.processes[worker], fleet._spawn, ask())
+    return world.run_until(lambda: ended, 30)
+
+
+def test_a_worker_does_not_begin_to_wait_for_what_has_been_deleted() -> None:
+    assert play(_ask_for_a_deleted_manifest)

@@ -124,18 +124,19 @@ class Tracker(Generic[W]):
         is_unchoked = series.version <= known.unchoked_version or len(self._workers) == 1
         return ALL if is_unchoked else known.seeded[series]
 
-    def help(self, worker: W, version: int, now_s: float) -> list[str]:
+    def help(self, worker: W, version: int, now_s: float, *, is_owed: bool = True) -> list[str]:
         """For a stalled worker that needs something that the relay holds. Returns peers for it.
 
         Usually many stall for the same reason, and the first two can feed the rest. If the rest go
         on stalling they can't reach those, so the quota doubles. But if many that are unchoked
-        stall too, it is the relay that can't keep up, so it chokes them all and starts again.
+        stall too, it is the relay that can't keep up, so it chokes them all and starts again. Only
+        a worker that `is_owed` replies counts for that, or a few that lie could deny the rest help.
         """
         if (known := self._workers.get(worker)) is None:
             return []
         if now_s - self._round.began_s >= self._stall_s:
             self._round = self._round.next(now_s, self._stall_s)
-        if version <= known.unchoked_version and worker not in self._round.stalled:
+        if is_owed and version <= known.unchoked_version and worker not in self._round.stalled:
             self._round.unhelped += 1
         if self._round.unhelped > _MOST_UNHELPED:
             self._round = _Round(now_s)

@@ -40,7 +40,9 @@ class Seeder(Uploader):
             return
         series, needed = message.series, unpack(message.needed)
         if needed & self._held[series]:
-            subscriber.send(PeerList(self._tracker.help(subscriber, series.version, now_s())))
+            is_owed = bool(subscriber.deltas or subscriber.snapshots)
+            peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
+            subscriber.send(PeerList(peers))
             self._announce_all_to(subscriber)
         if lacking := needed & ~self._held[series]:
             self._on_lacking(series, lacking)

@@ -250,6 +250,8 @@ class Swarm:
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cached(item):
             return self._mark_taken(item)
+        if self._heads.state and attempt_of(item).version < self._heads.state.floor:
+            raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
         opened = await self._fetcher.fetch(item)
         if self._cached(item):
             self._mark_taken(item)
