@@ -480,6 +480,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   The relay now takes itself to be too slow only on the word of workers whose requests it has queued.
 - **A worker waited for ever for a manifest that had been deleted** just before it came to ask, once the trainer had stopped (`crowd`).
   Waits were ended only as the log changed. A worker now also checks the log when a wait begins.
+- **A peer that answered each request just in time cost another 3.05 s** (`peer`), since every reply began a new deadline for those still
+  owed. A peer's reply now puts the deadline off only by what its size is worth.
 - **A relay that had just come back crossed for its share while its sibling did too**, as the sibling had not noticed it yet. A relay
   now takes its share only once the others have subscribed to it and sent a heartbeat.
 - **A relay that had just started fetched the head over the link again.** A store tells each new subscriber of its last draft, and before its

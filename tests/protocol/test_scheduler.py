@@ -183,6 +183,18 @@ def test_one_slow_reply_does_not_set_the_pace_that_a_trickle_is_held_to() -> Non
     assert node.scheduler.state_of("peer") is State.OVERDUE
 
 
+def test_a_peer_that_answers_just_in_time_does_not_get_a_new_deadline_with_each_reply() -> None:
+    node = Node()
+    node.connect("peer", PEER)
+    node.learn_pace("peer", MB)
+    node.want(bits(1, 2))
+    node.requests()
+    node.wait(TIMING.deadline_s)
+    node.deliver("peer", 2, size_bytes=100)
+    node.wait(TIMING.tick_s)
+    assert node.scheduler.state_of("peer") is State.OVERDUE
+
+
 def test_no_amount_of_sending_keeps_a_request_from_others_for_long() -> None:
     """The bytes may be heartbeats or padding. If they are the item's, it may still finish."""
     node = Node()

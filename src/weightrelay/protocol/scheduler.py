@@ -208,7 +208,10 @@ class Scheduler:
         """The item has passed its check."""
         source, (series, position) = self._sources[name], locate(item)
         self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
+        earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
         self._replied(source, item, now_s)
+        if source.kind is PEER:  # Or a request could wait out one deadline after another.
+            source.deadline_s = min(source.deadline_s, earned_until_s)
         source.refusals = 0
         if want := self._wants.get(series):
             want.bits &= ~(1 << position)
