@@ -261,6 +261,18 @@ def test_a_second_store_is_used_only_when_the_first_has_a_full_queue() -> None:
     assert [name for name, _ in node.requests()] == ["a"] * ACROSS_LINK.depth + ["b"]
 
 
+@pytest.mark.parametrize(("reply_s", "depth"), [(0.01, ACROSS_LINK.depth), (0.125, 20), (1, 10)])
+def test_on_a_slow_link_a_store_owes_only_what_it_can_soon_send(reply_s: float, depth: int) -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.want(bits(99), V3)
+    node.requests()
+    node.now_s += reply_s
+    node.deliver("store", 99, V3, 1 << 20)
+    node.want(ALL)
+    assert len(node.requests()) == depth
+
+
 def test_a_busy_store_that_the_trainer_reaches_last_is_still_the_only_one_used() -> None:
     """A connection that starts on a full link stays slow for seconds after the link has emptied."""
     node = Node()

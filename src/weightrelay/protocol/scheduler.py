@@ -63,6 +63,8 @@ def worker_timing(spacing_s: float) -> Timing:
 _SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
 _PACE_REPLIES = 16
+# However slow the link is, a store may owe this many, so that a small delta needs only one store.
+_LEAST_LINK_DEPTH = 10
 
 
 class Kind(NamedTuple):
@@ -99,12 +101,19 @@ class _Pace:
     def __init__(self) -> None:
         self._replies = deque[tuple[float, int]](maxlen=_PACE_REPLIES)
         self._s_per_byte = math.inf
+        self._reply_bytes = math.inf
 
     def add(self, size_bytes: int, took_s: float) -> None:
         if size_bytes:
             self._replies.append((took_s / size_bytes, size_bytes))
             paces, sizes = zip(*sorted(self._replies), strict=True)
-            self._s_per_byte = paces[bisect_left(list(accumulate(sizes)), sum(sizes) / 2)]
+            middle = bisect_left(list(accumulate(sizes)), sum(sizes) / 2)
+            self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
+
+    def replies_in(self, duration_s: float) -> float:
+        """How many usual replies come in this time. Before any have been timed, no limit."""
+        reply_s = self._s_per_byte * self._reply_bytes
+        return duration_s / reply_s if 0 < reply_s < math.inf else math.inf
 
     def allowance_s(self, size_bytes: int) -> float:
         """How long this many bytes may take. Before any have been timed, there is no limit."""
@@ -134,10 +143,6 @@ class _Source:
     @property
     def is_reliable(self) -> bool:
         return self.state is not State.OVERDUE and not self.refusals
-
-    @property
-    def has_room(self) -> bool:
-        return self.state is not State.OVERDUE and self.owed < self.kind.depth
 
 
 @dataclass
@@ -236,7 +241,7 @@ class Scheduler:
         missing = {series: self._unrequested(series) for series in self._wants}
         if not (missing := {series: bits for series, bits in missing.items() if bits}):
             return []
-        ready = [source for source in self._sources.values() if source.has_room]
+        ready = [source for source in self._sources.values() if self._has_room(source)]
         requests = []
         while ready:
             source = min(ready, key=_preference)
@@ -248,7 +253,7 @@ class Scheduler:
                 missing[series] &= ~(1 << position)
                 self._request(source, item, now_s)
                 requests.append((source.name, item))
-            if not (item and source.has_room):
+            if not (item and self._has_room(source)):
                 ready.remove(source)
         return requests
 
@@ -285,6 +290,15 @@ class Scheduler:
 
     # Choosing.
 
+    def _has_room(self, source: _Source) -> bool:
+        """A request can't be taken back. If a store's queue were long in seconds, and its share of
+        the link small, the next version would overtake the pieces in it."""
+        depth: float = source.kind.depth
+        if source.kind.is_across_link:
+            timely = self._link_pace.replies_in(self._timing.link_deadline_s)
+            depth = min(depth, max(timely, _LEAST_LINK_DEPTH))
+        return source.state is not State.OVERDUE and source.owed < depth
+
     def _unrequested(self, series: Series) -> int:
         """What an overdue source owes counts as unrequested, so that another is asked too."""
         if not (bits := self._wants[series].bits):
@@ -298,7 +312,7 @@ class Scheduler:
         reliable = [other for other in self._sources.values() if other.is_reliable]
         near = [other for other in reliable if not other.kind.is_across_link]
         stores = [other for other in reliable if other.kind.is_across_link]
-        if not source.owed and any(store.owed and store.has_room for store in stores):
+        if not source.owed and any(store.owed and self._has_room(store) for store in stores):
             return 0
         # The trainer writes to all stores, and a busy one's own word queues behind its pieces.
         witnesses = stores if source.owed and source.is_reliable else [source]
