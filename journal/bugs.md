@@ -501,6 +501,10 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   it waited behind the 32 pieces that were already requested. A source now sends manifests first.
 - **Workers caught up at the pace of their relays' compaction.** Both relays had restarted and missed a delta. They fetched it slowly, to compact,
   and seeded each piece, so no worker stalled and asked for it: 8.5 s for 1 MB in a fault campaign. An old piece is now seeded only if a worker has asked for its version.
+- **A relay left its store for a second one whenever the trainer had not reached the first yet**, and the new connection was slow for seconds.
+  A store's refusal of what only others had announced no longer counts against it ([pieces](pieces.md)).
+- **Of several dense deltas in a row, the first arrived with the second.** A relay had 16 s of the link in requests, and the slowest connection kept
+  its share of them. A store now owes only what it can soon send. And a worker builds the version whose manifest it waited for, not the next.
 
 ## The two that the trees left open
 
