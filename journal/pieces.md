@@ -59,6 +59,19 @@ alone, 4 MB in one tensor took 5.5 to 9.5 s in 27 runs, with a median of 6.0 s, 
 - A worker that had waited for one version's manifest turned to the next if that had been committed meanwhile, and
   so served only every second one. It now builds the version that it waited for.
 
+`make bench-fleet ARGS="--scenario uneven --regions 2 --workers 6"`, in seconds, with misses in bold:
+
+| | 4 MB together, twice | 12 MB together | Four dense deltas in a row |
+|---|---|---|---|
+| Allowed | 8.7 | 19.9 | 26, 32, 38, 44 |
+| The trees of 334e68c | **18.4, 14.7** | **28.8** | **44.2, 44.1, 52.4**, 39.1 |
+| Slices | 5.9, 5.9 | 15.8 | **39.9**, 28.6, **50.7**, 39.4 |
+| And the refusals and the worker's target | 6.5, 6.7 | 14.5 | **39.8, 59.2, 47.6**, 35.9 |
+| The same again | 7.1, 7.1 | 18.4 | **39.4, 56.3, 49.1**, 37.6 |
+| And short queues at the stores | **9.1**, 6.3 | 15.0 | 24.2, 29.6, **47.1**, 36.0 |
+
+In the last run the second delta was served just after the fourth had been committed, and the third was served with the fourth.
+
 ## Limits
 
 
