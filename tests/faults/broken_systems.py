@@ -206,7 +206,7 @@ BROKEN = {
                 "worker/building/builder.py",
                 "await each(pieces, stage, width=len(pieces))\n",
                 "await each(pieces, stage, width=len(pieces));"
-                " draft = await self._swarm.manifest(pieces[0].name.attempt);"
+                " draft = await self._swarm.manifest(pieces[0][0].name.attempt);"
                 " await self._stage_the_rest(await find_route(self._swarm, base, draft), standby);"
                 " self._buffers.swap(draft); return\n",
             ),
