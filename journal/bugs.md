@@ -482,6 +482,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   Waits were ended only as the log changed. A worker now also checks the log when a wait begins.
 - **A peer that answered each request just in time cost another 3.05 s** (`peer`), since every reply began a new deadline for those still
   owed. A peer's reply now puts the deadline off only by what its size is worth.
+- **A whole region that was starting could wait for ever after a change of layout** (`crowd`). Each worker saw a peer announce span 1 of the
+  version before, and chose that start, but the new span 1 was made from the old span 0, which nobody had. Such a base is no longer a start.
 - **A relay that had just come back crossed for its share while its sibling did too**, as the sibling had not noticed it yet. A relay
   now takes its share only once the others have subscribed to it and sent a heartbeat.
 - **A relay that had just started fetched the head over the link again.** A store tells each new subscriber of its last draft, and before its

@@ -41,10 +41,10 @@ class Region:
     def version(self) -> int:
         return len(self.manifests)
 
-    def commit(self) -> None:
+    def commit(self, layout: Layout = LAYOUT) -> None:
         base, version = self.manifests[-1].entry if self.manifests else None, self.version + 1
         hashes, pieces = bytes([version]) * HASH_BYTES * SPANS, [PieceInfo(0, SPANS, 1, b"")]
-        made = Manifest.make(Attempt(version, 1, 1), base, LAYOUT, hashes, pieces, {})
+        made = Manifest.make(Attempt(version, 1, 1), base, layout, hashes, pieces, {})
         self.manifests.append(made)
         kept = (Keyframe(it.entry, 1, True) for it in self.manifests[:: self._keyframe_every][-2:])
         self.state = LogState("test", head=made.entry, keyframes=tuple(kept))
@@ -144,3 +144,13 @@ def test_peers_that_stop_sending_are_left_for_the_relay_s_keyframe(tmp_path: Pat
 
     assert region.join(tmp_path, send, width=1) == 2
     assert region.starts == [2] * 6 + [1] * (SPANS - 5)
+
+
+def test_a_snapshot_of_a_base_with_another_layout_is_no_start(tmp_path: Path) -> None:
+    """A peer that announces a span of it may lack the one that the new span is made from."""
+    region = Region(keyframe_every=100)
+    region.commit()
+    region.commit(Layout([Tensor("renamed", DTYPES["U8"], (SPANS * CHUNK_BYTES,))]))
+    region.peers_hold = lambda version: version == 2
+    region.join(tmp_path, lambda _: asyncio.sleep(0), width=3)
+    assert set(region.starts) == {1}

@@ -38,6 +38,8 @@ class Bootstrap:
         self._width = width
         self._standby: Buffer | None = None
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
+        # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
+        self._has_new_layout: Entry | None = None
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -97,13 +99,19 @@ class Bootstrap:
     async def _try_to_take(self, standby: Buffer, target: Manifest, unclaimed: Unclaimed) -> bool:
         """It gives up if its pieces are out of reach while there is another place to start from,
         or another span to go on with."""
-        recent = [target.entry, *filter(None, [target.base])]
+        recent = [target.entry]
+        if target.base and target.entry != self._has_new_layout:
+            recent.append(target.base)
         number = unclaimed.claim(*self._offered(target, recent))
         start = self._best_start(recent, number) or newest_keyframe(self._state, target.version)
         pieces: list[PieceName] = []
 
         async def build() -> bool:
             route = await find_route(self._swarm, start, target)
+            is_snapshot = start not in self._state.keyframes and start.entry in recent[1:]
+            if is_snapshot and route.steps[0].manifest.layout != target.layout:
+                self._has_new_layout = target.entry
+                return False
             pieces.extend(pieces_under(route, Step(target, folded=True), number))
             await self._build_span(standby, route, target, number)
             return True
