@@ -472,7 +472,8 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   dropped a good peer for it. Workers were up to 59 s late (`hostile`). One place is now kept for the other relays' lists, and a
   relay's list replaces only a peer that it had listed.
 - **Some workers sent 5.5 copies of a version.** The first to start were on every list and had up to 12 peers, and random seeding gave
-  one worker six pieces of eight. A worker now accepts four callers, a refused one tries the rest of its list, and seeds take turns.
+  one worker six pieces of eight. A worker now has six peers at most, one that is turned away tries the rest of its list, and seeds take turns.
+  With seven peers it still came to 4.1 copies, once in some 300 schedules. Nothing bounds it but the number of peers.
 - **Workers that all needed a compacted keyframe waited 5 s for it**, since no relay seeds one. After a drain of 10 s that left them four
   versions behind, and they refused (`service`). So it was with the trainer's keyframes and new layouts, which have no draft for a pinned
   seed to act on. A serving worker that is behind now asks its relays at once for such a piece, if no peer announces it.

@@ -96,7 +96,24 @@ Eleven more bugs were planted in the new paths. One run of `--mutations` caught 
 unless that was `scrub_pause_s` ago. So a bit that rots in between is activated (`roles` seed 55), and left
 to the scrub. Just that bit is forgiven, and only if its chunk's hash is that fresh.
 
-A reply is delivered whole here, so no peer can trickle, and bandwidth delays nobody.
+## The mesh
+
+Subscriptions run on a stand-in for the WebSocket (`wire.Socket`). Its frames arrive in order, a lost one holds up those behind
+it until it is resent, and a process that dies resets its connections. Faults act on each message as it leaves the real code
+(`forger.py`). The limits of every tier are as they were, including the 4 copies for workers.
+
+The new protocol allows new lies, so a worker now tells one of 15 kinds and a relay gives one of 5 kinds of false advice.
+Among them are announcing everything and then withholding or refusing it, flapping, trickling, false claims to be crossing the link,
+and false addresses, peer lists, drafts and stalls. In `crowd` and `hostile` a worker may also join each relay many times.
+A liar that stops corrects its announcements, but never answers what it has withheld.
+
+At first 6 of 30 `peer` schedules failed. The tiers and scenarios found eleven bugs, which are in [bugs.md](bugs.md#the-mesh).
+
+Two planted bugs were dropped, as they broke no promise: asking a peer that has refused before the others, and letting one relay's lists
+fill all of a worker's places. The honest relay's help made up for the second. Unit tests hold both rules.
+
+Bandwidth delays nobody here. So a worker that is early feeds all its peers, and a liar can't read slowly, which on a real
+network would let five of them make a relay choke the others.
 
 ## Can it fail?
 

@@ -8,6 +8,7 @@ from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Unavailable
 from weightrelay.protocol.announcements import Hello, ItemSet, Series, Stalled
 from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.transfer.uploader import Subscriber
 from weightrelay.worker.peers import Peers
 
 RELAYS = ["liar:1", "honest:1"]
@@ -80,5 +81,17 @@ def test_a_relay_that_answers_first_at_every_vacancy_still_leaves_the_other_a_pl
         await worker.hear("liar:1", "a:1", "b:1")
         assert await worker.hear("liar:1", "c:1", "d:1") == ["a:1", "b:1"]
         assert await worker.hear("honest:1", "e:1") == ["a:1", "b:1", "e:1"]
+
+    asyncio.run(scenario())
+
+
+def test_a_fourth_caller_takes_the_place_of_a_pick() -> None:
+    async def scenario() -> None:
+        worker = Worker()
+        await worker.hear("liar:1", "a:1", "b:1")
+        await worker.hear("honest:1", "c:1")
+        for caller in "wxyz":
+            worker.peers._on_message(Subscriber(), Hello(f"{caller}:1"))
+        assert await worker.hear("liar:1", "d:1") == [f"{name}:1" for name in "bcwxyz"]
 
     asyncio.run(scenario())

@@ -5,6 +5,7 @@ peers has two. A peer that fails is simply replaced: nobody has a place that oth
 """
 
 import asyncio
+import statistics
 from collections.abc import Callable
 from typing import Any
 
@@ -22,6 +23,8 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 # The more peers a worker has, the sooner it gets each piece and the more copies it sends. The first
 # workers to start are on every list, so they would send most of them.
+_MOST_PEERS = 2 * PICKED_PEERS
+# One more than its share, so that newcomers find room. That one takes the place of a pick.
 _MOST_CALLERS = PICKED_PEERS + 1
 _MOST_SUBSCRIBERS = 32
 
@@ -55,7 +58,6 @@ class Peers(Uploader):
             self._fetcher.send(relay, self.hello)
 
     async def close(self) -> None:
-        self._untried.clear()
         await cancel(self._subscriptions.values())
 
     def report_stall(self, stalled: Stalled) -> None:
@@ -83,7 +85,8 @@ class Peers(Uploader):
     def _has_place_for(self, relay: str) -> bool:
         """One place is kept for the other relays' lists, so a relay that lies can't fill all."""
         own = list(self._picked.values()).count(relay)
-        return len(self._picked) < PICKED_PEERS and own < PICKED_PEERS - (len(self._relays()) > 1)
+        places = min(PICKED_PEERS, _MOST_PEERS - len(self._callers))
+        return len(self._picked) < places and own < PICKED_PEERS - (len(self._relays()) > 1)
 
     def _pick_from(self, relay: str) -> None:
         untried = self._untried.get(relay)
@@ -110,7 +113,7 @@ class Peers(Uploader):
         def on_end(task: asyncio.Task[None]) -> None:
             mark_seen(task)
             del self._subscriptions[address]
-            if relay := self._picked.pop(address, None):
+            if (relay := self._picked.pop(address, None)) and not task.cancelled():
                 self._pick_from(relay)
             self._losses.announce()
 
@@ -125,6 +128,8 @@ class Peers(Uploader):
         self._callers[subscriber] = address = message.address
         if self._is_stranger(address):
             self._subscribe(address, [])
+        if self._picked and len(self._picked) + len(self._callers) > _MOST_PEERS:
+            self._drop_one(statistics.mode(self._picked.values()))
 
     def _on_leave(self, subscriber: Subscriber) -> None:
         address = self._callers.pop(subscriber, "")
