@@ -476,7 +476,7 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   With seven peers it still came to 4.1 copies, once in some 300 schedules. Nothing bounds it but the number of peers.
 - **Workers that all needed a compacted keyframe waited 5 s for it**, since no relay seeds one. After a drain of 10 s that left them four
   versions behind, and they refused (`service`). So it was with the trainer's keyframes and new layouts, which have no draft for a pinned
-  seed to act on. A serving worker that is behind now asks its relays at once for such a piece, if no peer announces it.
+  seed to act on. A serving worker that is behind now asks its relays at once for such a piece or manifest, if no peer announces it.
 - **Five workers that kept saying they had stalled made a relay choke everyone**, again and again, and the rest were 32 s late (`hostile`).
   The relay now takes itself to be too slow only on the word of workers whose requests it has queued.
 - **A worker waited for ever for a manifest that had been deleted** just before it came to ask, once the trainer had stopped (`crowd`).

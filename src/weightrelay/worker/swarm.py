@@ -39,6 +39,7 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
     locate,
+    locate,
     may_commit,
     pack,
 )
@@ -94,7 +95,7 @@ class Swarm:
         self._arrivals = Changes()
         self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
-        self._hurried = Recent[Series, None](16)  # for which it has asked the relays early
+        self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
         self._drafts: dict[str, list[Draft]] = {}  # by relay, as one may be inventing them
         self.changes = self._fetcher.changes
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
@@ -132,8 +133,6 @@ class Swarm:
     async def piece(self, step: Step, index: int) -> Piece:
         if step.folded:
             self._awaited_snapshots[step.manifest.attempt] = step.manifest
-        if not self.is_within_reach(step.piece(index)):
-            self._ask_relays_if_urgent(step)
         piece = await self._take(step.piece(index))
         assert isinstance(piece, Piece)
         try:
@@ -236,22 +235,25 @@ class Swarm:
 
     # Fetching.
 
-    def _ask_relays_if_urgent(self, step: Step) -> None:
-        """Without a draft, a piece spreads only through the workers that are building it, and its
+    def _ask_relays_if_urgent(self, item: Item) -> None:
+        """Without a draft, an item spreads only through the workers that are building it, and its
         seeds may be pinned. A compacted keyframe has no seeds at all. A stall would bring either,
         but a worker that is already behind would have to refuse rollouts by then."""
-        series, version = Series(step.manifest.attempt, step.folded), self._buffers.version
+        (series, position), version = locate(item), self._buffers.version
         has_draft = any(Series(draft.attempt) == series for draft in self._live_drafts())
-        is_urgent = step.folded or 1 < self._heads.version - version <= MAX_BEHIND
-        if version and is_urgent and not has_draft and series not in self._hurried:
-            self._hurried[series] = None
-            self._on_stalled(series, ItemSet(step.pieces())[series] & ~self._held[series])
+        is_urgent = series.folded or 1 < self._heads.version - version <= MAX_BEHIND
+        occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
+        if version and is_urgent and not has_draft and occasion not in self._hurried:
+            self._hurried[occasion] = None
+            self._on_stalled(series, 1 << position)
 
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cached(item):
             return self._mark_taken(item)
         if self._heads.state and attempt_of(item).version < self._heads.state.floor:
             raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
+        if not self.is_within_reach(item):
+            self._ask_relays_if_urgent(item)
         opened = await self._fetcher.fetch(item)
         if self._cached(item):
             self._mark_taken(item)
