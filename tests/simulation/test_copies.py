@@ -68,17 +68,22 @@ def _ask_for_a_keyframe_and_leave(fleet: Crowd) -> None:
     asked, asker = fleet.workers[:2]
     silent = next(name for name in fleet.peers_of(asked) if name != asker)
     fleet.peer_lies[silent] = "withholds"
-    keyframe = Series(fleet.ledger.state.keyframes[-1].entry.attempt, folded=True)
+    series = Series(fleet.ledger.state.keyframes[-1].entry.attempt, folded=True)
 
     async def ask() -> None:
         async with fleet._wire.connect(f"{asked}:1", "/subscribe/worker", 3) as end:
-            end.say([Request(keyframe, 1), Request(keyframe, 5), Stalled(keyframe, b"\xfe")])
+            end.say([Request(series, 1), Request(series, 5), Stalled(series, b"\xfe")])
             await asyncio.sleep(3)
 
     fleet.world.after(0, fleet.processes[asker], fleet._spawn, ask())
     fleet.world.run(30)
     fleet.world.thaw(fleet.processes[TRAINERS[0]])
     fleet.world.run(8)
+    # The trainer now and then publishes a keyframe of its own, which relays must send.
+    for keyframe in fleet.ledger.state.keyframes:
+        if not keyframe.folded and keyframe.version > series.version:
+            for relay in fleet.relays:
+                fleet.keyframe_pieces[relay] -= fleet.sent[relay, keyframe.entry.attempt]
 
 
 def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:

@@ -39,7 +39,6 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
     locate,
-    locate,
     may_commit,
     pack,
 )
