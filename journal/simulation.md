@@ -107,7 +107,9 @@ Among them are announcing everything and then withholding or refusing it, flappi
 and false addresses, peer lists, drafts and stalls. In `crowd` and `hostile` a worker may also join each relay many times.
 A liar that stops corrects its announcements, but never answers what it has withheld.
 
-At first 6 of 30 `peer` schedules failed. The tiers and scenarios found eleven bugs, which are in [bugs.md](bugs.md#the-mesh).
+At first 6 of 30 `peer` schedules failed. The tiers and scenarios found ten bugs, which are in [bugs.md](bugs.md#the-mesh).
+After the last fix, `--seed 5000` gave no violation in `roles:200`, `service:80`, `ambush:80`, `crowd:60`, `peer:60` and `hostile:40`.
+That is a short campaign: each of the three before it, of about the same size, had found something new.
 
 Two planted bugs were dropped, as they broke no promise: asking a peer that has refused before the others, and letting one relay's lists
 fill all of a worker's places. The honest relay's help made up for the second. Unit tests hold both rules.
