@@ -129,7 +129,7 @@ async def pretend(client: Client, relay: RegionNode, number: int, head_hash: str
     condition = Condition(name, 1, head_hash, "serving", None, False, connected_s)
     report = Report(condition, ago_s, address) if head_hash else None
     while True:
-        query = HeadQuery(secrets.token_bytes(32), 1, False, address, 1, report=report)
+        query = HeadQuery(secrets.token_bytes(32), 1, False, address, report=report)
         await client.ask(relay.address, "POST", "/head", messages.encode(query), timeout_s=30)
 
 

@@ -73,29 +73,20 @@ def test_each_process_has_its_own_core_or_the_result_says_otherwise() -> None:
     assert plan_cores(PROFILES["standin"], range(2)).shared
 
 
-def counters(down_bytes: float = 0, keyframe_lane_bytes: float = 0) -> Counters:
+def counters(down_bytes: float = 0) -> Counters:
     none = {"relay": 0.0}
-    lane = {"relay": keyframe_lane_bytes}
-    return Counters(1.0, {"us": down_bytes}, {"us": 0}, {}, {}, none, none, none, lane, {})
+    return Counters(1.0, {"us": down_bytes}, {"us": 0}, {}, {}, none, none, none, {})
 
 
 @pytest.mark.parametrize("crossings", [1, 2])
-@pytest.mark.parametrize("keyframe_bytes", [0, 460, 20_000])
-def test_a_version_is_charged_all_its_own_bytes_and_none_of_a_keyframe(
-    crossings: int, keyframe_bytes: int
-) -> None:
+def test_a_version_is_charged_all_the_bytes_on_the_link(crossings: int) -> None:
     run = Mock(idle=[counters()])
     run.cluster.regions, run.cluster.network = ["us"], Mock(spec=Namespaces)
     run.cluster.cluster.relays_of.return_value = [
         RegionNode(name="relay", address="a:1", region="us")
     ]
-    spent = counters(crossings * 1060 + keyframe_bytes * 1514 / 1460, keyframe_bytes)
+    spent = counters(crossings * 1060)
     assert link_ratios(run, spent, 1000)["link_bytes_ratio"] == pytest.approx(crossings * 1.06)
-
-
-def test_a_keyframe_s_connection_that_closes_excuses_no_bytes() -> None:
-    spent = counters(keyframe_lane_bytes=300) - counters(keyframe_lane_bytes=900)
-    assert spent.keyframe_lane_bytes == {"relay": 0}
 
 
 def test_a_small_fleet_is_measured_from_start_to_finish(tmp_path: Path) -> None:

@@ -37,6 +37,7 @@ from weightrelay.protocol.announcements import (
     Announcement,
     Block,
     Draft,
+    Due,
     FromSource,
     FromSubscriber,
     Hello,
@@ -46,6 +47,7 @@ from weightrelay.protocol.announcements import (
     Request,
     Series,
     Stalled,
+    StandingRequest,
     locate,
     may_commit,
     unpack,
@@ -355,7 +357,7 @@ def use_state(state: LogState) -> None:
         log.check_follows(state, STATE)
 
 
-DRAFT, SERIES = Draft(ATTEMPT, OLDER.attempt), Series(ATTEMPT)
+DRAFT, SERIES = Draft(ATTEMPT, OLDER.attempt, 2), Series(ATTEMPT)
 FROM_SOURCE: list[FromSource] = [
     Announcement(SERIES, b"\7", b"\10"),
     Block(SERIES, 1, memoryview(b"data"), is_last=True),
@@ -368,6 +370,8 @@ FROM_SUBSCRIBER: list[FromSubscriber] = [
     Hello("a.lab:1"),
     Request(SERIES, 1),
     Stalled(SERIES, b"\6"),
+    StandingRequest(SERIES, b"\5"),
+    Due(SERIES, b"\1"),
     Ping(),
 ]
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)
@@ -408,7 +412,7 @@ def from_source(fuzz: Mutator) -> None:
             scheduler.announced("source", told.series, unpack(told.held), unpack(told.crossing))
             scheduler.want(told.series, owned_by(0, 2, told.series), 0.0, is_awaited=True)
         elif isinstance(told, Block | Refusal):
-            scheduler.owes("source", told.series.item_at(told.position))
+            scheduler.is_reply("source", told.series.item_at(told.position), 0.0)
         elif isinstance(told, Draft):
             may_commit(told.attempt, STATE)
     for _, item in scheduler.requests(0.0):
@@ -422,6 +426,8 @@ def from_subscriber(fuzz: Mutator) -> None:
             assert locate(told.series.item_at(told.position))[1] == told.position
         elif isinstance(told, Stalled):
             list(told.series.items(unpack(told.needed)))
+        elif isinstance(told, StandingRequest | Due):
+            list(told.series.items(unpack(told.items)))
 
 
 @raising(BadConfig)

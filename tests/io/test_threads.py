@@ -6,9 +6,9 @@ from unittest.mock import Mock
 
 import pytest
 
-from weightrelay.io.process.threads import in_daemon_thread
+from weightrelay.io.process.threads import DaemonThread
 
 
 def test_a_read_is_made_even_if_no_thread_can_start(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't start")))
-    assert asyncio.run(in_daemon_thread(len, "read")) == 4
+    assert asyncio.run(DaemonThread().call(len, "read")) == 4

@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Item
+from weightrelay.codec.piece import Item, PieceName
 from weightrelay.config import addresses_of, split_address
 from weightrelay.errors import WeightRelayError
 from weightrelay.io.keys.keyring import Keyring, Role
@@ -59,10 +59,13 @@ async def honesty(exchange: Exchange) -> bytes:
 class _LivelyUploader(Uploader):
     """Its heartbeats and announcements go on however long it sits on a request."""
 
+    has_queued_pieces = False  # which it is then sitting on too
+
     async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
         async def keep_talking() -> None:
             while True:
                 await asyncio.sleep(TIMING.announce_s)
+                self.has_queued_pieces |= any(isinstance(it, PieceName) for it in subscriber.deltas)
                 if subscriber.outbox:
                     await connection.send(subscriber.take_outbox())
 
@@ -86,6 +89,10 @@ class Impostor:
         self._address = local.address(name)
         self._store = local.address("store-1")
         self._shown = Keyring(local.cluster, role)
+
+    @property
+    def was_asked_for_pieces(self) -> bool:
+        return bool(self.asked["pieces"]) or self._uploader.has_queued_pieces
 
     async def start(self, resources: AsyncExitStack) -> None:
         cluster = self._local.cluster

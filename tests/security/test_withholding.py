@@ -77,7 +77,7 @@ def test_one_honest_relay_is_enough_to_keep_the_30_seconds(trainer: Trainer, lie
         local.wait_for_version(version, timeout_s=30)
         print(f"{lie.__name__}: served after {time.monotonic() - published_s:.1f} s")
         trainer.assert_served(version)
-        assert impostor.asked["pieces"]
+        assert impostor.was_asked_for_pieces
     for path in files_of(local, "us-relay-2", version, "p*"):
         assert any(decode_piece(path.read_bytes()).coded)
 

@@ -12,7 +12,7 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, PieceName
+from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, Item, PieceName
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.log import LogState
 
@@ -128,6 +128,24 @@ class Request(_Message, frozen=True, tag=2):
     position: Position
 
 
+class StandingRequest(_Message, frozen=True, tag=9):
+    """A relay asks a store to send these items of a pending version as each arrives there.
+
+    That saves the round trip over the link that an announcement and a request would take.
+    """
+
+    series: Series
+    items: Bitmap
+
+
+class Due(_Message, frozen=True, tag=10):
+    """These items of a standing request have been announced by some store, so they are now owed
+    like any that were requested. The store refuses those that it has neither sent nor holds."""
+
+    series: Series
+    items: Bitmap
+
+
 class Stalled(_Message, frozen=True, tag=3):
     """The subscriber needs these items, and nobody is bringing them.
 
@@ -179,9 +197,10 @@ class Draft(_Message, frozen=True, tag=8):
 
     attempt: Attempt
     base: Attempt | None  # only if it is a delta, and has the same layout as its base
+    ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
 
 
-FromSubscriber = Ping | Hello | Request | Stalled
+FromSubscriber = Ping | Hello | Request | StandingRequest | Due | Stalled
 FromSource = Ping | Announcement | Block | Refusal | PeerList | Draft
 
 

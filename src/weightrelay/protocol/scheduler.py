@@ -11,7 +11,10 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 4. The link is dear, so a relay asks a store only for the items that it owns, and that no other
    relay of its region holds or is fetching. It uses one store until that has a full queue, since
    pieces that share the link would all arrive late, and the region could pass on none meanwhile.
-5. If a series is awaited and nothing of it arrives for a while, the series has *stalled*, and the
+5. A round trip over the link is dear too. For a delta that is being published, a relay places a
+   *standing request* for its items, and the store sends each as it arrives. An item is owed, and
+   rule 3 applies, from the moment that any store announces it.
+6. If a series is awaited and nothing of it arrives for a while, the series has *stalled*, and the
    node falls back. A relay then ignores rule 4, and a worker asks its relays for help.
 """
 
@@ -21,10 +24,10 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from enum import Enum
-from itertools import accumulate
+from itertools import accumulate, cycle, product
 from typing import NamedTuple
 
-from weightrelay.codec.piece import Item, attempt_of, is_folded
+from weightrelay.codec.piece import PIECES_PER_RANGE, Item, attempt_of, is_folded
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest
 
 
@@ -34,6 +37,8 @@ class Timing:
 
     # Announcements are sent in batches, at least this far apart.
     announce_s: float = 0.02
+    # Over the link they are only a check on standing requests, and their bytes count.
+    link_announce_s: float = 0.5
     # Deadlines are looked at this often.
     tick_s: float = 0.25
     # A source in the node's own region that owes a reply may be silent for this long,
@@ -46,7 +51,9 @@ class Timing:
     heartbeat_s: float = 5.0
     # The relays of a region must notice each other's failure quickly, so they send one this often.
     relay_heartbeat_s: float = 0.5
-    # A connection is closed when its other end has been silent, or overdue, for this long.
+    # A worker has many peers, and one that is silent does no harm, so it sends them one this often.
+    peer_heartbeat_s: float = 30.0
+    # A connection is closed when a heartbeat or a reply is this late.
     # A source in the region is overdue once a request is this old, whatever it has been sending.
     disconnect_s: float = 15.0
 
@@ -65,6 +72,8 @@ _SLOWDOWN = 6
 _PACE_REPLIES = 16
 # However slow the link is, a store may owe this many, so that a small delta needs only one store.
 _LEAST_LINK_DEPTH = 10
+# The standing requests that a store and a relay each remember on one connection.
+STANDING_SERIES = 16
 
 
 class Kind(NamedTuple):
@@ -128,6 +137,7 @@ class _Source:
     announced: ItemSet = field(default_factory=ItemSet)
     crossing: ItemSet = field(default_factory=ItemSet)
     requested: ItemSet = field(default_factory=ItemSet)
+    standing: ItemSet = field(default_factory=ItemSet)  # and not yet owed
     requested_at_s: dict[Item, float] = field(default_factory=dict)  # oldest first
     refusals: int = 0  # of items that it had announced, since its last delivery
     # What a store has refused that only other stores had announced, since it was last idle.
@@ -182,9 +192,8 @@ class Scheduler:
         source = self._sources.pop(name)
         if source.owed and source.reply_bytes:  # It may be the network that has become slow.
             self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
-        if source.kind.is_across_link:
-            for series in source.requested.series:
-                self.crossing[series] &= ~source.requested[series]
+        for series in [*source.requested.series, *source.standing.series]:
+            self._update_crossing(series)
 
     def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
         source = self._sources[name]
@@ -257,11 +266,55 @@ class Scheduler:
                 ready.remove(source)
         return requests
 
+    def place_standing_requests(
+        self, series: Series, ranges: int, stores: list[str]
+    ) -> list[tuple[str, int]]:
+        """What to ask each store for. The first of `stores` gets all, unless it is a large delta.
+
+        A relay that is still fetching older deltas places none, as it may yet skip this version.
+        """
+        sources = [self._sources[name] for name in stores if name in self._sources]
+        sources = [store for store in sources if store.is_reliable]
+        if not sources or any(not it.folded for s in sources for it in s.requested.series):
+            return []
+        bits = self._unrequested(series) & self._owned(series) & ~self._in_region(series)
+        sources.sort(key=lambda store: store.owed)  # One may be busy with a keyframe.
+        for store, turn in zip(cycle(sources), _in_turns(ranges, 2 * sources[0].kind.depth)):
+            store.standing[series] |= bits & turn
+        for store in sources:
+            for old in store.standing.series[:-STANDING_SERIES]:
+                store.standing[old] = 0
+        self._update_crossing(series)
+        return [(store.name, bits) for store in sources if (bits := store.standing[series])]
+
+    def fall_due(self, now_s: float) -> list[tuple[str, Series, int]]:
+        """The items of standing requests that have just become owed. The caller tells the store."""
+        due = []
+        stores = [source for source in self._sources.values() if source.kind.is_across_link]
+        for store, series in product(stores, self._wants):
+            if bits := store.standing[series] & _union([it.announced[series] for it in stores]):
+                for item in series.items(bits):
+                    self._request(store, item, now_s)
+                due.append((store.name, series, bits))
+        return due
+
+    def is_reply(self, name: str, item: Item, now_s: float) -> bool:
+        """Whether the source may send this. If it is of a standing request, the rest is owed."""
+        source = self._sources[name]
+        if item in source.standing:
+            self._request(source, item, now_s)
+        return item in source.requested
+
+    def oldest_crossing(self) -> float:
+        """The oldest version of which a store owes something over the link, or infinity."""
+        stores = (source for source in self._sources.values() if source.kind.is_across_link)
+        return min((it.version for s in stores for it in s.requested.series), default=math.inf)
+
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE
 
-    def owes(self, name: str, item: Item) -> bool:
-        return item in self._sources[name].requested
+    def announced_by(self, name: str, series: Series) -> int:
+        return self._sources[name].announced[series] if name in self._sources else 0
 
     def announced_by_any(self, series: Series) -> int:
         return _union([source.announced[series] for source in self._sources.values()])
@@ -301,25 +354,29 @@ class Scheduler:
 
     def _unrequested(self, series: Series) -> int:
         """What an overdue source owes counts as unrequested, so that another is asked too."""
-        if not (bits := self._wants[series].bits):
-            return 0
-        sending = (source for source in self._sources.values() if source.state is State.SENDING)
-        return bits & ~_union([source.requested[series] for source in sending])
+        bits = self._wants[series].bits if series in self._wants else 0
+        for source in self._sources.values() if bits else ():
+            if source.state is not State.OVERDUE:
+                bits &= ~(source.requested[series] | source.standing[series])
+        return bits
 
     def _may_ask(self, source: _Source, series: Series) -> int:
         if not source.kind.is_across_link:
             return source.announced[series]
-        reliable = [other for other in self._sources.values() if other.is_reliable]
-        near = [other for other in reliable if not other.kind.is_across_link]
-        stores = [other for other in reliable if other.kind.is_across_link]
+        stores = [it for it in self._sources.values() if it.kind.is_across_link and it.is_reliable]
         if not source.owed and any(store.owed and self._has_room(store) for store in stores):
             return 0
         # The trainer writes to all stores, and a busy one's own word queues behind its pieces.
         witnesses = stores if source.owed and source.is_reliable else [source]
         announced = _union([store.announced[series] for store in witnesses])
         announced &= source.announced[series] | ~source.lacking[series]
-        in_region = _union([other.announced[series] | other.crossing[series] for other in near])
-        return announced & ((self._owned(series) & ~in_region) | self._wants[series].stalled)
+        own = self._owned(series) & ~self._in_region(series)
+        return announced & (own | self._wants[series].stalled)
+
+    def _in_region(self, series: Series) -> int:
+        """What other relays hold or are fetching."""
+        near = (it for it in self._sources.values() if not it.kind.is_across_link)
+        return _union([it.announced[series] | it.crossing[series] for it in near if it.is_reliable])
 
     def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
         """Deltas come before snapshots, and versions that are still being published come last.
@@ -338,6 +395,7 @@ class Scheduler:
     # A source's states.
 
     def _request(self, source: _Source, item: Item, now_s: float) -> None:
+        source.standing.discard(item)
         source.requested.add(item)
         source.requested_at_s[item] = now_s
         if source.kind.is_across_link:
@@ -354,6 +412,12 @@ class Scheduler:
             self._await_reply(source, now_s)
         else:
             source.state, source.lacking = State.IDLE, ItemSet()
+
+    def _update_crossing(self, series: Series) -> None:
+        """A standing request names indexes that may never be used, so it counts while wanted."""
+        stores = [source for source in self._sources.values() if source.kind.is_across_link]
+        standing = [store.standing[series] for store in stores if series in self._wants]
+        self.crossing[series] = _union([*(store.requested[series] for store in stores), *standing])
 
     def _await_reply(self, source: _Source, now_s: float) -> None:
         source.state, source.deadline_s = State.SENDING, self._deadline_for(source, now_s)
@@ -400,13 +464,12 @@ class Scheduler:
 
     def _check_stalls(self, now_s: float) -> list[Series]:
         """A clock is only stopped here, so it runs on from one awaited item to the next."""
-        crossing_version = min(
-            (series.version for series in self.crossing.series), default=math.inf
-        )
+        crossing_version = self.oldest_crossing()
         stalled = []
         for series, want in list(self._wants.items()):
             if not want.bits:
                 del self._wants[series]
+                self._update_crossing(series)
             elif not want.is_awaited:
                 want.stalls_at_s = math.inf
             elif crossing_version <= series.version:  # The link is what it is waiting for.
@@ -422,6 +485,16 @@ def _preference(source: _Source) -> tuple[int, int, int]:
     if source.kind.is_across_link:
         return source.refusals, 0, -source.owed
     return source.refusals, 1, source.owed
+
+
+def _in_turns(ranges: int, per_turn: int) -> list[int]:
+    """Divides the positions of a delta into bitmaps of at most `per_turn` ranges each. They are
+    interleaved, so that all have work from the start. The manifest goes with the first."""
+    count, run = -(-ranges // per_turn), 8 * PIECES_PER_RANGE
+    turns, every_position = [1] + [0] * (count - 1), (2 << ranges * PIECES_PER_RANGE) - 1
+    for number, start in enumerate(range(1, ranges * PIECES_PER_RANGE, run)):
+        turns[number % count] |= ((1 << run) - 1) << start & every_position
+    return turns
 
 
 def _union(bitmaps: list[int]) -> int:

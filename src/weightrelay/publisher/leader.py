@@ -7,7 +7,7 @@ check against the last version -> plan who codes what -> recall the base
 from collections.abc import Awaitable, Callable, Sequence
 from typing import NoReturn, TypeVar
 
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
 from weightrelay.io.net.client import Client
@@ -134,7 +134,8 @@ class Leader:
         plan, stores = self._plan(base), self._session.stores
         # Workers stage a draft only on a base that has the same layout.
         draft_base = base.attempt if base and self._share.has_head_layout else None
-        stores.announce(Draft(attempt, draft_base))
+        ranges = len(plan_delta_pieces(plan.layout)) if base else 0
+        stores.announce(Draft(attempt, draft_base, ranges))
         orders = [Upload(attempt) for _ in self._group.followers]
         uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
         pieces = _in_order([upload.pieces for upload in uploads])

@@ -70,7 +70,7 @@ class _Undo:
             stage.done_bytes += good.layout.span_bytes(runs[number])
 
         draft_base = head.attempt if head.layout == good.layout else None
-        self.stores.announce(Draft(attempt, draft_base))
+        self.stores.announce(Draft(attempt, draft_base, len(runs)))
         with ThreadPoolExecutor(self.threads) as pool:
             await each(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}

@@ -13,6 +13,7 @@ from collections.abc import Awaitable, Callable
 from weightrelay.codec.piece import Item, is_folded
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.io.net.client import Client
+from weightrelay.io.net.sources import rotated
 from weightrelay.io.process import metrics
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
@@ -44,6 +45,7 @@ class Link:
         self._limit_bits_per_s = limits_mbit_per_s.get(node.region, math.inf) * 1e6
         self._paid_until_s = -math.inf
         self._unshared = ItemSet()
+        self._first_store = cluster.relays.index(node)  # So relays share the load among them.
         self.scheduler = Scheduler(self._owned)
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled = _log_stall
@@ -59,6 +61,12 @@ class Link:
             self.fetcher.follow(lambda now: addresses_of(now.stores), stores),
             self.fetcher.follow(self._siblings, SERVER, heartbeat_s=TIMING.relay_heartbeat_s),
         )
+
+    def place_standing_requests(self, series: Series, ranges: int) -> None:
+        """Not under a limit, which is kept by holding requests back."""
+        if ranges and self._limit_bits_per_s == math.inf:
+            stores = rotated(addresses_of(self._client.cluster.stores), self._first_store)
+            self.fetcher.place_standing_requests(series, ranges, stores)
 
     async def fetch_unshared(self, item: Item) -> None:
         """For an item that the other relays have no reason to want. Its usual owner would never

@@ -3,6 +3,8 @@
 Everything on its disk can be fetched again, so nothing is fsynced.
 """
 
+import math
+
 from aiohttp import web
 
 from weightrelay.codec.piece import Item
@@ -91,7 +93,8 @@ class Relay:
 
     async def check_ready(self) -> None:
         self._errands.check_staying()
-        if not self._link.scheduler.crossing.series:  # Reads of the head may queue behind pieces.
+        # Reads of the head may queue behind pieces.
+        if self._link.scheduler.oldest_crossing() == math.inf:
             self._heads.check_ready()
 
     def routes(self) -> Routes:

@@ -62,6 +62,7 @@ class Prefetcher:
             return False
         self._drafts.append(attempt)
         self._link.fetcher.prefetch(series, ALL & ~self._depot.held[series])
+        self._link.place_standing_requests(series, draft.ranges)
         self._end_drafts()
         return True
 

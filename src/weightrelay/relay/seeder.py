@@ -6,7 +6,15 @@ from collections.abc import Callable
 
 from weightrelay.codec.piece import Item, is_folded
 from weightrelay.io.process.clock import now_s
-from weightrelay.protocol.announcements import Hello, ItemSet, PeerList, Series, Stalled, unpack
+from weightrelay.protocol.announcements import (
+    FromSubscriber,
+    Hello,
+    ItemSet,
+    PeerList,
+    Series,
+    Stalled,
+    unpack,
+)
 from weightrelay.protocol.tracker import Tracker
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
@@ -33,12 +41,14 @@ class Seeder(Uploader):
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return self._tracker.shown_to(subscriber, series)
 
-    def _on_message(self, subscriber: Subscriber, message: Hello | Stalled) -> None:
+    def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if isinstance(message, Hello):
             subscriber.send(PeerList(self._tracker.join(subscriber, message.address)))
             self._refresh_if_few()
-            return
-        series, needed = message.series, unpack(message.needed)
+        elif isinstance(message, Stalled):
+            self._help(subscriber, message.series, unpack(message.needed))
+
+    def _help(self, subscriber: Subscriber, series: Series, needed: int) -> None:
         if needed & self._held[series]:
             is_owed = bool(subscriber.deltas or subscriber.snapshots)
             peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)

@@ -48,7 +48,7 @@ from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
 from weightrelay.store.vault import BucketVault, DiskVault, Vault
 from weightrelay.transfer.fetcher import Fetcher
-from weightrelay.transfer.uploader import Uploader
+from weightrelay.transfer.uploader import LinkUploader, Uploader
 
 _LOOK_AGAIN_S = 5.0
 _BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
@@ -98,7 +98,9 @@ class Store:
         vault = self._bucket or self._disk
         self._keeper = Keeper(cluster, client, depot, log, reader, vault)
         self._errands = Errands()
-        self._uploader = Uploader(depot.held, self._errands.counted_blocks(depot.blocks))
+        read = self._errands.counted_blocks(depot.blocks)
+        self._for_stores = Uploader(depot.held, read)
+        self._for_relays = LinkUploader(depot.held, read)
         self._draft: Draft | None = None
         self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
@@ -112,7 +114,8 @@ class Store:
             forever("read the log", self._reader.poll),
             self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
             forever("check deadlines", self._fetcher.tick),
-            forever("announce pieces", self._uploader.send_announcements),
+            forever("announce to stores", self._for_stores.send_announcements),
+            forever("announce to relays", self._for_relays.send_announcements),
             forever("watch etcd's members", self._tethers.keep),
             self._on_change("collect garbage", disk, keeper.collect),
             self._on_change("repair", disk, keeper.repair),
@@ -193,9 +196,9 @@ class Store:
                 web.post("/secure", errand(self._secure)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
-            (Role.RELAY,): [web.get("/subscribe/relay", self._uploader.handle)],
+            (Role.RELAY,): [web.get("/subscribe/relay", self._for_relays.handle)],
             (Role.STORE,): [
-                web.get("/subscribe/store", self._uploader.handle),
+                web.get("/subscribe/store", self._for_stores.handle),
                 *(self._bucket.uploads.routes() if self._bucket else []),
             ],
             (Role.TRAINER,): [
@@ -241,7 +244,7 @@ class Store:
         is_live = last is not None and may_commit(last.attempt, self._witness.seen)
         if not (last and is_live) or _seniority(draft.attempt) > _seniority(last.attempt):
             self._draft = draft
-            self._uploader.pass_on(draft)
+            self._for_relays.pass_on(draft)
         return web.Response()
 
     async def _inventory(self, _: web.Request) -> web.Response:

@@ -5,6 +5,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import partial
+from itertools import product
 from typing import Generic, NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt, Item
@@ -22,6 +23,7 @@ from weightrelay.protocol.announcements import (
     Announcement,
     Block,
     Draft,
+    Due,
     FromSource,
     FromSubscriber,
     ItemSet,
@@ -31,11 +33,12 @@ from weightrelay.protocol.announcements import (
     Request,
     Series,
     Stalled,
+    StandingRequest,
     locate,
     pack,
     unpack,
 )
-from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler
+from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler, State
 
 T = TypeVar("T")
 
@@ -134,6 +137,10 @@ class Fetcher(Generic[T]):
         """Fetches these items once each, when they are announced. It replaces the last call's."""
         self._prefetched[series] = bits
 
+    def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
+        for store, bits in self._scheduler.place_standing_requests(series, ranges, stores):
+            self.send(store, StandingRequest(series, pack(bits)))
+
     def set_prefetching(self, is_on: bool) -> None:
         if is_on != self._is_prefetching:
             self._is_prefetching = is_on
@@ -227,7 +234,8 @@ class Fetcher(Generic[T]):
             await asyncio.sleep(TIMING.tick_s)
         self._ticks, self._ticked_at_s = self._ticks + 1, now_s()
         for address, subscription in self._subscriptions.items():
-            self._count_bytes(address, subscription)
+            if self._scheduler.state_of(address) is not State.IDLE:
+                self._count_bytes(address, subscription)
             self._check_heartbeat(address, subscription)
         overdue = self._scheduler.tick(self._clock_s())
         for address in overdue.to_disconnect:
@@ -262,27 +270,28 @@ class Fetcher(Generic[T]):
         if now_s() - subscription.pinged_at_s >= subscription.heartbeat_s:
             subscription.pinged_at_s = now_s()
             subscription.send(Ping())
-        silent_s = self._clock_s() - subscription.heard_at_s
-        if silent_s > TIMING.disconnect_s:
+        late_s = self._clock_s() - subscription.heard_at_s - subscription.heartbeat_s
+        if late_s > TIMING.disconnect_s:
             _give_up(subscription, "it has fallen silent")
-        if (
-            address in self._presence
-            and silent_s > subscription.heartbeat_s + TIMING.link_deadline_s
-        ):
+        if late_s > TIMING.link_deadline_s and address in self._presence:
             self._presence[address] = Presence.DOWN
             self._scheduler.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
         """It is Missing only if every source has shown that it lacks the item."""
         is_sure = all(presence is Presence.UP for presence in self._presence.values())
+        doubted = ItemSet()
         for series in self._awaited.series:
             unannounced = self._awaited[series] & ~self._scheduler.announced_by_any(series)
-            for subscription in self._subscriptions.values() if unannounced else ():
-                subscription.send(Stalled(series, pack(unannounced)))
             for item in series.items(unannounced):
-                if self._clock_s() - self._waiters[item].since_s > TIMING.deadline_s:
+                waited_s = self._clock_s() - self._waiters[item].since_s
+                if waited_s > TIMING.link_deadline_s:
                     unsure = Unavailable(f"no node that can be reached holds {item}")
                     self._fail(item, Missing(f"{item} is not held") if is_sure else unsure)
+                elif waited_s > TIMING.deadline_s:
+                    doubted.add(item)
+        for series, source in product(doubted.series, self._subscriptions):
+            self.send(source, Stalled(series, pack(doubted[series])))
 
     # Requests.
 
@@ -304,10 +313,13 @@ class Fetcher(Generic[T]):
 
     def _dispatch(self) -> None:
         self._is_dispatch_due = False
-        if not self._was_paused():
-            for address, item in self._scheduler.requests(self._clock_s()):
-                logger.debug("requesting %s from %s", item, address)
-                self._subscriptions[address].send(Request(*locate(item)))
+        if self._was_paused():
+            return
+        for address, series, bits in self._scheduler.fall_due(self._clock_s()):
+            self.send(address, Due(series, pack(bits)))
+        for address, item in self._scheduler.requests(self._clock_s()):
+            logger.debug("requesting %s from %s", item, address)
+            self.send(address, Request(*locate(item)))
 
     # Replies.
 
@@ -315,6 +327,7 @@ class Fetcher(Generic[T]):
         while True:
             batch = await subscription.channel.receive(list[FromSource])
             subscription.framed_bytes = subscription.channel.arrived_bytes()
+            subscription.heard_at_s = self._clock_s()
             for message in batch:
                 match message:
                     case Announcement():
@@ -344,7 +357,7 @@ class Fetcher(Generic[T]):
         self, address: str, subscription: _Subscription, message: Block | Refusal
     ) -> None:
         item = message.series.item_at(message.position)
-        if not self._scheduler.owes(address, item):
+        if not self._scheduler.is_reply(address, item, self._clock_s()):
             raise Corrupt(f"it has sent {item}, which was not requested")
         if isinstance(message, Refusal):
             subscription.take_reply()

@@ -3,11 +3,11 @@
 import asyncio
 import contextlib
 from collections import deque
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Attempt, Item, is_folded
+from weightrelay.codec.piece import MAX_PIECES, Item, is_folded
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.io.net import channel
 from weightrelay.io.net.channel import Channel
@@ -19,19 +19,21 @@ from weightrelay.protocol.announcements import (
     Announcement,
     Block,
     Draft,
+    Due,
     FromSource,
     FromSubscriber,
-    Hello,
     ItemSet,
     Ping,
     Refusal,
     Request,
     Series,
     Stalled,
+    StandingRequest,
     locate,
     pack,
+    unpack,
 )
-from weightrelay.protocol.scheduler import ACROSS_LINK, TIMING
+from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.
@@ -51,12 +53,24 @@ class Subscriber:
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
         self.has_pinged = False
+        self.standing = ItemSet()  # what is to be sent as soon as it is held
 
     def send(self, message: FromSource) -> None:
         self.outbox[message.series if isinstance(message, Announcement) else type(message)] = (
             message
         )
         self.has_work.set()
+
+    def enqueue(self, items: Iterable[Item]) -> None:
+        for item in items:
+            (self.snapshots if is_folded(item) else self.deltas).append(item)
+            self.has_work.set()
+
+    def take_standing(self, series: Series, bits: int) -> None:
+        """Those of these items that stand requested are to be answered now."""
+        if bits := bits & self.standing[series]:
+            self.standing[series] &= ~bits
+            self.enqueue(series.items(bits))
 
     def take_outbox(self) -> list[FromSource]:
         messages, self.outbox = list(self.outbox.values()), {}
@@ -65,6 +79,9 @@ class Subscriber:
 
 class Uploader:
     """It announces everything to everyone. A subclass may show each subscriber less."""
+
+    heartbeat_s = TIMING.heartbeat_s  # the longest that its subscribers leave between two
+    most_owed = ACROSS_LINK.depth
 
     def __init__(self, held: ItemSet, read: Read, crossing: ItemSet | None = None) -> None:
         self._held = held
@@ -93,10 +110,7 @@ class Uploader:
     async def send_announcements(self) -> None:
         """One batch. The first after a quiet spell goes at once."""
         await self._changes.until(lambda: self._changed)
-        changed, self._changed = self._changed, {}
-        for subscriber in self._subscribers:
-            for series in changed:
-                self._announce_to(subscriber, series)
+        self._send_batch()
         await asyncio.sleep(TIMING.announce_s)
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
@@ -121,13 +135,23 @@ class Uploader:
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return ALL
 
-    def _on_message(self, subscriber: Subscriber, message: Hello | Stalled) -> None:
+    def _is_news_to(self, subscriber: Subscriber, series: Series) -> bool:
+        return True
+
+    def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         pass
 
     def _on_leave(self, subscriber: Subscriber) -> None:
         pass
 
     # Announcing.
+
+    def _send_batch(self) -> None:
+        changed, self._changed = self._changed, {}
+        for subscriber in self._subscribers:
+            for series in changed:
+                if self._is_news_to(subscriber, series):
+                    self._announce_to(subscriber, series)
 
     def _announce_all_to(self, subscriber: Subscriber) -> None:
         for series in [*self._held.series, *self._crossing.series]:
@@ -146,17 +170,20 @@ class Uploader:
 
     async def _listen(self, connection: Channel, subscriber: Subscriber) -> None:
         while True:
-            async with asyncio.timeout(TIMING.disconnect_s):
+            async with asyncio.timeout(self.heartbeat_s + TIMING.disconnect_s):
                 batch = await connection.receive(list[FromSubscriber])
             for message in batch:
                 if isinstance(message, Request):
-                    _enqueue(subscriber, message.series.item_at(message.position))
+                    if len(subscriber.deltas) + len(subscriber.snapshots) >= self.most_owed:
+                        raise Corrupt("it has requested more at once than any node does")
+                    subscriber.enqueue([message.series.item_at(message.position)])
                 elif isinstance(message, Ping):
                     subscriber.has_pinged = True
                     subscriber.send(message)
                 else:
-                    if isinstance(message, Stalled) and message.series in subscriber.announced:
-                        subscriber.send(subscriber.announced[message.series])
+                    if isinstance(message, Stalled):
+                        subscriber.announced.pop(message.series, None)
+                        self._announce_to(subscriber, message.series)
                     self._on_message(subscriber, message)
 
     async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
@@ -191,14 +218,30 @@ class Uploader:
                     await connection.send([*subscriber.take_outbox(), block])
 
 
-def _enqueue(subscriber: Subscriber, item: Item) -> None:
-    if len(subscriber.deltas) + len(subscriber.snapshots) >= ACROSS_LINK.depth:
-        raise Corrupt("it has requested more at once than any node does")
-    if isinstance(item, Attempt):  # It is announced last, but a keyframe can't be built without it.
-        subscriber.deltas.appendleft(item)
-    else:
-        (subscriber.snapshots if is_folded(item) else subscriber.deltas).append(item)
-    subscriber.has_work.set()
+class LinkUploader(Uploader):
+    """A store as the relays' source. It takes standing requests, and so can announce seldom."""
+
+    most_owed = MAX_PIECES
+
+    def announce(self, series: Series) -> None:
+        for subscriber in self._subscribers:
+            subscriber.take_standing(series, self._held[series])
+        super().announce(series)
+
+    async def send_announcements(self) -> None:
+        """It waits first, so that a quick publish costs one batch."""
+        await self._changes.until(lambda: self._changed)
+        await asyncio.sleep(TIMING.link_announce_s)
+        self._send_batch()
+
+    def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
+        if isinstance(message, StandingRequest):
+            subscriber.standing[message.series] = unpack(message.items)
+            for old in subscriber.standing.series[:-STANDING_SERIES]:
+                subscriber.standing[old] = 0
+            subscriber.take_standing(message.series, self._held[message.series])
+        elif isinstance(message, Due) and len(subscriber.deltas) < self.most_owed:
+            subscriber.take_standing(message.series, unpack(message.items))
 
 
 async def in_blocks(data: bytes | bytearray) -> AsyncGenerator[tuple[memoryview, bool], None]:

@@ -15,7 +15,14 @@ from weightrelay.errors import Declined, WeightRelayError
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.tasks import cancel, mark_seen
 from weightrelay.io.process.waiting import Changes
-from weightrelay.protocol.announcements import Hello, ItemSet, Stalled
+from weightrelay.protocol.announcements import (
+    FromSubscriber,
+    Hello,
+    ItemSet,
+    Series,
+    Stalled,
+    unpack,
+)
 from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler, State
 from weightrelay.protocol.tracker import PICKED_PEERS
 from weightrelay.transfer.fetcher import Fetcher
@@ -30,6 +37,8 @@ _MOST_SUBSCRIBERS = 32
 
 
 class Peers(Uploader):
+    heartbeat_s = TIMING.peer_heartbeat_s
+
     def __init__(
         self,
         address: str,
@@ -47,7 +56,8 @@ class Peers(Uploader):
         self._subscriptions: dict[str, asyncio.Task[None]] = {}
         self._picked: dict[str, str] = {}  # with the relay that listed each, oldest first
         self._untried: dict[str, list[str]] = {}  # the rest of each relay's last list
-        self._callers: dict[Subscriber, str] = {}  # the peers that have picked this worker
+        self._addresses: dict[Subscriber, str] = {}
+        self._callers: dict[Subscriber, str] = {}  # those of them that have picked this worker
         self._replacing: set[str] = set()  # the relays whose next list is to replace a peer
         self._losses = Changes()
 
@@ -61,10 +71,10 @@ class Peers(Uploader):
         await cancel(self._subscriptions.values())
 
     def report_stall(self, stalled: Stalled) -> None:
-        """The relays answer with workers that have stalled too, and which they may be feeding."""
-        for relay in self._relays():
-            self._replacing.add(relay)
-            self._fetcher.send(relay, stalled)
+        """Peers repeat their announcements. Relays answer with workers that have stalled too."""
+        self._replacing.update(self._relays())
+        for source in self._fetcher.sources:
+            self._fetcher.send(source, stalled)
 
     def take_list(self, relay: str, addresses: list[str]) -> None:
         self._untried[relay] = list(addresses)
@@ -93,7 +103,7 @@ class Peers(Uploader):
         while untried and self._has_place_for(relay):
             if self._is_stranger(address := untried.pop(0)):
                 self._picked[address] = relay
-                self._subscribe(address, [self.hello])
+                self._subscribe(address)
 
     def _drop_one(self, relay: str) -> None:
         """The oldest pick from that relay's lists that is not sending something."""
@@ -103,10 +113,10 @@ class Peers(Uploader):
                 self._subscriptions[address].cancel()
                 return
 
-    def _subscribe(self, address: str, greeting: list[Hello]) -> None:
+    def _subscribe(self, address: str) -> None:
         async def subscribe() -> None:
             try:
-                await self._fetcher.subscribe(address, PEER, greeting)
+                await self._fetcher.subscribe(address, PEER, [self.hello], self.heartbeat_s)
             except WeightRelayError as error:
                 logger.debug("lost a peer: %s", error)
 
@@ -120,18 +130,31 @@ class Peers(Uploader):
         self._subscriptions[address] = asyncio.create_task(subscribe())
         self._subscriptions[address].add_done_callback(on_end)
 
-    def _on_message(self, subscriber: Subscriber, message: Hello | Stalled) -> None:
-        if not isinstance(message, Hello) or subscriber in self._callers:
+    def _is_news_to(self, subscriber: Subscriber, series: Series) -> bool:
+        """Not if the peer holds those items itself, which saves half of all announcements. The
+        end of a series is always news, so that the peer forgets it."""
+        last = subscriber.announced.get(series)
+        changed = self._held[series] ^ (unpack(last.held) if last else 0)
+        address = self._addresses.get(subscriber, "")
+        lacked = changed & ~self._scheduler.announced_by(address, series)
+        return bool(lacked) or not self._held[series]
+
+    def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
+        if not isinstance(message, Hello) or subscriber in self._addresses:
+            return
+        self._addresses[subscriber] = address = message.address
+        if address in self._picked:  # It is subscribing back.
             return
         if len(self._callers) >= _MOST_CALLERS:
             raise Declined("this worker has enough peers")
-        self._callers[subscriber] = address = message.address
+        self._callers[subscriber] = address
         if self._is_stranger(address):
-            self._subscribe(address, [])
+            self._subscribe(address)
         if self._picked and len(self._picked) + len(self._callers) > _MOST_PEERS:
             self._drop_one(statistics.mode(self._picked.values()))
 
     def _on_leave(self, subscriber: Subscriber) -> None:
+        self._addresses.pop(subscriber, None)
         address = self._callers.pop(subscriber, "")
         is_wanted = address in self._picked or address in self._callers.values()
         if address in self._subscriptions and not is_wanted:

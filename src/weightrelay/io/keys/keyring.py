@@ -5,6 +5,7 @@ While a `Client` is open it follows their changes on disk, so keys are rotated w
 
 import asyncio
 import hashlib
+import os
 import ssl
 from collections.abc import Iterable, Mapping
 from enum import StrEnum
@@ -18,7 +19,7 @@ from weightrelay.codec.envelope import unsigned
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.io.process.retries import Trouble
-from weightrelay.io.process.threads import in_daemon_thread
+from weightrelay.io.process.threads import DaemonThread
 
 _RECHECK_S = 1.0
 
@@ -91,9 +92,10 @@ class Keyring:
         return self._folder is not None
 
     async def follow(self) -> None:
-        while True:
-            await asyncio.sleep(_RECHECK_S)
-            await in_daemon_thread(self.renew)
+        with DaemonThread() as thread:
+            while True:
+                await asyncio.sleep(_RECHECK_S)
+                await thread.call(self.renew)
 
     def renew(self) -> None:
         if self._folder is None:
@@ -146,11 +148,19 @@ class Keyring:
             raise Corrupt(f"it is not signed by a {signer} key that this node trusts")
 
     def _reload(self, folder: Path) -> None:
-        files = sorted([*(folder / "trust").glob("*"), *(folder / self.role).glob("*")])
-        stamp = [(path, path.stat().st_ino, path.stat().st_ctime_ns) for path in files]
+        files = [*_files_in(folder / "trust"), *_files_in(folder / self.role)]
+        stamp = sorted((file.path, file.stat().st_ino, file.stat().st_ctime_ns) for file in files)
         if stamp != self._stamp:
             self._loaded = _Loaded(folder, self.role)
             self._stamp = stamp  # Only now, so that a load that failed is tried again.
+
+
+def _files_in(folder: Path) -> list[os.DirEntry[str]]:
+    """Every node does this once a second, and `glob` costs five times as much."""
+    try:
+        return list(os.scandir(folder))
+    except FileNotFoundError:
+        return []
 
 
 def tls_context(protocol: int, identity: Path, authorities: Path) -> ssl.SSLContext:

@@ -20,14 +20,18 @@ API_KEY = "api key"
 ANYONE = "anyone"
 WATCHERS = (*Role, API_KEY)
 
+# For a handler that lasts: whether the caller's certificate is still good for the route.
+IS_STILL_ALLOWED: web.RequestKey[Callable[[], bool]] = web.RequestKey("is_still_allowed")
+
 
 def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handler:
     async def guard(request: web.Request) -> web.StreamResponse:
-        role = keys.role_of(request.get_extra_info("peercert"))
+        role = keys.role_of(certificate := request.get_extra_info("peercert"))
         has_key = keys.knows_api_key(_api_key_of(request))
         if role:
             metrics.REQUESTS.labels(role).inc()
         if role in callers or (has_key and API_KEY in callers):
+            request[IS_STILL_ALLOWED] = lambda: keys.role_of(certificate) in callers
             return await handler(request)
         if API_KEY in callers:
             return _ask_for_api_key(request, keys)

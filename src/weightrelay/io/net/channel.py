@@ -3,13 +3,14 @@
 import contextlib
 import socket
 import struct
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from typing import TypeVar
 
 import aiohttp
 from aiohttp import web
 
 from weightrelay.errors import Unavailable
+from weightrelay.io.net.access import IS_STILL_ALLOWED
 from weightrelay.protocol import messages
 
 T = TypeVar("T")
@@ -22,8 +23,14 @@ _BYTES_RECEIVED = struct.Struct("128xQ")  # in Linux's `tcp_info`
 class Channel:
     """Every method raises Unavailable once the connection has ended."""
 
-    def __init__(self, connection: aiohttp.ClientWebSocketResponse | web.WebSocketResponse) -> None:
+    def __init__(
+        self,
+        connection: aiohttp.ClientWebSocketResponse | web.WebSocketResponse,
+        is_trusted: Callable[[], bool],
+    ) -> None:
+        """It may outlast the other end's certificate, so `is_trusted` is asked at every message."""
         self._connection = connection
+        self._is_trusted = is_trusted
 
     async def send(self, batch: Sequence[object]) -> None:
         """Waits while the other end is slow to read."""
@@ -36,6 +43,8 @@ class Channel:
         frame = await self._connection.receive()
         if frame.type is not aiohttp.WSMsgType.BINARY:
             raise Unavailable("the connection was lost")
+        if not self._is_trusted():
+            raise Unavailable("the keys have changed since the connection was made")
         return messages.decode(frame.data, kind)
 
     def arrived_bytes(self) -> int:
@@ -51,7 +60,7 @@ class Channel:
 async def accept(request: web.Request, response: web.WebSocketResponse) -> AsyncIterator[Channel]:
     await response.prepare(request)
     try:
-        yield Channel(response)
+        yield Channel(response, request.get(IS_STILL_ALLOWED, lambda: True))
     finally:
         if request.transport:
             reset_on_close(request.transport.get_extra_info("socket"))

@@ -229,7 +229,7 @@ class Client:
                     max_msg_size=MAX_FRAME_BYTES,
                 )
         try:
-            yield Channel(connection)
+            yield Channel(connection, lambda: self.keys.client_context(peer) is tls)
         finally:
             reset_on_close(connection.get_extra_info("socket"))
             with contextlib.suppress(TimeoutError):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from weightrelay.config import Cluster, ConfigFile, Node, RegionNode, parse_cluster, read_config
 from weightrelay.errors import BadConfig
 from weightrelay.io.process.logging import logger
-from weightrelay.io.process.threads import in_daemon_thread
+from weightrelay.io.process.threads import DaemonThread
 
 _LOOK_EVERY_S = 1.0
 
@@ -62,13 +62,14 @@ def _is_member(node: Node, cluster: Cluster) -> bool:
 async def _edits(source: ConfigFile) -> AsyncIterator[str]:
     """Only what two looks in a row have found, since the first half of a file may well be valid."""
     path, taken, seen = Path(source.path), source, source
-    while True:
-        await asyncio.sleep(_LOOK_EVERY_S)
-        try:
-            text = await in_daemon_thread(read_config, path)
-        except BadConfig:  # It is being replaced, or descriptors have run out.
-            continue
-        before, seen = seen, ConfigFile.of(path, text)
-        if seen == before != taken:
-            taken = seen
-            yield text
+    with DaemonThread() as thread:
+        while True:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            try:
+                text = await thread.call(read_config, path)
+            except BadConfig:  # It is being replaced, or descriptors have run out.
+                continue
+            before, seen = seen, ConfigFile.of(path, text)
+            if seen == before != taken:
+                taken = seen
+                yield text

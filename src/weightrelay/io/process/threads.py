@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import os
+import queue
 import threading
 from collections.abc import Callable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
-from typing import TypeVar
+from typing import Self, TypeVar
 
 from weightrelay.io.process.tasks import outlast
 
@@ -37,20 +38,44 @@ async def in_thread(pool: Executor | None, work: Callable[..., T], *args: object
         raise
 
 
-async def in_daemon_thread(work: Callable[..., T], *args: object) -> T:
-    """For a read that may never return, as on a hung mount. Neither a cancelled caller nor the
-    process's exit waits for it, as they would for a pool's thread."""
-    outcome = Future[T]()
-    outcome.set_running_or_notify_cancel()
+class DaemonThread:
+    """For reads that may never return, as on a hung mount. Neither a cancelled caller nor the
+    process's exit waits for one, as they would for a pool's thread."""
 
-    def run() -> None:
-        try:
-            outcome.set_result(work(*args))
-        except Exception as error:
-            outcome.set_exception(error)
+    def __init__(self) -> None:
+        self._jobs = queue.SimpleQueue[Callable[[], None] | None]()
+        self._is_running = False
 
-    try:
-        threading.Thread(target=run, daemon=True).start()
-    except RuntimeError:  # No thread is to be had just now, which must not end the caller's loop.
-        run()
-    return await asyncio.wrap_future(outcome)
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._jobs.put(None)
+
+    async def call(self, work: Callable[..., T], *args: object) -> T:
+        outcome = Future[T]()
+        outcome.set_running_or_notify_cancel()
+
+        def run() -> None:
+            try:
+                outcome.set_result(work(*args))
+            except Exception as error:
+                outcome.set_exception(error)
+
+        if self._start():
+            self._jobs.put(run)
+        else:
+            run()
+        return await asyncio.wrap_future(outcome)
+
+    def _start(self) -> bool:
+        """If no thread is to be had just now, that must not end the caller's loop."""
+        if not self._is_running:
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._serve, daemon=True).start()
+                self._is_running = True
+        return self._is_running
+
+    def _serve(self) -> None:
+        while job := self._jobs.get():
+            job()
