@@ -17,7 +17,7 @@ RELAYS = ["liar:1", "honest:1"]
 class Worker:
     def __init__(self) -> None:
         self.subscriptions: dict[str, asyncio.Future[None]] = {}
-        self.send = Mock()
+        self.send, self.sources = Mock(), RELAYS
         fetcher: Any = self
         self.peers = Peers("me:1", lambda: RELAYS, Scheduler(), fetcher, ItemSet(), Mock())
 

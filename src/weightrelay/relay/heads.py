@@ -7,6 +7,7 @@ import asyncio
 import math
 import secrets
 from collections import deque
+from collections.abc import Callable
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Unavailable, WeightRelayError
@@ -30,6 +31,7 @@ from weightrelay.protocol.heads import (
 )
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.protocol.scheduler import TIMING
 
 _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
@@ -56,6 +58,7 @@ class Heads:
         self.first_version = 0  # the head when this relay first read the log
         self.committed_at_s = Recent[int, float](OPEN_VERSIONS)  # by this relay's clock
         self.changes = Changes()
+        self.on_link_restored: Callable[[], None] = lambda: None
 
     @property
     def has_read(self) -> bool:
@@ -100,6 +103,8 @@ class Heads:
             self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)
         if not self.has_read:
             self.first_version = state.version
+        elif now_s() - self._read_at_s > self._period_s + TIMING.link_deadline_s:
+            self.on_link_restored()
         self._read_at_s, self._trouble = now_s(), "no store is answering"
         # Whoever is answered asks again at once. If a hurried read answered everyone, a few workers
         # in a hurry would keep the relay too busy to answer any in time.

@@ -62,6 +62,9 @@ class Link:
             self.fetcher.follow(self._siblings, SERVER, heartbeat_s=TIMING.relay_heartbeat_s),
         )
 
+    def redial_stores(self) -> None:
+        self.fetcher.redial(addresses_of(self._client.cluster.stores))
+
     def place_standing_requests(self, series: Series, ranges: int) -> None:
         """Not under a limit, which is kept by holding requests back."""
         if ranges and self._limit_bits_per_s == math.inf:

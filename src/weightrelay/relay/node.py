@@ -63,6 +63,7 @@ class Relay:
         stall_s = worker_timing(settings.spacing_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._prefetcher.fetch_for_worker)
         self._link.fetcher.on_message = self._on_message
+        self._heads.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._heads.state.version)
 
     async def run(self) -> None:

@@ -17,7 +17,7 @@ from weightrelay.io.pieces.paths import limit_of
 from weightrelay.io.process.clock import now_s
 from weightrelay.io.process.logging import logger
 from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import cancel, together
+from weightrelay.io.process.tasks import cancel, first_of, together
 from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.announcements import (
     Announcement,
@@ -105,6 +105,7 @@ class Fetcher(Generic[T]):
         self._sources_show_all = sources_show_all
         self._subscriptions: dict[str, _Subscription] = {}
         self._presence: dict[str, Presence] = {}
+        self._redials: dict[str, asyncio.Event] = {}
         self._awaited = ItemSet()
         self._waiters: dict[Item, _Waiters[T]] = {}
         self._prefetched = ItemSet()
@@ -194,7 +195,8 @@ class Fetcher(Generic[T]):
 
         async def stay_subscribed(address: str) -> None:
             try:
-                await self.subscribe(address, kind, greeting, heartbeat_s)
+                subscribing = self.subscribe(address, kind, greeting, heartbeat_s)
+                await first_of(subscribing, self._until_redialled(address))
             finally:  # One that has hung up may be there still. The next try will tell.
                 was_up = self.presence_of(address) is Presence.UP
                 self._presence[address] = Presence.UNKNOWN if was_up else Presence.DOWN
@@ -214,6 +216,19 @@ class Fetcher(Generic[T]):
                 await self._client.member_changes.next()
         finally:
             await cancel(loops.values())
+
+    def redial(self, addresses: list[str]) -> None:
+        """After an outage of the network, TCP may wait many seconds before it tries a connection
+        again. So those that are silent, or still opening, are replaced at once."""
+        since_s = self._clock_s() - TIMING.deadline_s
+        for address in addresses:
+            subscription = self._subscriptions.get(address)
+            if subscription is None or subscription.heard_at_s < since_s:
+                self._redials.get(address, asyncio.Event()).set()
+
+    async def _until_redialled(self, address: str) -> None:
+        self._redials[address] = asyncio.Event()
+        await self._redials[address].wait()
 
     def presence_of(self, address: str) -> Presence:
         return self._presence.get(address, Presence.UNKNOWN)

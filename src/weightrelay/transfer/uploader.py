@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECES, Item, is_folded
+from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, is_folded
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.io.net import channel
 from weightrelay.io.net.channel import Channel
@@ -63,7 +63,12 @@ class Subscriber:
 
     def enqueue(self, items: Iterable[Item]) -> None:
         for item in items:
-            (self.snapshots if is_folded(item) else self.deltas).append(item)
+            if isinstance(
+                item, Attempt
+            ):  # It comes last, but a keyframe can't be built without it.
+                self.deltas.appendleft(item)
+            else:
+                (self.snapshots if is_folded(item) else self.deltas).append(item)
             self.has_work.set()
 
     def take_standing(self, series: Series, bits: int) -> None:
