@@ -27,16 +27,21 @@ class Seeder(Uploader):
         super().__init__(held, read)
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
-        held.listeners.append(self._forget_if_deleted)
+        # What each stalled worker last asked for that had not arrived yet.
+        self._unhelped: dict[Subscriber, tuple[Series, int]] = {}
+        held.listeners.append(self._on_change)
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
         """Not a compacted keyframe, which no worker needs unless it says so."""
         if not is_folded(item):
             self._tracker.seed(item, is_owner=has_crossed)
 
-    def _forget_if_deleted(self, series: Series) -> None:
+    def _on_change(self, series: Series) -> None:
         if not self._held[series]:
             self._tracker.forget(series)
+        for subscriber, (asked, needed) in list(self._unhelped.items()):
+            if asked == series and needed & self._held[series]:
+                self._help(subscriber, series)
 
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return self._tracker.shown_to(subscriber, series)
@@ -46,19 +51,23 @@ class Seeder(Uploader):
             subscriber.send(PeerList(self._tracker.join(subscriber, message.address)))
             self._refresh_if_few()
         elif isinstance(message, Stalled):
-            self._help(subscriber, message.series, unpack(message.needed))
+            series, needed = message.series, unpack(message.needed)
+            self._unhelped[subscriber] = series, needed
+            if needed & self._held[series]:
+                self._help(subscriber, series)
+            if lacking := needed & ~self._held[series]:
+                self._on_lacking(series, lacking)
 
-    def _help(self, subscriber: Subscriber, series: Series, needed: int) -> None:
-        if needed & self._held[series]:
-            is_owed = bool(subscriber.deltas or subscriber.snapshots)
-            peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
-            subscriber.send(PeerList(peers))
-            self._announce_all_to(subscriber)
-        if lacking := needed & ~self._held[series]:
-            self._on_lacking(series, lacking)
+    def _help(self, subscriber: Subscriber, series: Series) -> None:
+        del self._unhelped[subscriber]
+        is_owed = bool(subscriber.deltas or subscriber.snapshots)
+        peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
+        subscriber.send(PeerList(peers))
+        self._announce_all_to(subscriber)
 
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._tracker.leave(subscriber)
+        self._unhelped.pop(subscriber, None)
         self._refresh_if_few()
 
     def _refresh_if_few(self) -> None:
