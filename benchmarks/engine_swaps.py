@@ -29,8 +29,8 @@ from tests.cluster.kit import openai_options
 from tests.engines import sglang_server, vllm_kit
 from tests.engines.models import save, tiny_model
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.io.process.threads import core_count
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.runtime.threads import core_count
 
 WORKER = "us-worker-1"
 SHAPE: dict[str, Any] = {

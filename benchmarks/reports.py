@@ -22,16 +22,16 @@ from functools import partial
 from benchmarks.process import loop_cpu_s
 from weightrelay import Publisher
 from weightrelay.config import RegionNode
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.process.tasks import first_of, together
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.local.synth import Synth
 from weightrelay.monitor.survey import history, surveying
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition, Report
+from weightrelay.runtime.tasks import first_of, together
 
 POLL_S = 0.01
 FAULT_S = 8.0

@@ -5,7 +5,7 @@ All on the 32-core Xeon VM, shared and noisy, held to 4 cores.
 ## A planned stop
 
 SIGTERM used to cancel everything, which for a rollout was a crash. Now the first cancellation of a
-node runs its `drain` beside its loops, and a second cancels that too (`io/node/stopping.py`).
+node runs its `drain` beside its loops, and a second cancels that too (`runtime/stopping.py`).
 
 `python -m benchmarks.stops` signals one node while a version of 20 MB is crossing a 2 Mbit/s link,
 with a rollout always running on each of 16 workers. Each cell is a range over 2 stores, 2 relays or

@@ -121,7 +121,7 @@ in the first three runs and 1.4 in the last, which alone is 7 requests and about
   later ones. Five workers had each opened 47 to 131 connections by version 5: one for each piece on its
   way, one for each spare, and a new one after each request given up. A stripe is now pipelined on one
   connection (`worker/fanout/lines` at 334e68c), opened between versions, and OpenSSL has 2 to 10%. Resuming sessions stays
-  off, for the reason in `io/keys/keyring.py`. One multiplexed connection for each pair was not tried.
+  off, for the reason in `net/keyring.py`. One multiplexed connection for each pair was not tried.
 - **Offers** were next: about 4,500 a version. At the commit a worker dropped its pieces and waited for the
   manifest, which comes last, so one stripe seemed late alone. Now there are 1,400, and about 65 races.
 - **A wrong guess:** that loans made the worst copies. A joiner that fell back on the keyframe did ([bugs.md](bugs.md)).

@@ -40,7 +40,7 @@ buffer. This kernel has no kTLS. Helper processes were not tried.
 - **A wrong guess:** that TLS was most of the cost. Under aiohttp, aiofastnet gains little. What the
   pipelines save is copying, and growing a buffer.
 - aiofastnet 1.2 crashes on an SNI callback, strands what it has received when reading is paused, and
-  logs a hang-up during the handshake as a bug. `io/net/transport.py` steps round all three.
+  logs a hang-up during the handshake as a bug. `net/transport.py` steps round all three.
 
 ## What a relay takes in
 

@@ -5,8 +5,8 @@ import logging
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.unexpected import MESSAGE
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.unexpected import MESSAGE
 
 
 def logged_in(folder: Path) -> list[str]:

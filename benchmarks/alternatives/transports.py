@@ -29,9 +29,9 @@ from aiohttp import web
 
 from benchmarks.process import loop_cpu_s, memory_status
 from weightrelay.config import Cluster, Security
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.bodies import read_body
+from weightrelay.net.authority import Authority
+from weightrelay.net.bodies import read_body
+from weightrelay.net.keyring import Keyring, Role
 
 T = TypeVar("T")
 

@@ -20,10 +20,10 @@ from benchmarks.codec.race import WrongBytes
 from benchmarks.codec.results import Scaling
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import MAX_SPAN_BYTES
-from weightrelay.io.pieces.rebuild import make_chunks
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays
+from weightrelay.storage.rebuild import make_chunks
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 

@@ -16,7 +16,7 @@ from benchmarks.fanout import studies
 from benchmarks.fanout.real import run_torrent, run_workers
 from benchmarks.fanout.studies import SCALES, Figures
 from benchmarks.fleet.report import machine
-from weightrelay.io.process.logging import LEVEL_VARIABLE
+from weightrelay.runtime.logging import LEVEL_VARIABLE
 
 OUTPUT = Path("results/fanout.json")
 STUDIES = {

@@ -24,12 +24,12 @@ from benchmarks.fleet.weights import SharedWeights, tensors_of
 from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Unavailable
-from weightrelay.io.net.sources import rotated
-from weightrelay.io.pieces.rebuild import make_chunks
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Network
+from weightrelay.net.hedging import rotated
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.tensors import Arrays
+from weightrelay.storage.rebuild import make_chunks
 from weightrelay.weights.hashing import hash_weights
 
 T = TypeVar("T")

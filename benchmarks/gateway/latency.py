@@ -19,7 +19,7 @@ import numpy as np
 
 from benchmarks.gateway.lab import Lab, running
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.io.process.tasks import first_of, together
+from weightrelay.runtime.tasks import first_of, together
 
 _BUSY_TOKEN_INTERVAL_S = 0.02
 

@@ -21,8 +21,8 @@ import openai
 from benchmarks.gateway.lab import WORKER, Lab, running
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.tasks import first_of, together
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import first_of, together
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.standin_engine import StandinEngine
 

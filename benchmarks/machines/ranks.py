@@ -25,8 +25,8 @@ from benchmarks.machines.records import Called, Published, append, digest_of, to
 from weightrelay import Publisher, Ranks, Rows
 from weightrelay.config import load_cluster
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.process.threads import core_count
 from weightrelay.local.synth import Synth
+from weightrelay.runtime.threads import core_count
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.layout import Layout, Tensor

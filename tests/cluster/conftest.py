@@ -3,8 +3,8 @@ from collections.abc import Iterator
 import pytest
 
 from tests.cluster.kit import Train, Trainer
-from weightrelay.io.process.logging import LEVEL_VARIABLE
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.runtime.logging import LEVEL_VARIABLE
 
 
 @pytest.fixture(autouse=True)

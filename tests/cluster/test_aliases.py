@@ -10,13 +10,13 @@ from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Unavailable
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.chain import named_manifest
-from weightrelay.io.pieces.stores import Stores
 from weightrelay.monitor.survey import survey
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.messages import Secure
 from weightrelay.publisher.restore import restore
+from weightrelay.storage.chain import named_manifest
+from weightrelay.storage.stores import Stores
 
 
 def test_a_store_that_is_listed_twice_counts_once(

@@ -8,10 +8,10 @@ from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Settings, load_cluster, split_address
 from weightrelay.errors import Corrupt
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 
 
 def connections_to_stores(local: LocalCluster, relay: str) -> int:

@@ -17,10 +17,10 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
-from weightrelay.io.keys.keyring import Role
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.monitor.survey import survey
+from weightrelay.net.keyring import Role
 from weightrelay.trust import WORKER_HOST_NAME
 from weightrelay.unlisted import default_name, find_worker
 

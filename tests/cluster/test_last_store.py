@@ -14,10 +14,10 @@ from tests.cluster.kit import Train, Trainer
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import BadLog, Unavailable
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.stores import Stores
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.storage.stores import Stores
 
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
 

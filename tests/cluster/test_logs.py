@@ -11,8 +11,8 @@ from tests.cluster.kit import QUICK, Train
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
-from weightrelay.io.process.logging import LEVEL_VARIABLE, Damper
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.runtime.logging import LEVEL_VARIABLE, Damper
 
 FIELD = re.compile(r'(\w+)=("(?:[^"\\]|\\.)*"|[^\s"=]+)(?: |\Z)')
 
@@ -75,7 +75,7 @@ def test_a_lasting_trouble_is_said_once_and_then_its_end(launch: Launch, train: 
 def test_other_libraries_warnings_and_crashes_are_one_line_each() -> None:
     script = """
 import logging, threading, warnings
-from weightrelay.io.process.logging import start_logging
+from weightrelay.runtime.logging import start_logging
 start_logging("eu-1")
 logging.getLogger("other").error('two\\nlines level=info "', extra={"version": 7})
 warnings.warn("soon")

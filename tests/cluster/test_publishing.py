@@ -26,9 +26,9 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import split_address
 from weightrelay.errors import BadLog, BadWeights, NoSpace
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.log.witness import Witness
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.storage.high_water_mark import Witness
 
 STORES = ["store-1", "store-2", "store-3"]
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]

@@ -15,9 +15,9 @@ from tests.cluster.rank import Rank, model
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
-from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.net.keyring import Keyring, Role
 
 STORES = ["store-1", "store-2", "store-3"]
 IMPATIENT = replace(QUICK, publish_timeout_s=6.0)

@@ -9,15 +9,15 @@ from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.codec.piece import decode_piece
 from weightrelay.config import Settings
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.stores import ask_head
-from weightrelay.io.process.tasks import cancel
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery, state_tag
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.tasks import cancel
+from weightrelay.storage.stores import ask_head
 
 RELAYS = ["us-relay-1", "us-relay-2"]
 

@@ -14,13 +14,13 @@ from aiohttp import web
 from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Cluster, Node, Security, split_address
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.access import ANYONE
-from weightrelay.io.net.server import serving
-from weightrelay.io.net.transport import bind, listening
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.unexpected import report_loop_error
+from weightrelay.net.access import ANYONE
+from weightrelay.net.authority import Authority
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.server import serving
+from weightrelay.net.transport import bind, listening
+from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.unexpected import report_loop_error
 
 
 def test_a_call_that_is_given_up_during_its_handshake_is_not_logged_as_a_crash(

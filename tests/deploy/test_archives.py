@@ -20,14 +20,14 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, Settings
 from weightrelay.errors import BadLog, Forbidden, Missing, Unavailable
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.pieces.archive import Archive, DiskArchive, key_of
-from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks, try_bucket
 from weightrelay.local import s3
 from weightrelay.local.network import loopback_ip
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.storage.bucket import Bucket, BucketArchive, Marks, try_bucket
+from weightrelay.storage.disk import Archive, DiskArchive, key_of
+from weightrelay.storage.high_water_mark import Witness
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 

@@ -17,10 +17,10 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
 from weightrelay.errors import BadLog
-from weightrelay.io.pieces.archive import key_of
-from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.storage.bucket import Bucket, BucketArchive, Marks
+from weightrelay.storage.disk import key_of
 
 STORES = ("store-1", "store-2", "store-3")
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")

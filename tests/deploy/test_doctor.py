@@ -18,10 +18,10 @@ from tests.deploy.programs import program
 from weightrelay.config import Cluster, StoreNode
 from weightrelay.doctor.network import is_sound_etcd
 from weightrelay.errors import Declined
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.filler import measure_bits_per_s
-from weightrelay.io.process.tasks import together
 from weightrelay.local.network import ShapedProxy
+from weightrelay.net.filler import measure_bits_per_s
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.runtime.tasks import together
 
 JOINER = ("worker", "--region=eu")
 

@@ -37,8 +37,8 @@ from tests.faults import audit, checker, history, reference
 from tests.faults.history import Published, Publishing, Recorder, Rollout, Scored, new_id, now
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.io.process.logging import LEVEL_VARIABLE
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.runtime.logging import LEVEL_VARIABLE
 
 WORKER = "us-worker-1"
 CLIENTS = 8

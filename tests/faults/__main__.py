@@ -21,8 +21,8 @@ from tests.faults.history import now
 from tests.faults.kinds import KINDS
 from tests.faults.machines import BUCKET_VARIABLE, GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
 from tests.faults.rig import CROWD_VARIABLE
-from weightrelay.io.process.logging import LEVEL_VARIABLE
 from weightrelay.local import s3
+from weightrelay.runtime.logging import LEVEL_VARIABLE
 
 _CORES_PER_CLUSTER = 2
 

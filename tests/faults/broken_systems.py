@@ -70,9 +70,9 @@ BROKEN = {
         promises.safe,
         "version 3 was not exported",
         [
-            Patch("io/pieces/stores.py", "COPIES = 2", "COPIES = 1"),
+            Patch("storage/stores.py", "COPIES = 2", "COPIES = 1"),
             before(
-                "io/pieces/stores.py",
+                "storage/stores.py",
                 "        async def write(address: str)",
                 "return await self._client.transfer(self._client.cluster.stores[0].address, 'PUT',"
                 " path_of(item), data) and None",
@@ -88,7 +88,7 @@ BROKEN = {
         stage.store_lost,
         promises.publishable,
         "too few stores",
-        [Patch("io/pieces/stores.py", "COPIES = 2", "COPIES = 3")],
+        [Patch("storage/stores.py", "COPIES = 2", "COPIES = 3")],
     ),
     "has no fence": Broken(
         stage.two_trainers,

@@ -9,8 +9,8 @@ import signal
 import threading
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.io.pieces.stores import Stores
 from weightrelay.protocol.messages import Secure
+from weightrelay.storage.stores import Stores
 
 # Every second piece and the manifest are held back; or all is sent, and only the commit is.
 HALF_WAY, BEFORE_COMMIT = signal.SIGRTMIN, signal.SIGRTMAX

@@ -18,11 +18,11 @@ from weightrelay.cli import worker
 from weightrelay.codec.piece import Item, PieceName, decode_piece, encode_piece, is_folded
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, Missing
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.channel import Channel
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
+from weightrelay.net.channel import Channel
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import together
 from weightrelay.transfer.uploader import Subscriber, in_blocks
 from weightrelay.worker.peers import Peers
 from weightrelay.worker.swarm import Swarm

@@ -16,8 +16,8 @@ from aiohttp import web
 from tests.fuzz.values import TEXTS, distort
 from weightrelay.cli import main as run_node
 from weightrelay.codec import envelope
-from weightrelay.io.net.access import ANYONE, Handler, guarded
-from weightrelay.io.net.refusals import STATUS_OF
+from weightrelay.net.access import ANYONE, Handler, guarded
+from weightrelay.net.refusals import STATUS_OF
 from weightrelay.protocol import messages
 from weightrelay.protocol.log import LogState
 
@@ -51,7 +51,7 @@ def main() -> None:
     with (
         patch.object(messages, "encode", lambda message: encode(distorted(message))),
         patch.object(messages, "seal", lambda record: envelope.seal([encode(record)])),
-        patch("weightrelay.io.net.server.guarded", refusing),
+        patch("weightrelay.net.server.guarded", refusing),
     ):
         run_node()
 

@@ -27,11 +27,7 @@ from weightrelay.codec.chunk import decode_chunk, encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
-from weightrelay.io.files import deltafile
-from weightrelay.io.files.tensorfile import TensorFiles
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.net.client import Client
+from weightrelay.net.client import Client
 from weightrelay.protocol import catchup, freshness, heads, log, messages, retention
 from weightrelay.protocol.announcements import (
     Announcement,
@@ -58,6 +54,10 @@ from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
 from weightrelay.protocol.reports import Condition, Report
 from weightrelay.protocol.scheduler import PEER, Scheduler
 from weightrelay.protocol.tracker import owned_by
+from weightrelay.storage import deltafile
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.header import decode_header, encode_header

@@ -31,9 +31,6 @@ from weightrelay.cli import explain, log, status
 from weightrelay.cli.tables import show
 from weightrelay.config import Cluster, Node, RegionNode, Settings, parse_cluster
 from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.stores import Stores
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.topology import MONITOR
 from weightrelay.monitor import metrics
@@ -41,9 +38,12 @@ from weightrelay.monitor.fleet import Survey, WorkerReport
 from weightrelay.monitor.node import Monitor
 from weightrelay.monitor.questions import Questions
 from weightrelay.monitor.survey import Surveyor, surveying
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.announcements import FromSource, FromSubscriber
 from weightrelay.protocol.log import LogState
+from weightrelay.storage.stores import Stores
 
 ADDRESS: Any = msgspec.inspect.type_info(Address)
 # Names fail as they would for a resolver, without one being asked.

@@ -29,9 +29,9 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
 from weightrelay.errors import PinRevoked, Stale, Unavailable, WeightRelayError
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.announcements import (

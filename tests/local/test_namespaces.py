@@ -11,9 +11,9 @@ from dataclasses import dataclass
 
 import pytest
 
-from weightrelay.io.net.transport import make_control_socket, make_socket
 from weightrelay.local.namespaces import Namespaces, can_make_namespaces
 from weightrelay.local.network import Host, Placement
+from weightrelay.net.transport import make_control_socket, make_socket
 
 pytestmark = pytest.mark.skipif(not can_make_namespaces(), reason="needs root and iproute2")
 

@@ -6,8 +6,8 @@ import pytest
 
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode
 from weightrelay.errors import Unavailable
-from weightrelay.io.process.clock import now_s
 from weightrelay.relay.heads import Heads
+from weightrelay.runtime.clock import now_s
 
 
 def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_due() -> None:

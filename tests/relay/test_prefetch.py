@@ -12,13 +12,13 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.announcements import Draft, ItemSet
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.relay.prefetch import Prefetcher
+from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.waiting import Changes
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor

@@ -6,13 +6,13 @@ from typing import Any, cast
 import pytest
 
 from weightrelay.errors import Corrupt
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.tasks import first_of
-from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Spread
 from weightrelay.relay.roll import Roll
 from weightrelay.relay.traffic import Traffic
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.waiting import Changes
 
 EVERYTHING: Any = SimpleNamespace(match_info={"up_to": "99", "count": "99"})
 

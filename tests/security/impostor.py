@@ -14,18 +14,18 @@ from aiohttp import web
 from weightrelay.codec.piece import Item, PieceName
 from weightrelay.config import addresses_of, split_address
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.channel import Channel
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.paths import path_of
-from weightrelay.io.pieces.stores import ask_head
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import cancel, together
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.channel import Channel
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Draft, ItemSet, PeerList
 from weightrelay.protocol.heads import Batch, HeadQuery
 from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import cancel, together
+from weightrelay.storage.paths import path_of
+from weightrelay.storage.stores import ask_head
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import Subscriber, Uploader, in_blocks
 

@@ -15,11 +15,11 @@ from msgspec.structs import replace
 from tests.cluster.kit import cli
 from tests.waiting import wait_until
 from weightrelay.config import Node, Settings, load_cluster, split_address
-from weightrelay.io.keys.keyring import Role, tls_context
 from weightrelay.local import etcd
 from weightrelay.local.network import loopback_ip
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
+from weightrelay.net.keyring import Role, tls_context
 
 
 class Lab:

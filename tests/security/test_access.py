@@ -15,11 +15,11 @@ from weightrelay import Publisher
 from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, split_address
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.net.authority import Authority
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Manifest
 
 ROLES = {"trainer", "store", "relay", "worker", "operator", "prometheus"}

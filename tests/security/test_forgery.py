@@ -21,14 +21,14 @@ from weightrelay.codec.chunk import Coding, encode_chunk
 from weightrelay.codec.piece import Attempt, Item, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.pieces.checks import open_manifest
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.heads import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Manifest, PieceInfo
+from weightrelay.storage.checks import open_manifest
 from weightrelay.weights.hashing import hash_chunk
 
 WORKER, RELAY = "us-worker-1", "us-relay-1"

@@ -20,9 +20,9 @@ from weightrelay import Publisher
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Settings, load_cluster
 from weightrelay.errors import Corrupt
-from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.worker.standin import generate
 
 

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 from tests.cluster.kit import assert_one_clear_line, cli
 from tests.waiting import wait_until
 from weightrelay.config import Cluster, RegionNode, Security, Settings, StoreNode, load_cluster
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local.network import loopback_ip
 from weightrelay.local.probe import Probe
+from weightrelay.net.authority import Authority
+from weightrelay.net.keyring import Keyring, Role
 
 HOSTS = ["--etcd=a.lab", "--store=a.lab", "--store=b.lab", "--relay=eu=r.lab"]
 

@@ -1,4 +1,4 @@
-"""The corner of etcd's JSON gateway that `io/log/etcd.py` uses."""
+"""The corner of etcd's JSON gateway that `storage/etcd.py` uses."""
 
 import asyncio
 import base64

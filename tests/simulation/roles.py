@@ -38,12 +38,8 @@ from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
-from weightrelay.io.files.writing import write_file
-from weightrelay.io.keys.keyring import Keyring
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.archive import DiskArchive
-from weightrelay.io.process.logging import logger
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Announcement, Block, Draft, PeerList, Refusal
 from weightrelay.protocol.catchup import Step
@@ -57,6 +53,10 @@ from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.restore import restore
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.relay.node import Relay
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.writing import write_file
+from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.high_water_mark import Witness
 from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
 from weightrelay.worker.node import Worker
@@ -126,7 +126,7 @@ class RealFleet(Fleet):
 
         clock = SimpleNamespace(CLOCK_BOOTTIME=0, clock_gettime=lambda _: self.world.clock_s())
         return {
-            "weightrelay.io.process.clock.time": clock,
+            "weightrelay.runtime.clock.time": clock,
             f"{secrets.__name__}.token_bytes": self.rng.randbytes,
             f"{secrets.__name__}.randbits": self.rng.getrandbits,
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
@@ -134,19 +134,19 @@ class RealFleet(Fleet):
             ),
             f"{aiohttp.__name__}.TCPConnector": lambda socket_factory, **_: socket_factory,
             f"{web.__name__}.StreamResponse": Reply,
-            "weightrelay.io.net.client.Client.connect": self._wire.connect,
-            "weightrelay.io.net.channel.new_response": Reply,
-            "weightrelay.io.net.channel.accept": accept,
+            "weightrelay.net.client.Client.connect": self._wire.connect,
+            "weightrelay.net.channel.new_response": Reply,
+            "weightrelay.net.channel.accept": accept,
             "os.fsync": self._disks.fsync,
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
-            "weightrelay.io.pieces.archive.DiskArchive.remove": watched_remove,
-            "weightrelay.io.pieces.archive.write_file": write_unless_full,
+            "weightrelay.storage.disk.DiskArchive.remove": watched_remove,
+            "weightrelay.storage.disk.write_file": write_unless_full,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
-            "weightrelay.io.pieces.folding.FOLD_THREADS": 2,
+            "weightrelay.storage.compaction.FOLD_THREADS": 2,
             "weightrelay.store.keeper.FOLD_THREADS": 2,
             "weightrelay.worker.building.builder._THREADS": 1,
             "weightrelay.worker.building.builder._WIDTH": 8,

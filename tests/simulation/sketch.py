@@ -17,13 +17,13 @@ from tests.simulation.lies import false_head
 from tests.simulation.world import Process, World
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Fenced, Missing, Unavailable, WeightRelayError, WrongBase
-from weightrelay.io.pieces.chain import Supply, find_route, manifests_after, named_manifest
 from weightrelay.protocol import catchup, freshness, heads, log, retention
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.freshness import Read, Verdict
 from weightrelay.protocol.heads import HeadAnswer, SignedHead
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.storage.chain import Supply, find_route, manifests_after, named_manifest
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import ChunkKey, Layout, Tensor
 

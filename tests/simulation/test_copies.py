@@ -14,11 +14,11 @@ from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.world import World
 from weightrelay.errors import WrongBase
-from weightrelay.io.pieces.chain import Supply, find_route
 from weightrelay.protocol.announcements import Request, Series, Stalled
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.storage.chain import Supply, find_route
 
 Scenario = Callable[[Crowd], None]
 

@@ -18,9 +18,9 @@ from tests.simulation.schedule import Schedule
 from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble, World
 from weightrelay.errors import Missing
-from weightrelay.io.pieces.stores import Stores, ask_head
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
+from weightrelay.storage.stores import Stores, ask_head
 
 T = TypeVar("T")
 

@@ -18,7 +18,7 @@ from tests.simulation.fleet import MEMBERS, Fleet
 from tests.simulation.loop import Loop, settle
 from tests.simulation.world import Process
 from weightrelay.errors import Unavailable
-from weightrelay.io.net.server import Service, _errors_as_statuses
+from weightrelay.net.server import Service, _errors_as_statuses
 from weightrelay.protocol import messages
 
 T = TypeVar("T")

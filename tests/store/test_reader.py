@@ -6,8 +6,8 @@ from types import SimpleNamespace
 from typing import Any
 
 from weightrelay.config import Settings
-from weightrelay.io.log.witness import Witness
 from weightrelay.protocol.log import LogState
+from weightrelay.storage.high_water_mark import Witness
 from weightrelay.store.reader import Reader
 
 

@@ -15,14 +15,14 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, Security, StoreNode
 from weightrelay.errors import Corrupt, Missing, Unavailable
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.transport import listening
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import cancel
+from weightrelay.net.authority import Authority
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.transport import listening
 from weightrelay.protocol.announcements import ItemSet
 from weightrelay.protocol.scheduler import ACROSS_LINK, Scheduler
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
 from weightrelay.transfer.uploader import Uploader, in_blocks
 

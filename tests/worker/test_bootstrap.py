@@ -9,12 +9,12 @@ from typing import Any, cast
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
 from weightrelay.errors import Missing
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import first_of
-from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.waiting import Changes
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor

@@ -5,8 +5,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
-from weightrelay.io.process import progress
-from weightrelay.io.process.clock import now_s
+from weightrelay.runtime import progress
+from weightrelay.runtime.clock import now_s
 
 if TYPE_CHECKING:
     from rich.table import Table

@@ -8,8 +8,8 @@ import uvloop
 from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
 from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
-from weightrelay.io.keys.keyring import Role
 from weightrelay.local.units import parse_size
+from weightrelay.net.keyring import Role
 from weightrelay.unlisted import default_name, find_worker
 
 _COLOURS = {"ok": "green", "warn": "yellow", "fail": "red"}

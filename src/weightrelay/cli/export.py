@@ -7,7 +7,7 @@ import typer
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
-from weightrelay.io.pieces.export import export
+from weightrelay.storage.export import export
 
 
 def run(

@@ -1,6 +1,6 @@
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Threads, WeightsPath
-from weightrelay.io.files import deltafile
+from weightrelay.storage import deltafile
 
 
 def run(

@@ -6,7 +6,7 @@ import typer
 
 from weightrelay.config import PORTS, Cluster, RegionNode, Security, StoreNode, parse_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.io.keys.authority import Authority
+from weightrelay.net.authority import Authority
 
 
 def run(

@@ -6,8 +6,8 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.config import PORTS, load_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.io.node.running import run_node
 from weightrelay.monitor.node import run_monitor
+from weightrelay.net.service import run_node
 from weightrelay.protocol.address import Address
 
 DEFAULT_ADDRESS = f"localhost:{PORTS['monitor']}"

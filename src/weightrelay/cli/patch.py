@@ -5,7 +5,7 @@ import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Threads, WeightsPath
-from weightrelay.io.files import deltafile
+from weightrelay.storage import deltafile
 
 
 def run(

@@ -6,8 +6,8 @@ import typer
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
-from weightrelay.io.process.threads import core_count
 from weightrelay.publisher.rollback import roll_back
+from weightrelay.runtime.threads import core_count
 
 
 def run(

@@ -7,11 +7,11 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role, is_signed_by
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.chain import manifests_after, named_manifest
-from weightrelay.io.pieces.stores import Stores
+from weightrelay.net.authority import Authority
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role, is_signed_by
+from weightrelay.storage.chain import manifests_after, named_manifest
+from weightrelay.storage.stores import Stores
 
 
 class Stage(StrEnum):

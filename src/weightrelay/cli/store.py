@@ -1,6 +1,6 @@
 from weightrelay.cli.options import Config, DataRoot, Name
 from weightrelay.config import load_cluster
-from weightrelay.io.node.running import run_node
+from weightrelay.net.service import run_node
 from weightrelay.store.node import run_store
 
 

@@ -5,11 +5,11 @@ import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.errors import BadConfig
-from weightrelay.io.files.writing import output_file, write_at
-from weightrelay.io.process import progress
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
+from weightrelay.runtime import progress
+from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.weights.header import encode_header
 
 

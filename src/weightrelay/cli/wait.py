@@ -7,10 +7,10 @@ from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
-from weightrelay.io.process import progress
-from weightrelay.io.process.clock import now_s
 from weightrelay.monitor.settling import unaware, unsettled
 from weightrelay.monitor.survey import surveying
+from weightrelay.runtime import progress
+from weightrelay.runtime.clock import now_s
 
 _LOOK_EVERY_S = 0.5
 

@@ -4,7 +4,7 @@ from typing import TYPE_CHECKING
 from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
-from weightrelay.io.node.running import run_node
+from weightrelay.net.service import run_node
 from weightrelay.unlisted import find_worker
 from weightrelay.worker.node import run_worker
 

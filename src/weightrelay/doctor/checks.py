@@ -11,9 +11,9 @@ from weightrelay.doctor import host, network
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.keys import check_keys
 from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
-from weightrelay.io.keys.keyring import SIGNERS, Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.sources import Sources
+from weightrelay.net.client import Client
+from weightrelay.net.hedging import Sources
+from weightrelay.net.keyring import SIGNERS, Keyring, Role
 
 _DELTA_SHARE = 0.011  # of the model, with 3% of its elements changed
 _HEAD_TIMEOUT_S = 20.0

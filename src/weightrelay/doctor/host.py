@@ -11,7 +11,7 @@ from rich.filesize import decimal
 
 from weightrelay.config import Cluster, Node
 from weightrelay.doctor.findings import Finding
-from weightrelay.io.keys.keyring import Role
+from weightrelay.net.keyring import Role
 
 # A worker has two buffers and a cache of pieces, and the publisher keeps the last version.
 _MODELS_IN_MEMORY = {Role.WORKER: 2.025, Role.TRAINER: 1.0}

@@ -11,7 +11,7 @@ from cryptography.x509.oid import NameOID
 from weightrelay.config import Cluster
 from weightrelay.doctor.findings import Finding
 from weightrelay.errors import BadConfig, Corrupt
-from weightrelay.io.keys.keyring import SIGNERS, Keyring, Role
+from weightrelay.net.keyring import SIGNERS, Keyring, Role
 
 _NOTICE = datetime.timedelta(days=30)
 _ROTATE = "rotate the keys, as docs/security.md says"

@@ -12,21 +12,21 @@ from rich.filesize import decimal
 from weightrelay.config import Cluster, Node, RegionNode, split_address
 from weightrelay.doctor.findings import Finding
 from weightrelay.errors import BadConfig, Declined, WeightRelayError
-from weightrelay.io.keys.keyring import Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.filler import measure_bits_per_s
-from weightrelay.io.net.server import check_may_listen
-from weightrelay.io.net.sources import Sources
-from weightrelay.io.net.transport import bind
-from weightrelay.io.pieces.chain import named_manifest
-from weightrelay.io.pieces.remote import Remote
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.threads import in_thread
+from weightrelay.net.client import Client
+from weightrelay.net.filler import measure_bits_per_s
+from weightrelay.net.hedging import Sources
+from weightrelay.net.keyring import Role
+from weightrelay.net.server import check_may_listen
+from weightrelay.net.transport import bind
 from weightrelay.protocol import messages
 from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.chain import named_manifest
+from weightrelay.storage.remote import Remote
+from weightrelay.storage.stores import Stores
 
 _TIMEOUT_S = 4.0
 # Of the 30 s in which a version is due, the stages after the link and a failover need the rest.
@@ -94,7 +94,7 @@ def is_sound_etcd(version: str) -> bool:
 
 
 async def check_bucket(cluster: Cluster) -> Finding:
-    from weightrelay.io.pieces.bucket import try_bucket
+    from weightrelay.storage.bucket import try_bucket
 
     try:
         await in_thread(None, try_bucket, cluster)

@@ -11,10 +11,10 @@ import torch
 from transformers import PreTrainedModel, TrainerCallback
 
 from weightrelay.errors import BadConfig, Unavailable, Uncertain
-from weightrelay.io.process.logging import logger
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.ranks.place import ALONE
+from weightrelay.runtime.logging import logger
 
 
 class PublishCallback(TrainerCallback):  # type: ignore[misc]

@@ -19,9 +19,9 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.streams import broken_as_unavailable, posting, read_chunks, streamed
-from weightrelay.io.files.tensorfile import TensorFiles
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.threads import in_thread
+from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 
 _NAME = "SGLang"

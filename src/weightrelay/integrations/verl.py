@@ -16,10 +16,10 @@ import torch
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
 
 from weightrelay.errors import PinRevoked, Stale, Unavailable
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.threads import in_thread
 from weightrelay.publisher import Publisher, Ranks, Rows
 from weightrelay.publisher.files import SmallFiles
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
 _LABEL = "verl_update"

@@ -22,13 +22,13 @@ from weightrelay.config import (
     load_cluster,
 )
 from weightrelay.errors import BadConfig, Unavailable
-from weightrelay.io.keys.authority import Authority
-from weightrelay.io.keys.keyring import Keyring, Role
 from weightrelay.local import etcd, folder, s3
 from weightrelay.local.network import Loopback, Network
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
 from weightrelay.local.topology import BUCKET, MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
+from weightrelay.net.authority import Authority
+from weightrelay.net.keyring import Keyring, Role
 
 START_TIMEOUT_S = 90.0
 POLL_S = 0.05

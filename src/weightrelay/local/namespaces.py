@@ -25,10 +25,10 @@ from itertools import cycle
 from typing import IO
 
 from weightrelay.errors import BadConfig
-from weightrelay.io.net.transport import CONTROL_TOS
 from weightrelay.local import delay_line
 from weightrelay.local.netns import Namespace
 from weightrelay.local.network import ROUND_TRIPS_S, Host, LinkBytes, Placement, Role
+from weightrelay.net.transport import CONTROL_TOS
 
 FRAME_BYTES = 1514  # an MTU of 1500, and the Ethernet header
 BURST_S = 0.004

@@ -22,8 +22,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from weightrelay.errors import BadConfig
-from weightrelay.io.process import progress
-from weightrelay.io.process.threads import core_count
 from weightrelay.local.synth_model import (
     FP8_BLOCK,
     SCALES_SUFFIX,
@@ -34,6 +32,8 @@ from weightrelay.local.synth_model import (
     draw_profile,
     model_layout,
 )
+from weightrelay.runtime import progress
+from weightrelay.runtime.threads import core_count
 from weightrelay.weights.arrays import as_array
 
 MIN_SIZE_BYTES = 100_000

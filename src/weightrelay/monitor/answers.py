@@ -5,10 +5,10 @@ from collections.abc import Awaitable, Callable, Hashable
 from typing import Any, NamedTuple, TypeVar
 
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
-from weightrelay.io.process.tasks import SingleFlight
 from weightrelay.protocol.tracker import MAX_WORKERS
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.tasks import SingleFlight
 
 T = TypeVar("T")
 

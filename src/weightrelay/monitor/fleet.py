@@ -10,9 +10,9 @@ from typing import Literal
 import msgspec
 from rich.filesize import decimal
 
-from weightrelay.io.pieces.stores import COPIES
 from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import printable
+from weightrelay.storage.stores import COPIES
 
 LATE_S = 20.0  # of the 30 s in which a connected worker is to serve a version
 JOINING_S = 90.0  # for one that has just started, or come back

@@ -13,19 +13,19 @@ from prometheus_client import Metric
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Unavailable
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.access import WATCHERS, Routes
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.server import serving
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.metrics import REGISTRIES
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
-from weightrelay.io.process.waiting import Changes
 from weightrelay.monitor import metrics, page
 from weightrelay.monitor.fleet import Survey
 from weightrelay.monitor.history import Story
 from weightrelay.monitor.survey import Surveyor
+from weightrelay.net.access import WATCHERS, Routes
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.server import serving
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.metrics import REGISTRIES
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import together
+from weightrelay.runtime.waiting import Changes
 
 _SURVEY_PAUSE_S = 0.25
 _HISTORY_PAUSE_S = 2.0

@@ -11,9 +11,9 @@ from msgspec.structs import asdict, replace
 from weightrelay.codec import packing
 from weightrelay.config import Node
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError
-from weightrelay.io.net.client import Client
 from weightrelay.monitor.answers import AnswerCache
 from weightrelay.monitor.fleet import NodeReport
+from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import MAX_WORD, Condition

@@ -10,16 +10,13 @@ from collections.abc import AsyncIterator, Mapping
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.keys.keyring import Keyring
-from weightrelay.io.net.client import Client
-from weightrelay.io.node.chronicle import SURVEYORS
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.tasks import each, together
 from weightrelay.monitor import fleet
 from weightrelay.monitor.fleet import HeadReport, NodeReport, RegionReport, Survey, WorkerReport
 from weightrelay.monitor.history import Account, Story, tell
 from weightrelay.monitor.questions import TIMEOUT_S, Questions
 from weightrelay.monitor.roster import Roster, is_heard
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import (
     HISTORY_VERSIONS,
@@ -31,6 +28,9 @@ from weightrelay.protocol.reports import (
     Spreads,
     printable,
 )
+from weightrelay.runtime.tasks import each, together
+from weightrelay.storage.history import SURVEYORS
+from weightrelay.storage.stores import Stores
 
 _FEW_WORKERS = 12  # So few are all asked, since their own word is newer than their relay's.
 _WORKER_GOOD_FOR_S = 3.0

@@ -13,8 +13,8 @@ import numpy.typing as npt
 
 from weightrelay.codec.chunk import Capture, capture_chunks, checksum
 from weightrelay.errors import Unavailable
-from weightrelay.io.pieces.rebuild import Slot
 from weightrelay.publisher.tensors import Readable
+from weightrelay.storage.rebuild import Slot
 from weightrelay.weights.layout import Chunk, ChunkKey
 
 _SPARE_SIZES = 8  # Fresh memory costs a page fault for every 4 kB. Most models have few sizes.

@@ -17,13 +17,8 @@ import uvloop
 
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.io.files.tensorfile import TensorFiles
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.threads import core_count
-from weightrelay.io.process.unexpected import report_loop_error
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.leader import Leader
@@ -33,6 +28,11 @@ from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.threads import core_count
+from weightrelay.runtime.unexpected import report_loop_error
+from weightrelay.storage.tensorfile import TensorFiles
 
 T = TypeVar("T")
 

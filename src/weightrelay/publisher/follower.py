@@ -4,9 +4,7 @@ from typing import NoReturn
 
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, Uncertain
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.tasks import first_of
+from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
@@ -15,6 +13,8 @@ from weightrelay.publisher.ranks.place import LEADER
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.tasks import first_of
+from weightrelay.storage.stores import Stores
 
 
 class Follower:

@@ -10,9 +10,7 @@ from typing import NoReturn, TypeVar
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
-from weightrelay.io.net.client import Client
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import first_of, together
+from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.log import LogState
@@ -29,6 +27,8 @@ from weightrelay.publisher.share import Share
 from weightrelay.publisher.surprises import surprise
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import first_of, together
 from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")

@@ -8,9 +8,9 @@ from collections.abc import Awaitable, Callable
 
 from prometheus_client import Counter, Gauge, Histogram
 
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.metrics import SECONDS
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.metrics import SECONDS
 
 FAILURES = Counter("weightrelay_publish_failures", "Calls that raised.")
 TIMES = Histogram("weightrelay_publish_seconds", "Calls that succeeded.", buckets=SECONDS)

@@ -9,7 +9,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 
-from weightrelay.io.process.waiting import Changes
+from weightrelay.runtime.waiting import Changes
 from weightrelay.weights.layout import Layout
 
 _ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03

@@ -4,10 +4,10 @@ import asyncio
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, cut_range, cut_slices, encode_piece
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.tasks import together
-from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.manifest import PieceInfo
+from weightrelay.runtime.tasks import together
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Layout
 
 

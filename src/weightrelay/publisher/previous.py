@@ -8,14 +8,14 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.chain import Supply, named_manifest
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.retries import retry
-from weightrelay.io.process.tasks import each
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import each
+from weightrelay.storage.chain import Supply, named_manifest
+from weightrelay.storage.stores import Stores
 from weightrelay.weights.difference import Difference, some_of
 from weightrelay.weights.layout import Chunk, Layout
 

@@ -10,13 +10,8 @@ from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.chain import Supply, named_manifest
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process import progress
-from weightrelay.io.process.retries import retry
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import (
@@ -28,6 +23,11 @@ from weightrelay.protocol.log import (
 )
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Secure
+from weightrelay.runtime import progress
+from weightrelay.runtime.retries import retry
+from weightrelay.storage.chain import Supply, named_manifest
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.stores import Stores
 
 _LONGEST_LEAP = 1 << 32
 

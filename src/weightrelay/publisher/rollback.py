@@ -8,20 +8,20 @@ from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.chain import find_kept, find_route
-from weightrelay.io.pieces.rebuild import Rebuilder, Slot
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process import progress
-from weightrelay.io.process.retries import retry
-from weightrelay.io.process.tasks import each
-from weightrelay.io.process.threads import in_thread
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
+from weightrelay.runtime import progress
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import each
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.chain import find_kept, find_route
+from weightrelay.storage.rebuild import Rebuilder, Slot
+from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Chunk
 
 

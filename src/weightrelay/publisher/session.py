@@ -15,18 +15,18 @@ from collections.abc import AsyncIterator
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import Fenced, Unavailable, Uncertain, WeightRelayError
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process import progress
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.retries import retry
+from weightrelay.net.client import Client
 from weightrelay.protocol import log as changes
 from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Secure
 from weightrelay.protocol.reports import Publication
+from weightrelay.runtime import progress
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.retries import retry
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.stores import Stores
 
 _BRIEFLY_S = 2.0
 

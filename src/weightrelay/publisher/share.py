@@ -7,14 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
-from weightrelay.io.pieces.chain import find_route, named_manifest
-from weightrelay.io.pieces.rebuild import Rebuilder
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process import progress
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.retries import retry
-from weightrelay.io.process.tasks import each, together
-from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -26,6 +18,14 @@ from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.letters import Codings, Ready, Recall, Uploaded
 from weightrelay.publisher.ranks.ownership import Assignment, Task
 from weightrelay.publisher.tensors import Readable, Tensors
+from weightrelay.runtime import progress
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import each, together
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.chain import find_route, named_manifest
+from weightrelay.storage.rebuild import Rebuilder
+from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Chunk, Layout
 
 _PIECES_AT_ONCE = 8

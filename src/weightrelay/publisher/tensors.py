@@ -13,9 +13,9 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
-from weightrelay.io.files.tensorfile import TensorFiles
 from weightrelay.publisher.casting import Cast, convert, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
+from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import Chunk

@@ -11,13 +11,8 @@ from collections.abc import Callable
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.sources import Sources
-from weightrelay.io.pieces.stores import ask_head
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
-from weightrelay.io.process.tasks import first_of
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net.client import Client
+from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.heads import (
@@ -32,6 +27,11 @@ from weightrelay.protocol.heads import (
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.protocol.scheduler import TIMING
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.tasks import first_of
+from weightrelay.runtime.waiting import Changes
+from weightrelay.storage.stores import ask_head
 
 _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.

@@ -12,17 +12,17 @@ from collections.abc import Awaitable, Callable
 
 from weightrelay.codec.piece import Item, is_folded
 from weightrelay.config import Cluster, RegionNode, addresses_of
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.sources import rotated
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
+from weightrelay.net.client import Client
+from weightrelay.net.hedging import rotated
 from weightrelay.protocol.announcements import ItemSet, Series
 from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler
 from weightrelay.protocol.tracker import owned_by
 from weightrelay.relay.traffic import Traffic
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import together
 from weightrelay.transfer.fetcher import Fetcher, Presence
 
 # With the headers of TLS, TCP, IP and Ethernet, in packets of 1500 bytes.

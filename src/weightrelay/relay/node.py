@@ -9,17 +9,10 @@ from aiohttp import web
 
 from weightrelay.codec.piece import Item
 from weightrelay.config import Cluster, RegionNode, find_node
-from weightrelay.io.keys.keyring import Role
-from weightrelay.io.net.access import Routes
-from weightrelay.io.net.client import Client
-from weightrelay.io.node.chronicle import HISTORY_PATH, SURVEYORS
-from weightrelay.io.node.running import run_service
-from weightrelay.io.node.stopping import Errands
-from weightrelay.io.pieces.archive import DiskArchive
-from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.process import metrics
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
+from weightrelay.net.access import Routes
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Role
+from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Draft, PeerList
 from weightrelay.protocol.heads import HeadQuery
@@ -31,6 +24,13 @@ from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.roll import Roll
 from weightrelay.relay.seeder import Seeder
+from weightrelay.runtime import metrics
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.stopping import Errands
+from weightrelay.runtime.tasks import together
+from weightrelay.storage.cache import Depot
+from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.history import HISTORY_PATH, SURVEYORS
 from weightrelay.transfer.uploader import Uploader
 
 

@@ -12,12 +12,6 @@ from functools import partial
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
-from weightrelay.io.pieces.chain import manifests_after, named_manifest
-from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.process import metrics
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import SingleFlight, each, first_of, together
-from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.announcements import ALL, Draft, Series, locate, may_commit
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
@@ -25,6 +19,12 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import is_sent
 from weightrelay.relay.heads import Heads
 from weightrelay.relay.link import Link
+from weightrelay.runtime import metrics
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import SingleFlight, each, first_of, together
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.cache import Depot
+from weightrelay.storage.chain import manifests_after, named_manifest
 
 # Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
 _WIDTH = 2048

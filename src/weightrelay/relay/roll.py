@@ -10,9 +10,6 @@ from pathlib import Path
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.io.node.chronicle import Chronicle, packed
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.reports import (
     MAX_TEXT,
@@ -30,6 +27,9 @@ from weightrelay.protocol.reports import (
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.heads import Heads
 from weightrelay.relay.traffic import Traffic
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
+from weightrelay.storage.history import Chronicle, packed
 
 _FORGET_S = 900.0
 

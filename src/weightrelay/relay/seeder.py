@@ -5,7 +5,6 @@ import secrets
 from collections.abc import Callable
 
 from weightrelay.codec.piece import Item, is_folded
-from weightrelay.io.process.clock import now_s
 from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
@@ -16,6 +15,7 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.tracker import Tracker
+from weightrelay.runtime.clock import now_s
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 

@@ -3,9 +3,9 @@
 import math
 
 from weightrelay.codec.piece import Item, attempt_of, is_folded
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
 from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
 
 _WINDOW_S = 180  # two steps
 

@@ -9,11 +9,11 @@ from typing import TypeVar
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
-from weightrelay.io.pieces.bucket import Bucket, BucketArchive, Marks
-from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.threads import in_thread
-from weightrelay.io.process.waiting import Changes
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Changes
+from weightrelay.storage.bucket import Bucket, BucketArchive, Marks
+from weightrelay.storage.cache import Depot
 
 T = TypeVar("T")
 

@@ -5,9 +5,6 @@ from msgspec.structs import replace
 
 from weightrelay.codec.envelope import Sign
 from weightrelay.errors import Corrupt
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.node.chronicle import packed
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.heads import (
@@ -19,6 +16,9 @@ from weightrelay.protocol.heads import (
     unvouched,
 )
 from weightrelay.protocol.reports import MAX_TEXT, LogReport
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.history import packed
 from weightrelay.store.reader import Reader
 
 _NEWS_HOLD_S = 20.0

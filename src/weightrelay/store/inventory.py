@@ -4,13 +4,13 @@ import contextlib
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt, Missing
-from weightrelay.io.keys.keyring import Keyring
-from weightrelay.io.pieces.checks import open_manifest
-from weightrelay.io.process.tasks import each
-from weightrelay.io.process.threads import in_thread
+from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.messages import Inventory
+from weightrelay.runtime.tasks import each
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.checks import open_manifest
 from weightrelay.store.vault import Vault
 
 

@@ -6,15 +6,7 @@ import contextlib
 from weightrelay.codec.piece import Item, PieceName, attempt_of
 from weightrelay.config import Cluster
 from weightrelay.errors import Missing, NoSpace
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.chain import find_route, named_manifest
-from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.pieces.folding import FOLD_THREADS
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import SingleFlight, each
-from weightrelay.io.process.threads import in_thread
+from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
     Keyframe,
@@ -26,6 +18,14 @@ from weightrelay.protocol.log import (
 )
 from weightrelay.protocol.messages import Progress, Secure
 from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import SingleFlight, each
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.cache import Depot
+from weightrelay.storage.chain import find_route, named_manifest
+from weightrelay.storage.compaction import FOLD_THREADS
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.stores import Stores
 from weightrelay.store.reader import Reader
 from weightrelay.store.vault import Vault
 

@@ -14,32 +14,32 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import NoSpace, WeightRelayError
-from weightrelay.io.keys.keyring import Role
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.log.tethers import Tethers
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.net.access import Routes
-from weightrelay.io.net.bodies import read_body, send_blocks
-from weightrelay.io.net.client import Client
-from weightrelay.io.node.chronicle import HISTORY_PATH, SURVEYORS, Chronicle, packed
-from weightrelay.io.node.running import run_service
-from weightrelay.io.node.stopping import Errands
-from weightrelay.io.pieces.archive import DiskArchive
-from weightrelay.io.pieces.checks import open_manifest, open_signed_piece
-from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.pieces.paths import item_of
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process import metrics
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
-from weightrelay.io.process.threads import in_thread
-from weightrelay.io.process.waiting import Budget
+from weightrelay.net.access import Routes
+from weightrelay.net.bodies import read_body, send_blocks
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Role
+from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Draft, may_commit
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import SERVER, Scheduler
+from weightrelay.runtime import metrics
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.stopping import Errands
+from weightrelay.runtime.tasks import together
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Budget
+from weightrelay.storage.cache import Depot
+from weightrelay.storage.checks import open_manifest, open_signed_piece
+from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.history import HISTORY_PATH, SURVEYORS, Chronicle, packed
+from weightrelay.storage.paths import item_of
+from weightrelay.storage.stores import Stores
+from weightrelay.storage.tethers import Tethers
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.heads import Heads
 from weightrelay.store.inventory import take_stock

@@ -3,7 +3,7 @@
 A store that reads without a break sees every fence and all but one commit, so it would notice a log
 that went back. After a break it might not. It then catches up before it answers alone: a second
 store must accept the same state, and one of any two has seen every published version. Failing that,
-etcd's members must show that they have run throughout (`io/log/tethers.py`).
+etcd's members must show that they have run throughout (`storage/tethers.py`).
 """
 
 import asyncio
@@ -11,16 +11,16 @@ import math
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.io.log.etcd import Log
-from weightrelay.io.log.tethers import Tethers
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.pieces.stores import Stores
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
-from weightrelay.io.process.tasks import SingleFlight, first_of
 from weightrelay.protocol.freshness import Vigil, read_period_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.tasks import SingleFlight, first_of
+from weightrelay.storage.etcd import Log
+from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.stores import Stores
+from weightrelay.storage.tethers import Tethers
 
 _READY_S = 5.0
 _SECOND_TIMEOUT_S = 2.0

@@ -14,11 +14,11 @@ from aiohttp import web
 from weightrelay.codec.piece import Attempt, Item, attempt_of
 from weightrelay.config import addresses_of
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.sources import rotated
-from weightrelay.io.pieces.depot import Depot
-from weightrelay.io.pieces.paths import ITEM_PATHS, item_of, path_of
-from weightrelay.io.process.tasks import SingleFlight
+from weightrelay.net.client import Client
+from weightrelay.net.hedging import rotated
+from weightrelay.runtime.tasks import SingleFlight
+from weightrelay.storage.cache import Depot
+from weightrelay.storage.paths import ITEM_PATHS, item_of, path_of
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 
 

@@ -14,15 +14,15 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Item
 from weightrelay.errors import Unavailable
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.pieces.archive import Archive
-from weightrelay.io.pieces.depot import Depot, scrub
-from weightrelay.io.process.tasks import each
-from weightrelay.io.process.threads import in_thread
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.retention import is_garbage
+from weightrelay.runtime.tasks import each
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.cache import Depot, scrub
+from weightrelay.storage.disk import Archive
+from weightrelay.storage.high_water_mark import Witness
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads

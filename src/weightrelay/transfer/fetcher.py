@@ -11,14 +11,8 @@ from typing import Generic, NoReturn, TypeVar
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
-from weightrelay.io.net.channel import Channel
-from weightrelay.io.net.client import Client
-from weightrelay.io.pieces.paths import limit_of
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import cancel, first_of, together
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net.channel import Channel
+from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
@@ -39,6 +33,12 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler, State
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import cancel, first_of, together
+from weightrelay.runtime.waiting import Changes
+from weightrelay.storage.paths import limit_of
 
 T = TypeVar("T")
 

@@ -9,11 +9,8 @@ from aiohttp import web
 
 from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, is_folded
 from weightrelay.errors import Corrupt, WeightRelayError
-from weightrelay.io.net import channel
-from weightrelay.io.net.channel import Channel
-from weightrelay.io.process import metrics
-from weightrelay.io.process.tasks import together
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net import channel
+from weightrelay.net.channel import Channel
 from weightrelay.protocol.announcements import (
     ALL,
     Announcement,
@@ -34,6 +31,9 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
+from weightrelay.runtime import metrics
+from weightrelay.runtime.tasks import together
+from weightrelay.runtime.waiting import Changes
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.

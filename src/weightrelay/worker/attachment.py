@@ -23,7 +23,7 @@ import numpy.typing as npt
 
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
-from weightrelay.io.files.tensorfile import TensorFiles
+from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import WEIGHTS_FILE

@@ -19,11 +19,11 @@ from pathlib import Path
 
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, NoSpace
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.threads import in_thread
-from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Changes
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
 from weightrelay.worker.mapping import MappedFile

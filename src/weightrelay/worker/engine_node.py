@@ -3,12 +3,12 @@
 from typing import Any
 
 from weightrelay.config import Cluster, RegionNode
-from weightrelay.io.net.access import API_KEY, Routes
-from weightrelay.io.net.client import Client
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
+from weightrelay.net.access import API_KEY, Routes
+from weightrelay.net.client import Client
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import together
 from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.gateway import Gateway

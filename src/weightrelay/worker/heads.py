@@ -8,16 +8,16 @@ from typing import NamedTuple
 
 from weightrelay.config import Cluster
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.net.sources import Sources
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.tasks import first_of, together
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import Read, read_period_s
 from weightrelay.protocol.heads import NONCE_BYTES, PUBLIC_NONCE, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Condition
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.waiting import Changes
+from weightrelay.storage.high_water_mark import Witness
 from weightrelay.worker.timeline import Timeline
 
 _GOODBYE_TIMEOUT_S = 0.5

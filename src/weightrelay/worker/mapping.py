@@ -16,7 +16,7 @@ import os
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from weightrelay.io.process.threads import core_count
+from weightrelay.runtime.threads import core_count
 
 _SLICE_BYTES = 4 << 20
 _MAX_THREADS = 8  # More only contend for the kernel's locks on the file.

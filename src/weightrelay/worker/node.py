@@ -17,20 +17,20 @@ from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import BadConfig, Missing, Stale
-from weightrelay.io.keys.keyring import Keyring, Role
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.net.access import API_KEY, Routes
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.server import serving
-from weightrelay.io.net.sources import Sources
-from weightrelay.io.node.running import own_folder
-from weightrelay.io.node.stopping import Errands, run_and_drain
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import first_of, together
-from weightrelay.io.process.threads import in_thread
+from weightrelay.net.access import API_KEY, Routes
+from weightrelay.net.client import Client
+from weightrelay.net.hedging import Sources
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.server import serving
+from weightrelay.net.service import own_folder
 from weightrelay.protocol.reports import Condition
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.stopping import Errands, run_and_drain
+from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.high_water_mark import Witness
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.heads import Heads

@@ -12,9 +12,6 @@ from typing import Any
 from aiohttp import web
 
 from weightrelay.errors import Declined, WeightRelayError
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import cancel, mark_seen
-from weightrelay.io.process.waiting import Changes
 from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
@@ -25,6 +22,9 @@ from weightrelay.protocol.announcements import (
 )
 from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler, State
 from weightrelay.protocol.tracker import PICKED_PEERS
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import cancel, mark_seen
+from weightrelay.runtime.waiting import Changes
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 

@@ -23,14 +23,7 @@ from weightrelay.codec.piece import (
 )
 from weightrelay.config import RegionNode, Settings, addresses_of
 from weightrelay.errors import Corrupt, Missing
-from weightrelay.io.net.sources import Sources
-from weightrelay.io.pieces.checks import check_piece, open_manifest, open_signed_piece, prove_piece
-from weightrelay.io.pieces.remote import Remote
-from weightrelay.io.process.recent import Recent
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import together
-from weightrelay.io.process.threads import background_pool, core_count, in_thread
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net.hedging import Sources
 from weightrelay.protocol.announcements import (
     ALL,
     Draft,
@@ -46,6 +39,13 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
+from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import together
+from weightrelay.runtime.threads import background_pool, core_count, in_thread
+from weightrelay.runtime.waiting import Changes
+from weightrelay.storage.checks import check_piece, open_manifest, open_signed_piece, prove_piece
+from weightrelay.storage.remote import Remote
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
 from weightrelay.worker.buffers import Buffers

@@ -4,9 +4,9 @@ import contextlib
 from collections.abc import Iterator
 
 from weightrelay.errors import Declined, Unavailable
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.recent import Recent
 from weightrelay.protocol.reports import Condition, Report
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
 
 _VERSIONS = 8
 

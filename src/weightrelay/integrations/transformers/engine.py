@@ -15,9 +15,9 @@ from typing import TYPE_CHECKING
 from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 from weightrelay.integrations.transformers.choices import Choice, Prompt, Reply
 from weightrelay.integrations.transformers.options import EngineOptions, parse
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.threads import in_thread
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 if TYPE_CHECKING:

@@ -17,8 +17,8 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected
 from weightrelay.integrations.transformers.batch import Batch
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.threads import core_count
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import core_count
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048

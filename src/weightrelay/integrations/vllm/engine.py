@@ -19,7 +19,7 @@ from weightrelay.integrations.streams import (
 from weightrelay.integrations.vllm.fitness import Model
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
-from weightrelay.io.process.threads import in_thread
+from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 _NAME = "vLLM"

@@ -21,7 +21,7 @@ import msgspec
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
-from weightrelay.io.process.logging import logger
+from weightrelay.runtime.logging import logger
 from weightrelay.worker.engine import Setup
 
 _POLL_S = 0.1

@@ -9,11 +9,11 @@ from collections import defaultdict
 from collections.abc import Awaitable, Sequence
 from dataclasses import dataclass, field, replace
 
-from weightrelay.io.process.tasks import each
-from weightrelay.io.process.threads import in_thread
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.ownership import Edge
 from weightrelay.publisher.tensors import Readable
+from weightrelay.runtime.tasks import each
+from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Chunk, Layout
 
 _LETTERS_BYTES = 8 << 20  # of one letter from every rank, which is what bounds the memory

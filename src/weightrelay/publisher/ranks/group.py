@@ -18,19 +18,19 @@ from aiohttp import web
 from weightrelay import errors
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Unavailable, Uncertain, WeightRelayError
-from weightrelay.io.keys.keyring import Role
-from weightrelay.io.net.access import Routes
-from weightrelay.io.net.bodies import read_body
-from weightrelay.io.net.client import Client
-from weightrelay.io.process.retries import retry
-from weightrelay.io.process.tasks import cancel
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net.access import Routes
+from weightrelay.net.bodies import read_body
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.publisher.ranks.letters import Ending
 from weightrelay.publisher.ranks.meeting import ANSWER_S, HOLD_S, Meeting
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.version import Version
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.waiting import Changes
 
 T = TypeVar("T")
 

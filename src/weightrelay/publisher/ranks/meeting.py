@@ -11,14 +11,14 @@ from aiohttp import web
 
 from weightrelay.config import Cluster, Node, join_address, split_address
 from weightrelay.errors import BadConfig, Corrupt, Unavailable
-from weightrelay.io.keys.keyring import Role
-from weightrelay.io.net.client import Client
-from weightrelay.io.net.server import Service, serving
-from weightrelay.io.process.retries import retry
-from weightrelay.io.process.waiting import Changes
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Role
+from weightrelay.net.server import Service, serving
 from weightrelay.protocol import messages
 from weightrelay.protocol.address import Address
 from weightrelay.publisher.ranks.place import LEADER, Ranks
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.waiting import Changes
 
 # A rank holds a request for no longer than this, so that silence can be told from waiting.
 HOLD_S = 1.0

@@ -14,12 +14,12 @@ from operator import or_
 
 from weightrelay.codec.piece import PieceName
 from weightrelay.errors import Unavailable, WrongBase
-from weightrelay.io.pieces.chain import find_route, named_manifest
-from weightrelay.io.pieces.folding import pieces_under
-from weightrelay.io.process.tasks import each, first_of, together
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.runtime.tasks import each, first_of, together
+from weightrelay.storage.chain import find_route, named_manifest
+from weightrelay.storage.compaction import pieces_under
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.heads import Heads
 from weightrelay.worker.swarm import Swarm

@@ -15,17 +15,17 @@ from weightrelay.codec.chunk import Decoding
 from weightrelay.codec.piece import Piece, join_slices, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, WeightRelayError, WrongBase
-from weightrelay.io.log.witness import Witness
-from weightrelay.io.pieces.chain import find_route, named_manifest
-from weightrelay.io.pieces.rebuild import Rebuilder, Slot, fetch_slices, make_chunks
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.tasks import each, first_of, together
-from weightrelay.io.process.threads import core_count, in_thread
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import each, first_of, together
+from weightrelay.runtime.threads import core_count, in_thread
+from weightrelay.storage.chain import find_route, named_manifest
+from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.rebuild import Rebuilder, Slot, fetch_slices, make_chunks
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap

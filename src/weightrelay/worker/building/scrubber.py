@@ -7,10 +7,10 @@ import asyncio
 from collections.abc import Callable, Iterable
 
 from weightrelay.codec.piece import MAX_SPAN_BYTES
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.threads import in_thread
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import ChunkKey
 from weightrelay.worker.buffers import Buffer, Buffers

@@ -4,9 +4,9 @@ import contextlib
 from collections.abc import Iterator
 
 from weightrelay.errors import Stale
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
 from weightrelay.protocol.freshness import Verdict, judge
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.heads import Heads

@@ -16,9 +16,9 @@ from aiohttp import web
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
-from weightrelay.io.net.bodies import read_body
-from weightrelay.io.net.refusals import STATUS_OF, openai_error
-from weightrelay.io.node.stopping import Errands
+from weightrelay.net.bodies import read_body
+from weightrelay.net.refusals import STATUS_OF, openai_error
+from weightrelay.runtime.stopping import Errands
 from weightrelay.worker.engine import Engine, Json, Load, Request, Route
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import Loader, Turn, describe

@@ -14,11 +14,11 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
-from weightrelay.io.process import metrics
-from weightrelay.io.process.clock import now_s
-from weightrelay.io.process.logging import logger
-from weightrelay.io.process.retries import forever
-from weightrelay.io.process.tasks import first_of, together
+from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import first_of, together
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.heads import Heads

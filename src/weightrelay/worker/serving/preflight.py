@@ -9,9 +9,9 @@ import asyncio
 import secrets
 
 from weightrelay.errors import WeightRelayError
-from weightrelay.io.process import metrics
-from weightrelay.io.process.logging import logger
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.runtime import metrics
+from weightrelay.runtime.logging import logger
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import CheckingEngine, Engine, Load
 

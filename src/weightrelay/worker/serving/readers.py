@@ -8,7 +8,7 @@ from pathlib import Path
 import msgspec
 
 from weightrelay.errors import Stale
-from weightrelay.io.process.tasks import cancel
+from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.grants import REVOKED, SOUND, Grant, socket_path
 from weightrelay.worker.serving.admission import Admission

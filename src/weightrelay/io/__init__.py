@@ -1,1 +1,0 @@
-"""Disks, sockets and etcd: what the roles share."""

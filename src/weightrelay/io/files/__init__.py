@@ -1,1 +1,0 @@
-"""Safetensors and delta files, and writing that survives a crash."""

@@ -1,1 +1,0 @@
-"""A cluster's certificates and signing keys. See docs/security.md."""

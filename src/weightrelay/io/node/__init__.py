@@ -1,1 +1,0 @@
-"""A node's life: starting, stopping, and the history that it keeps."""

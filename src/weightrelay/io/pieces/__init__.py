@@ -1,1 +1,0 @@
-"""Pieces and manifests: keeping, fetching and checking them, and making bits of them."""

@@ -1,1 +1,0 @@
-"""What every process has: a clock, threads, tasks, a logger and metrics."""

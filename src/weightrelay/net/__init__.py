@@ -1,0 +1,1 @@
+"""HTTP and TLS between nodes, from the keys and sockets up to hedged requests."""

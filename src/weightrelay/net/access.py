@@ -1,0 +1,58 @@
+"""Who may call a route: a role by its certificate, or a client by its API key."""
+
+import base64
+import contextlib
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+
+from aiohttp import web
+
+from weightrelay.errors import Forbidden
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.refusals import refusal
+from weightrelay.runtime import metrics
+
+Handler = Callable[[web.Request], Awaitable[web.StreamResponse]]
+# By who may call them: there is no way to add a route without saying.
+Routes = Mapping[tuple[str, ...], Iterable[web.RouteDef]]
+
+# Beside the roles, two more kinds of caller: whoever has an API key, and anyone at all.
+API_KEY = "api key"
+ANYONE = "anyone"
+WATCHERS = (*Role, API_KEY)
+
+# For a handler that lasts: whether the caller's certificate is still good for the route.
+IS_STILL_ALLOWED: web.RequestKey[Callable[[], bool]] = web.RequestKey("is_still_allowed")
+
+
+def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handler:
+    async def guard(request: web.Request) -> web.StreamResponse:
+        role = keys.role_of(certificate := request.get_extra_info("peercert"))
+        has_key = keys.knows_api_key(_api_key_of(request))
+        if role:
+            metrics.REQUESTS.labels(role).inc()
+        if role in callers or (has_key and API_KEY in callers):
+            request[IS_STILL_ALLOWED] = lambda: keys.role_of(certificate) in callers
+            return await handler(request)
+        if API_KEY in callers:
+            return _ask_for_api_key(request, keys)
+        needed = " or ".join(callers)
+        raise Forbidden(f"{role or 'an unknown caller'} may not do this: use the keys of {needed}")
+
+    return guard if keys.is_secure and ANYONE not in callers else handler
+
+
+def _api_key_of(request: web.Request) -> str:
+    """A browser can't send a bearer token, so it gives the key as a password, with any name."""
+    scheme, _, value = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() == "basic":
+        with contextlib.suppress(ValueError):
+            return base64.b64decode(value).decode().partition(":")[2]
+    return value if scheme.lower() == "bearer" else ""
+
+
+def _ask_for_api_key(request: web.Request, keys: Keyring) -> web.Response:
+    """Only the monitor, which changes nothing, has a browser ask for the key and remember it."""
+    reply = refusal(request, 401, Forbidden("send a valid API key: `Authorization: Bearer KEY`"))
+    is_monitor = keys.role is Role.OPERATOR
+    reply.headers["WWW-Authenticate"] = 'Basic realm="weightrelay"' if is_monitor else "Bearer"
+    return reply

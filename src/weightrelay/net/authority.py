@@ -1,0 +1,210 @@
+"""Makes and rotates a cluster's keys. See docs/security.md.
+
+Every secret belongs to a numbered *generation*, kept in `authority/`, which no node needs. The
+other folders are derived: `trust/` from all generations, and each role's from one of them.
+"""
+
+import datetime
+import ipaddress
+import os
+import secrets
+import shutil
+from collections.abc import Iterable
+from dataclasses import dataclass
+from pathlib import Path
+
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+from weightrelay.config import Cluster, split_address
+from weightrelay.errors import BadConfig
+from weightrelay.net.keyring import SIGNERS, Role, hash_api_key, read_keys
+from weightrelay.runtime.writing import output_file, write_at
+
+# No node's clock can be so wrong that it finds a certificate not yet valid.
+_VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
+_VALID_FOR = datetime.timedelta(days=3650)
+# etcd admits anyone whom its authority has signed, so it has one of its own.
+_AUTHORITIES = ("ca.pem", "etcd-ca.pem")
+
+
+class Authority:
+    def __init__(self, cluster: Cluster) -> None:
+        if cluster.keys_dir is None:
+            raise BadConfig("this cluster has no keys: set keys_dir under [security]")
+        self._cluster = cluster
+        self._folder = cluster.keys_dir
+        self._secrets = self._folder / "authority"
+
+    def create(self) -> None:
+        if self._folder.exists():
+            raise BadConfig(f"{self._folder} exists: keep it, or remove it to start afresh")
+        self._secrets.mkdir(0o700, parents=True)
+        self.add_generation()
+        self.issue()
+
+    def add_generation(self) -> None:
+        """Everyone is to trust it before anyone uses it."""
+        number = max((int(folder.name) for folder in self._secrets.glob("[0-9]*")), default=0) + 1
+        self._check_present()
+        draft = self._secrets / "draft"
+        for name in _AUTHORITIES:
+            _write(draft / name, _Identity.authority(f"{name[:-4]} {secrets.token_hex(8)}").pem)
+        for name in (*(f"{signer}.key" for signer in SIGNERS), "api-key"):
+            _write(draft / name, secrets.token_hex(32) + "\n")
+        draft.rename(self._secrets / str(number))
+        self._write_trust()
+
+    def issue(self) -> None:
+        """Gives every role credentials of the newest generation, for the hosts now configured."""
+        newest, cluster = self._generations()[-1], self._cluster
+        ca, etcd_ca = (_Identity.read(newest / name) for name in _AUTHORITIES)
+        addresses = {
+            Role.STORE: [node.address for node in cluster.stores],
+            Role.RELAY: [node.address for node in cluster.relays],
+            Role.WORKER: [node.address for node in cluster.workers],
+            Role.OPERATOR: [cluster.monitor] if cluster.monitor else [],
+            Role.ETCD: cluster.etcd,
+        }
+        for role in Role:
+            hosts = [split_address(address)[0] for address in addresses.get(role, [])]
+            issuer = etcd_ca if role is Role.ETCD else ca
+            _write(self._folder / role / "tls.pem", issuer.issue(role, hosts).pem)
+        for role in SIGNERS:
+            _write(self._folder / role / "etcd.pem", etcd_ca.issue(role, []).pem)
+            _write(self._folder / role / "signing.key", (newest / f"{role}.key").read_text())
+        _write(self._folder / "client" / "api-key", (newest / "api-key").read_text())
+
+    def retire(self) -> None:
+        """Forgets every generation but the newest."""
+        self.check_switched()
+        for generation in self._generations()[:-1]:
+            shutil.rmtree(generation)
+        self._write_trust()
+
+    def check_switched(self) -> None:
+        newest = self._generations()[-1]
+        if (self._folder / "client" / "api-key").read_text() != (newest / "api-key").read_text():
+            raise BadConfig("the new keys are not in use yet: run `weightrelay rotate switch`")
+
+    def newest_trainer_key(self) -> Ed25519PublicKey:
+        return _public_key(self._generations()[-1], Role.TRAINER)
+
+    def _check_present(self) -> None:
+        if not self._secrets.is_dir():
+            raise BadConfig(f"{self._secrets} is not here: run this where `init` ran")
+
+    def _generations(self) -> list[Path]:
+        self._check_present()
+        return sorted(self._secrets.glob("[0-9]*"), key=lambda folder: int(folder.name))
+
+    def _write_trust(self) -> None:
+        generations = self._generations()
+
+        def publish(name: str, parts: Iterable[str]) -> None:
+            _write(self._folder / "trust" / name, "".join(parts), public=True)
+
+        for name in _AUTHORITIES:
+            publish(name, (_Identity.read(each / name).certificate_pem for each in generations))
+        for signer in SIGNERS:
+            keys = (_public_key(each, signer).public_bytes_raw() for each in generations)
+            publish(f"{signer}.pub", (key.hex() + "\n" for key in keys))
+        api_keys = ((each / "api-key").read_text().strip() for each in generations)
+        publish("api-keys.sha256", (hash_api_key(key).hex() + "\n" for key in api_keys))
+
+
+@dataclass(frozen=True)
+class _Identity:
+    key: ec.EllipticCurvePrivateKey
+    certificate: x509.Certificate
+
+    @classmethod
+    def read(cls, path: Path) -> "_Identity":
+        key = serialization.load_pem_private_key(path.read_bytes(), None)
+        assert isinstance(key, ec.EllipticCurvePrivateKey)
+        return cls(key, x509.load_pem_x509_certificate(path.read_bytes()))
+
+    @classmethod
+    def authority(cls, label: str) -> "_Identity":
+        key, name = ec.generate_private_key(ec.SECP256R1()), _name(label)
+        only_certificates = x509.KeyUsage(
+            False, False, False, False, False, True, False, False, False
+        )
+        draft = (
+            _draft(name, key, issuer=name)
+            .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+            .add_extension(only_certificates, critical=True)
+            .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), False)
+        )
+        return cls(key, draft.sign(key, hashes.SHA256()))
+
+    def issue(self, role: Role, hosts: Iterable[str]) -> "_Identity":
+        key = ec.generate_private_key(ec.SECP256R1())
+        names = dict.fromkeys([role.host_name, "localhost", "127.0.0.1", *hosts])
+        uses = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+        issuer_key = x509.AuthorityKeyIdentifier.from_issuer_public_key(self.key.public_key())
+        draft = (
+            _draft(_name(role), key, issuer=self.certificate.subject)
+            .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+            .add_extension(x509.SubjectAlternativeName(map(_host, names)), critical=False)
+            .add_extension(x509.ExtendedKeyUsage(uses), critical=False)
+            .add_extension(issuer_key, critical=False)
+        )
+        return _Identity(key, draft.sign(self.key, hashes.SHA256()))
+
+    @property
+    def certificate_pem(self) -> str:
+        return self.certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+    @property
+    def pem(self) -> str:
+        """Certificate and key in one file, so that one rename replaces both."""
+        key = self.key.private_bytes(
+            serialization.Encoding.PEM,
+            serialization.PrivateFormat.PKCS8,
+            serialization.NoEncryption(),
+        )
+        return self.certificate_pem + key.decode()
+
+
+def _draft(
+    subject: x509.Name, key: ec.EllipticCurvePrivateKey, issuer: x509.Name
+) -> x509.CertificateBuilder:
+    return (
+        x509.CertificateBuilder(
+            issuer_name=issuer,
+            subject_name=subject,
+            public_key=key.public_key(),
+            serial_number=x509.random_serial_number(),
+        )
+        .not_valid_before(_VALID_FROM)
+        .not_valid_after(datetime.datetime.now(datetime.UTC) + _VALID_FOR)
+    )
+
+
+def _name(unit: str) -> x509.Name:
+    """It has no common name, which etcd's gateway would take for a user's."""
+    parts = {NameOID.ORGANIZATION_NAME: "weightrelay", NameOID.ORGANIZATIONAL_UNIT_NAME: str(unit)}
+    return x509.Name([x509.NameAttribute(oid, value) for oid, value in parts.items()])
+
+
+def _host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _public_key(generation: Path, signer: Role) -> Ed25519PublicKey:
+    [seed] = read_keys(generation / f"{signer}.key")
+    return Ed25519PrivateKey.from_private_bytes(seed).public_key()
+
+
+def _write(path: Path, text: str, *, public: bool = False) -> None:
+    path.parent.mkdir(0o755 if public else 0o700, exist_ok=True)
+    with output_file(path) as fd:
+        os.fchmod(fd, 0o644 if public else 0o600)
+        write_at(fd, text.encode(), 0)

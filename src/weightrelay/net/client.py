@@ -1,0 +1,329 @@
+"""Requests to other nodes, any of which may be dead, frozen, slow or wrong."""
+
+import asyncio
+import contextlib
+import itertools
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
+from functools import partial
+from typing import Self, TypeVar
+
+import aiohttp
+from aiohttp.http import HttpProcessingError
+
+from weightrelay.config import Cluster, Node
+from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, reset_on_close
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.liveness import Liveness
+from weightrelay.net.membership import follow
+from weightrelay.net.refusals import error_in
+from weightrelay.net.transport import connect, make_control_socket, make_socket
+from weightrelay.net.upload import BlockingConnection
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import cancel, mark_seen
+from weightrelay.runtime.waiting import Changes
+
+T = TypeVar("T")
+Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
+
+
+_SMALL_REPLY_BYTES = 4 << 20
+_LINGER_S, _MOST_LINGERING = 5.0, 16
+_LARGE_BODY_BYTES = 1 << 20
+
+
+class Client:
+    """A process's connections. While it is open, its members and its keys follow their files."""
+
+    def __init__(self, cluster: Cluster, keys: Keyring, node: Node | None = None) -> None:
+        """`node` is the one that this process runs, if any."""
+        self.keys = keys
+        self.cluster = cluster  # with the members of the moment
+        self.member_changes = Changes()
+        self._node = node
+        self._roles = _roles_in(cluster)
+        self._pool = _ConnectionPool(make_socket)
+        self._control_pool = _ConnectionPool(make_control_socket)
+        self._pools = [self._pool, self._control_pool]
+        self._channel_session = _new_session(make_socket, middlewares=[_refuse_redirects])
+        self._liveness = Liveness(self._roles, partial(self.request, method="GET", path="/readyz"))
+        self._idle_connections: dict[str, list[BlockingConnection]] = {}
+        self._lingering: list[asyncio.Future[bytearray]] = []
+        self._is_closed = False
+
+    async def __aenter__(self) -> Self:
+        self._following = [asyncio.create_task(forever("follow the members", self._follow_members))]
+        if self.keys.is_secure:
+            self._following.append(asyncio.ensure_future(forever("renew keys", self.keys.follow)))
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await cancel([*self._following, *self._liveness.watches, *self._lingering])
+        self._is_closed = True
+        for connection in itertools.chain(*self._idle_connections.values()):
+            connection.close()
+        for pool in self._pools:
+            await pool.close()
+        await self._channel_session.close()
+
+    async def _follow_members(self) -> None:
+        async for cluster in follow(self.cluster, self._node):
+            self.cluster = cluster
+            # Those that left keep their roles, or a worker could answer a retry in their place.
+            self._roles |= _roles_in(cluster)
+            self.member_changes.announce()
+        await asyncio.Event().wait()  # The configuration came from no file.
+
+    def introduce(self, address: str, role: Role) -> None:
+        """For a peer that the configuration doesn't list."""
+        self._roles[address] = role
+
+    def url(self, address: str) -> str:
+        return f"{'https' if self.keys.is_secure else 'http'}://{address}"
+
+    async def request(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        timeout_s: float | None,
+        limit_bytes: int = _SMALL_REPLY_BYTES,
+    ) -> bytearray:
+        if body and len(body) > _LARGE_BODY_BYTES:
+            return await self._upload(address, method, path, body, timeout_s, limit_bytes)
+        return await self._send(self._pool, address, method, path, body, timeout_s, limit_bytes)
+
+    async def ask(
+        self, address: str, method: str, path: str, body: bytes | None = None, *, timeout_s: float
+    ) -> bytearray:
+        """A small question that controls the rest, on a marked connection of its own.
+
+        If the asker gives up, the answer is still read, since that keeps the connection. A node
+        that is late for want of CPU would otherwise be given a handshake to do for each question.
+        """
+        sent = self._send(
+            self._control_pool,
+            address,
+            method,
+            path,
+            body,
+            timeout_s + _LINGER_S,
+            _SMALL_REPLY_BYTES,
+        )
+        reply = asyncio.ensure_future(sent)
+        reply.add_done_callback(mark_seen)
+        try:
+            await asyncio.wait([reply], timeout=timeout_s)
+        finally:
+            if not reply.done():
+                self._let_linger(reply)
+        if not reply.done():
+            raise Unavailable(f"{address}: no answer in time")
+        return reply.result()
+
+    def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> Post:
+        """For requests that share no connection with any others, and have no timeout."""
+        self._pools.append(pool := _ConnectionPool(sockets))
+        return lambda path, body: self._send(
+            pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES
+        )
+
+    def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
+        self._lingering = [*(each for each in self._lingering if not each.done()), reply]
+        if len(self._lingering) > _MOST_LINGERING:
+            self._lingering.pop(0).cancel()
+
+    async def _send(
+        self,
+        pool: "_ConnectionPool",
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None,
+        timeout_s: float | None,
+        limit_bytes: int,
+    ) -> bytearray:
+        if self._is_closed:  # A probe or a shared fetch may outlive its askers.
+            raise Unavailable(f"{address}: this client has been closed")
+        peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
+        tls = self.keys.client_context(peer)
+        with self._blaming(address), pool.session_for(address) as session:
+            async with (
+                asyncio.timeout(timeout_s),
+                session.request(
+                    method,
+                    self.url(address) + path,
+                    data=body,
+                    allow_redirects=False,
+                    ssl=tls or True,
+                    server_hostname=peer.host_name if tls else None,
+                ) as response,
+            ):
+                if response.status != 200:
+                    raise error_in(address, response.status, await response.content.read(2048))
+                return await self._read(address, response, limit_bytes)
+
+    async def _upload(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes,
+        timeout_s: float | None,
+        limit_bytes: int,
+    ) -> bytearray:
+        with self._blaming(address):
+            async with asyncio.timeout(timeout_s):
+                connection = await self._blocking_connection(address)
+                status, reply = await connection.send(method, path, body, limit_bytes)
+        if status != 200:
+            raise error_in(address, status, reply[:2048])
+        self._idle_connections[address].append(connection)
+        self._liveness.hear(address)
+        return bytearray(reply)
+
+    async def _blocking_connection(self, address: str) -> BlockingConnection:
+        """An idle one, unless it has been closed or the keys have changed since it was made."""
+        peer = self._roles.get(address, Role.WORKER)
+        tls = self.keys.client_context(peer)
+        idle = self._idle_connections.setdefault(address, [])
+        while idle:
+            if (connection := idle.pop()).is_open and connection.tls is tls:
+                return connection
+            connection.close()
+        return BlockingConnection(await connect(address), tls, peer.host_name)
+
+    async def transfer(
+        self,
+        address: str,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        *,
+        limit_bytes: int = _SMALL_REPLY_BYTES,
+    ) -> bytearray:
+        """A request that may take long. It is given up within seconds if the node falls silent."""
+        async with self._liveness.watched(address):
+            return await self.request(
+                address, method, path, body, timeout_s=None, limit_bytes=limit_bytes
+            )
+
+    @contextlib.asynccontextmanager
+    async def connect(self, address: str, path: str, timeout_s: float) -> AsyncIterator[Channel]:
+        """`timeout_s` is for opening it. Closing it doesn't wait for the other node."""
+        if self._is_closed:
+            raise Unavailable(f"{address}: this client has been closed")
+        peer = self._roles.get(address, Role.WORKER)
+        tls = self.keys.client_context(peer)
+        with self._blaming(address):
+            async with asyncio.timeout(timeout_s):
+                connection = await self._channel_session.ws_connect(
+                    self.url(address) + path,
+                    ssl=tls or True,
+                    server_hostname=peer.host_name if tls else None,
+                    timeout=aiohttp.ClientWSTimeout(ws_close=0.001),
+                    autoclose=False,
+                    max_msg_size=MAX_FRAME_BYTES,
+                )
+        try:
+            yield Channel(connection, lambda: self.keys.client_context(peer) is tls)
+        finally:
+            reset_on_close(connection.get_extra_info("socket"))
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(0.01):
+                    await connection.close()
+
+    def is_suspect(self, address: str) -> bool:
+        return self._liveness.is_suspect(address)
+
+    async def _read(self, address: str, response: aiohttp.ClientResponse, limit: int) -> bytearray:
+        body = bytearray()
+        self._liveness.hear(address)
+        async for block in response.content.iter_any():
+            self._liveness.hear(address)
+            body += block
+            if len(body) > limit:
+                raise Corrupt(f"{address}: its reply is longer than {limit} bytes")
+        return body
+
+    @contextlib.contextmanager
+    def _blaming(self, address: str) -> Iterator[None]:
+        """Python's resolver raises UnicodeError for a host with an empty or overlong label."""
+        try:
+            yield
+        except (aiohttp.ClientError, HttpProcessingError, OSError, UnicodeError) as error:
+            self._liveness.blame(address)
+            reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
+            raise Unavailable(f"{address}: {reason}") from None
+
+
+class _ConnectionPool:
+    """Lets the connections that a burst opened expire.
+
+    An aiohttp session uses its idle connections in turn, so it keeps as many as were ever needed at
+    once. Here a session has at most one to each address, and the first free session is used.
+    """
+
+    def __init__(self, sockets: aiohttp.SocketFactoryType) -> None:
+        self._sockets = sockets
+        self._sessions: list[aiohttp.ClientSession] = []
+        self._busy: set[tuple[str, int]] = set()
+
+    @contextlib.contextmanager
+    def session_for(self, address: str) -> Iterator[aiohttp.ClientSession]:
+        index = next(n for n in itertools.count() if (address, n) not in self._busy)
+        if index == len(self._sessions):
+            self._sessions.append(_new_session(self._sockets))
+        self._busy.add((address, index))
+        try:
+            yield self._sessions[index]
+        finally:
+            self._busy.remove((address, index))
+
+    async def close(self) -> None:
+        for session in self._sessions:
+            await session.close()
+
+
+def _roles_in(cluster: Cluster) -> dict[str, Role]:
+    return {
+        **{node.address: Role.RELAY for node in cluster.relays},
+        **{node.address: Role.STORE for node in cluster.stores},
+        **dict.fromkeys(cluster.etcd, Role.ETCD),
+    }
+
+
+async def _refuse_redirects(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """`ws_connect` would follow one, to wherever a hostile node pleases."""
+    response = await send(request)
+    if 300 <= response.status < 400:
+        response.close()
+        raise ConnectionAbortedError("it redirects to another address")
+    return response
+
+
+def _new_session(
+    sockets: aiohttp.SocketFactoryType, middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()
+) -> aiohttp.ClientSession:
+    return aiohttp.ClientSession(
+        middlewares=middlewares,
+        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=sockets),
+        timeout=aiohttp.ClientTimeout(),
+        skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
+        auto_decompress=False,
+        cookie_jar=aiohttp.DummyCookieJar(),  # or a hostile node could fill a real one
+        read_bufsize=1 << 20,
+    )
+
+
+def _brief(error: Exception) -> str:
+    if isinstance(error, aiohttp.ClientSSLError | ssl.SSLCertVerificationError):
+        return "its certificate is not one that this node trusts for that role"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        return f"can't connect ({type(error.os_error).__name__})"
+    return " ".join(str(error).split())[:120] or type(error).__name__

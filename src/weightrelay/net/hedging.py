@@ -1,0 +1,100 @@
+"""Hedged requests: asking one of several nodes that can all answer, and another if it is slow."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from weightrelay.config import Cluster
+from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
+from weightrelay.net.client import Client
+from weightrelay.runtime.tasks import cancel
+
+T = TypeVar("T")
+
+Pick = Callable[[Cluster], Sequence[str]]  # some of its members' addresses
+_ASK_AGAIN_S = 0.25
+
+
+class Sources:
+    """Nodes of which any one will do."""
+
+    def __init__(self, client: Client, pick: Pick, first: int = 0) -> None:
+        self.client = client
+        self._pick = pick
+        self._picked_from = client.cluster
+        self._order = rotated(pick(client.cluster), first)
+
+    @property
+    def addresses(self) -> list[str]:
+        """In the order in which they are asked. A new member starts at the back."""
+        if self._picked_from is not self.client.cluster:
+            self._picked_from = self.client.cluster
+            listed = self._pick(self._picked_from)
+            self._order = [it for it in dict.fromkeys([*self._order, *listed]) if it in listed]
+        return self._order
+
+    def prefer(self, address: str) -> None:
+        if address in self.addresses:
+            self._order = rotated(self._order, self._order.index(address))
+
+    async def hedged(
+        self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float | None, turn: int | None = None
+    ) -> T:
+        """Asks one more node after each failure and each `hedge_s` of silence.
+
+        A node that fails is asked again for as long as another is silent, since it may well recover
+        sooner. The first to answer is asked first the next time, unless callers give a `turn`, by
+        which they share a large load among the nodes.
+        """
+        order = self.addresses
+        unasked = list(order)
+        if turn is not None:
+            unasked = sorted(rotated(order, turn), key=self.client.is_suspect)
+        first_asks: list[asyncio.Future[T]] = []
+        asked: dict[asyncio.Future[T], str] = {}
+        errors: list[WeightRelayError] = []
+
+        async def ask_again(address: str) -> T:
+            await asyncio.sleep(_ASK_AGAIN_S)
+            return await ask(address)
+
+        try:
+            while unasked or any(task in asked for task in first_asks):
+                if unasked:
+                    address = unasked.pop(0)
+                    first_asks.append(asyncio.ensure_future(ask(address)))
+                    asked[first_asks[-1]] = address
+                done, _ = await asyncio.wait(
+                    asked, timeout=hedge_s if unasked else None, return_when=asyncio.FIRST_COMPLETED
+                )
+                for task in done:
+                    address = asked.pop(task)
+                    try:
+                        answer = task.result()
+                    except WeightRelayError as error:
+                        if task in first_asks:
+                            errors.append(error)
+                        if hedge_s is not None:
+                            asked[asyncio.ensure_future(ask_again(address))] = address
+                        continue
+                    if turn is None and self.addresses is order and address != order[0]:
+                        self.prefer(address)
+                    return answer
+        finally:
+            await cancel(asked)
+        raise summarize(errors)
+
+
+def rotated(items: Sequence[T], first: int) -> list[T]:
+    first %= len(items) or 1
+    return [*items[first:], *items[:first]]
+
+
+def summarize(errors: Sequence[WeightRelayError]) -> WeightRelayError:
+    """One error for several nodes' failures. It is Missing only if every one of them said so."""
+    for error in errors:
+        if isinstance(error, BadLog):
+            return error
+    if errors and all(isinstance(error, Missing) for error in errors):
+        return errors[0]
+    return Unavailable("; ".join(map(str, errors)) or "there is nobody to ask")

@@ -1,0 +1,192 @@
+"""One role's credentials, and whom it trusts. See docs/security.md for the files.
+
+While a `Client` is open it follows their changes on disk, so keys are rotated without a restart.
+"""
+
+import asyncio
+import hashlib
+import os
+import ssl
+from collections.abc import Iterable, Mapping
+from enum import StrEnum
+from pathlib import Path
+from typing import Any
+
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from weightrelay.codec.envelope import unsigned
+from weightrelay.config import Cluster
+from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.runtime.retries import Trouble
+from weightrelay.runtime.threads import DaemonThread
+
+_RECHECK_S = 1.0
+
+
+class Role(StrEnum):
+    TRAINER = "trainer"
+    STORE = "store"
+    RELAY = "relay"
+    WORKER = "worker"
+    OPERATOR = "operator"  # may look, export, and run the monitor
+    PROMETHEUS = "prometheus"  # may only look
+    ETCD = "etcd"
+
+    @property
+    def host_name(self) -> str:
+        """In every certificate of the role, so that a client knows what it has reached."""
+        return f"{self}.weightrelay"
+
+
+SIGNERS = (Role.TRAINER, Role.STORE)  # These two are also the only ones that may reach etcd.
+
+
+class _Loaded:
+    def __init__(self, folder: Path, role: Role) -> None:
+        own, trust = folder / role, folder / "trust"
+        self.client = tls_context(ssl.PROTOCOL_TLS_CLIENT, own / "tls.pem", trust / "ca.pem")
+        self.server = tls_context(ssl.PROTOCOL_TLS_SERVER, own / "tls.pem", trust / "ca.pem")
+        # Callers without a certificate come only for a worker's rollouts, and the monitor's page.
+        is_public = role in (Role.WORKER, Role.OPERATOR)
+        self.server.verify_mode = ssl.CERT_OPTIONAL if is_public else ssl.CERT_REQUIRED
+        self.server.num_tickets = 0  # A resumed session would outlive the trust that it rested on.
+        self.client.minimum_version = self.server.minimum_version = ssl.TLSVersion.TLSv1_3
+        self.authorities = [ca["subject"] for ca in self.client.get_ca_certs()]
+        self.etcd = self.signing_key = None
+        if role in SIGNERS:
+            self.etcd = tls_context(
+                ssl.PROTOCOL_TLS_CLIENT, own / "etcd.pem", trust / "etcd-ca.pem"
+            )
+            [seed] = read_keys(own / "signing.key")
+            self.signing_key = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public_keys = {
+            signer: list(
+                map(Ed25519PublicKey.from_public_bytes, read_keys(trust / f"{signer}.pub"))
+            )
+            for signer in SIGNERS
+        }
+        self.api_key_hashes = set(read_keys(trust / "api-keys.sha256"))
+
+
+class Keyring:
+    """In a cluster without keys it signs with zeros, and trusts everybody."""
+
+    def __init__(self, cluster: Cluster, role: Role) -> None:
+        self.role = role
+        self._folder = cluster.keys_dir
+        self._loaded: _Loaded | None = None
+        self._stamp: object = None
+        self._trouble = Trouble("renew the keys")
+        self.renew()
+
+    @classmethod
+    def any_of(cls, cluster: Cluster, *roles: Role) -> "Keyring":
+        """The first of these roles whose credentials this machine has."""
+        folder = cluster.keys_dir
+        held = (role for role in roles if folder and (folder / role / "tls.pem").exists())
+        return cls(cluster, next(held, roles[0]))
+
+    @property
+    def is_secure(self) -> bool:
+        return self._folder is not None
+
+    async def follow(self) -> None:
+        with DaemonThread() as thread:
+            while True:
+                await asyncio.sleep(_RECHECK_S)
+                await thread.call(self.renew)
+
+    def renew(self) -> None:
+        if self._folder is None:
+            return
+        try:
+            self._reload(self._folder)
+            self._trouble.end()
+        except (OSError, ValueError) as error:
+            problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
+            if self._loaded is None:
+                raise BadConfig(f"{problem}: copy them from where `init` ran") from None
+            self._trouble.note(BadConfig(f"{problem}: keeping the keys that were loaded before"))
+
+    def client_context(self, peer: Role) -> ssl.SSLContext | None:
+        if (loaded := self._loaded) is None:
+            return None
+        return loaded.etcd if peer is Role.ETCD and loaded.etcd else loaded.client
+
+    def server_context(self) -> ssl.SSLContext | None:
+        loaded = self._loaded
+        return loaded.server if loaded else None
+
+    def role_of(self, certificate: Mapping[str, Any] | None) -> str | None:
+        """Of a caller whose handshake succeeded. Its connection may outlast its authority."""
+        loaded = self._loaded
+        if not (loaded and certificate and certificate["issuer"] in loaded.authorities):
+            return None
+        subject = dict(pair for part in certificate["subject"] for pair in part)
+        return str(subject.get("organizationalUnitName"))
+
+    def knows_api_key(self, key: str) -> bool:
+        loaded = self._loaded
+        return loaded is not None and hash_api_key(key) in loaded.api_key_hashes
+
+    def sign(self, message: bytes) -> bytes:
+        if (loaded := self._loaded) is None:
+            return unsigned(message)
+        assert loaded.signing_key is not None
+        return loaded.signing_key.sign(message)
+
+    def verify_trainer(self, message: bytes, signature: bytes) -> None:
+        self._verify(Role.TRAINER, message, signature)
+
+    def verify_store(self, message: bytes, signature: bytes) -> None:
+        self._verify(Role.STORE, message, signature)
+
+    def _verify(self, signer: Role, message: bytes, signature: bytes) -> None:
+        loaded = self._loaded
+        if loaded and not is_signed_by(loaded.public_keys[signer], message, signature):
+            raise Corrupt(f"it is not signed by a {signer} key that this node trusts")
+
+    def _reload(self, folder: Path) -> None:
+        files = [*_files_in(folder / "trust"), *_files_in(folder / self.role)]
+        stamp = sorted((file.path, file.stat().st_ino, file.stat().st_ctime_ns) for file in files)
+        if stamp != self._stamp:
+            self._loaded = _Loaded(folder, self.role)
+            self._stamp = stamp  # Only now, so that a load that failed is tried again.
+
+
+def _files_in(folder: Path) -> list[os.DirEntry[str]]:
+    """Every node does this once a second, and `glob` costs five times as much."""
+    try:
+        return list(os.scandir(folder))
+    except FileNotFoundError:
+        return []
+
+
+def tls_context(protocol: int, identity: Path, authorities: Path) -> ssl.SSLContext:
+    context = ssl.SSLContext(protocol)
+    context.minimum_version = ssl.TLSVersion.TLSv1_2  # etcd 3.4 speaks nothing newer.
+    context.load_cert_chain(identity)
+    context.load_verify_locations(authorities)
+    return context
+
+
+def read_keys(path: Path) -> list[bytes]:
+    """One on each line, in hex."""
+    if not (keys := [bytes.fromhex(line) for line in path.read_text().split()]):
+        raise ValueError(f"{path.name} is empty")
+    return keys
+
+
+def hash_api_key(key: str) -> bytes:
+    return hashlib.sha256(key.encode(errors="replace")).digest()
+
+
+def is_signed_by(keys: Iterable[Ed25519PublicKey], message: bytes, signature: bytes) -> bool:
+    for key in keys:
+        try:
+            key.verify(signature, message)
+        except InvalidSignature:
+            continue
+        return True
+    return False

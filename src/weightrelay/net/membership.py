@@ -1,0 +1,75 @@
+"""Who the stores, relays and etcd's members are now. Running nodes follow `cluster.toml` for that.
+
+Nodes needn't agree, so the file may take its time to go round. Each publish counts two machines of
+one list, and with one store replaced, any such two include one that is on the other list as well.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from weightrelay.config import Cluster, ConfigFile, Node, RegionNode, parse_cluster, read_config
+from weightrelay.errors import BadConfig
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import DaemonThread
+
+_LOOK_EVERY_S = 1.0
+
+
+async def follow(cluster: Cluster, node: Node | None) -> AsyncIterator[Cluster]:
+    """Yields `cluster` with other members, whenever its file names some that `node` can use."""
+    if cluster.source is None:
+        return
+    path = Path(cluster.source.path)
+    async for text in _edits(cluster.source):
+        try:
+            changed = with_members(cluster, parse_cluster(text, path), node)
+        except BadConfig as error:
+            logger.warning("keeping the members that were listed before: %s", error)
+            continue
+        if (before := set(cluster.members)) != (after := set(changed.members)):
+            came, went = (
+                ", ".join(sorted(it)) or "none" for it in (after - before, before - after)
+            )
+            logger.info("%s lists other members: %s added, %s removed", path.name, came, went)
+        yield (cluster := changed)
+
+
+def with_members(cluster: Cluster, edited: Cluster, node: Node | None) -> Cluster:
+    """Everything else in the file waits for a restart."""
+    if edited.cluster != cluster.cluster:
+        raise BadConfig(f"the file is that of cluster {edited.cluster!r}: put this one's back")
+    if node and _is_member(node, cluster) and not _is_member(node, edited):
+        raise BadConfig(f"the file no longer has {node.name} at {node.address}: stop this node")
+    if isinstance(node, RegionNode) and not edited.relays_of(node.region):
+        raise BadConfig(f"the file has no relay in {node.region!r}: add one, or stop this node")
+    return replace(
+        cluster,
+        etcd=edited.etcd,
+        stores=edited.stores,
+        relays=edited.relays,
+        workers=edited.workers,
+    )
+
+
+def _is_member(node: Node, cluster: Cluster) -> bool:
+    peers = cluster.relays_of(node.region) if isinstance(node, RegionNode) else cluster.stores
+    return any((peer.name, peer.address) == (node.name, node.address) for peer in peers)
+
+
+async def _edits(source: ConfigFile) -> AsyncIterator[str]:
+    """Only what two looks in a row have found, since the first half of a file may well be valid."""
+    path, taken, seen = Path(source.path), source, source
+    with DaemonThread() as thread:
+        while True:
+            await asyncio.sleep(_LOOK_EVERY_S)
+            try:
+                text = await thread.call(read_config, path)
+            except BadConfig:  # It is being replaced, or descriptors have run out.
+                continue
+            before, seen = seen, ConfigFile.of(path, text)
+            if seen == before != taken:
+                taken = seen
+                yield text

@@ -1,0 +1,151 @@
+"""A node's HTTP server: its own routes, and those for health, status and metrics."""
+
+import asyncio
+import contextlib
+import logging
+import traceback
+from collections.abc import AsyncIterator
+from typing import Protocol, cast
+
+import prometheus_client
+from aiohttp import web
+from aiohttp.http import HttpProcessingError
+
+from weightrelay.config import Cluster, Node, is_loopback, split_address
+from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
+from weightrelay.net.access import ANYONE, WATCHERS, Handler, Routes, guarded
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.refusals import STATUS_OF, refusal
+from weightrelay.net.transport import listening
+from weightrelay.runtime import metrics, unexpected
+from weightrelay.runtime.logging import FORMAT, logger
+
+_SMALL_BODY_BYTES = 1 << 20
+_METRICS_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+_BAD_HTTP = (HttpProcessingError, web.RequestPayloadError)
+
+
+class Service(Protocol):
+    def routes(self) -> Routes: ...
+
+    def status(self, ready: bool) -> dict[str, object]: ...
+
+    async def check_ready(self) -> None:
+        """Raises, with the reason, unless the node can do its job."""
+
+
+def _is_our_fault(record: logging.LogRecord) -> bool:
+    """aiohttp would log each malformed request with a traceback, and a stranger's bytes in it. It
+    also trips over its own future if a request ends just as a stop gives up waiting for it."""
+    _, error, trace = record.exc_info or (None, None, None)
+    if isinstance(error, asyncio.InvalidStateError):
+        return traceback.extract_tb(trace)[-1].name != "_handle_request"
+    return not isinstance(error, _BAD_HTTP)
+
+
+@contextlib.asynccontextmanager
+async def serving(
+    cluster: Cluster, node: Node, keys: Keyring, service: Service
+) -> AsyncIterator[int]:
+    """Gives the port, for a node that asked for any."""
+    address = node.listen or node.address
+    check_may_listen(cluster, address)
+    if keys.role is not Role.TRAINER:
+        FORMAT.version = lambda: service.status(ready=True).get("version")
+    http_logger = logging.getLogger("aiohttp.server.weightrelay")
+    http_logger.addFilter(_is_our_fault)
+    runner = web.AppRunner(
+        make_app(node, keys, service),
+        logger=http_logger,
+        access_log=None,
+        auto_decompress=False,
+        handler_cancellation=True,
+        shutdown_timeout=0.2,
+    )
+    await runner.setup()
+    assert runner.server is not None
+    try:
+        async with listening(address, keys, runner.server) as port:
+            logger.info("listening on %s", address)
+            yield port
+    finally:
+        await runner.cleanup()
+
+
+def check_may_listen(cluster: Cluster, address: str) -> None:
+    is_local = is_loopback(split_address(address)[0])
+    if not (cluster.keys_dir or cluster.security.allow_plaintext or is_local):
+        raise BadConfig(
+            f"won't listen on {address} without TLS; make keys with `weightrelay init`,"
+            " or set allow_plaintext = true under [security]"
+        )
+
+
+def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
+    async def healthz(_: web.Request) -> web.Response:
+        return web.Response(text="ok\n")
+
+    async def readyz(request: web.Request) -> web.Response:
+        try:
+            await service.check_ready()
+        except WeightRelayError as error:
+            return refusal(request, 503, error)
+        return await healthz(request)
+
+    async def status(_: web.Request) -> web.Response:
+        reason = await _why_unready(service)
+        details = service.status(ready=reason is None)
+        return web.json_response({"name": node.name, "reason": reason, **details})
+
+    async def scrape(_: web.Request) -> web.Response:
+        metrics.READY.set(await _why_unready(service) is None)
+        text = prometheus_client.generate_latest(metrics.REGISTRIES[keys.role])
+        return web.Response(body=text, headers={"Content-Type": _METRICS_TYPE})
+
+    app = web.Application(middlewares=[_errors_as_statuses], client_max_size=_SMALL_BODY_BYTES)
+    app.on_response_prepare.append(_drop_idle_headers)
+    common: Routes = {
+        (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
+        WATCHERS: [web.get("/status", status), web.get("/metrics", scrape)],
+    }
+    for callers, routes in [*common.items(), *service.routes().items()]:
+        for route in routes:
+            handler = guarded(keys, callers, cast(Handler, route.handler))
+            app.router.add_route(route.method, route.path, handler)
+    return app
+
+
+async def _why_unready(service: Service) -> str | None:
+    try:
+        await service.check_ready()
+    except WeightRelayError as error:
+        return str(error)
+    return None
+
+
+async def _drop_idle_headers(request: web.Request, response: web.StreamResponse) -> None:
+    """Nobody reads them, and on a slow link with small pieces they count."""
+    response.headers.popall("Server", None)
+    if request.path != "/healthz":  # There it shows an operator what the node's clock says.
+        response.headers.popall("Date", None)
+    if response.headers.get("Content-Type") == "application/octet-stream":
+        del response.headers["Content-Type"]
+
+
+@web.middleware
+async def _errors_as_statuses(request: web.Request, handler: Handler) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except WeightRelayError as error:
+        return refusal(request, STATUS_OF.get(type(error), 503), error)
+    except OSError as error:
+        return refusal(request, 503, error)
+    except _BAD_HTTP:
+        return refusal(request, 400, Corrupt("the request's body is malformed"))
+    except web.HTTPException:
+        raise
+    except Exception as error:
+        unexpected.report("answer a request", error)
+        if request.writer.output_size:  # The reply has begun, so aiohttp must hang up.
+            raise
+        return refusal(request, 500, WeightRelayError("a bug: this node's log has the traceback"))

@@ -1,0 +1,91 @@
+"""A node's process: it holds its folder, serves its routes, and stops when told."""
+
+import asyncio
+import contextlib
+import ctypes
+import fcntl
+import os
+import signal
+from collections.abc import Callable, Coroutine, Iterator
+from pathlib import Path
+from typing import Any, Protocol, TypeVar
+
+import prometheus_client
+import uvloop
+
+from weightrelay.config import Cluster, Node
+from weightrelay.errors import BadConfig
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.server import Service, serving
+from weightrelay.runtime.logging import start_logging
+from weightrelay.runtime.stopping import Drains, run_and_drain
+from weightrelay.runtime.unexpected import report_loop_error
+
+N = TypeVar("N", bound=Node)
+_M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
+
+
+class Daemon(Service, Drains, Protocol):
+    pass
+
+
+def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
+    """Runs `main` until it fails. Each signal to stop cancels it: see `stopping.py`."""
+    start_logging(name)
+    prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
+    os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
+    _share_one_heap()
+
+    async def until_signalled() -> None:
+        asyncio.get_running_loop().set_exception_handler(report_loop_error)
+        task = asyncio.create_task(main)
+        for number in (signal.SIGTERM, signal.SIGINT):
+            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    uvloop.run(until_signalled())
+
+
+async def run_service(
+    cluster: Cluster, node: N, role: Role, make: Callable[[Cluster, N, Client], Daemon]
+) -> None:
+    _keep_freed_memory()
+    with own_folder(cluster.data_dir(node)):
+        async with Client(cluster, Keyring(cluster, role), node) as client:
+            service = make(cluster, node, client)
+            async with serving(cluster, node, client.keys, service):
+                await run_and_drain(service)
+
+
+def _share_one_heap() -> None:
+    """glibc gives each thread a heap, and each keeps the most pieces that it ever held at once."""
+    with contextlib.suppress(AttributeError):  # another C library
+        ctypes.CDLL(None).mallopt(_M_ARENA_MAX, 1)
+
+
+def _keep_freed_memory() -> None:
+    """Otherwise each piece's buffer goes back to the kernel, and faulting in the next one takes a
+    quarter of the event loop's time."""
+    with contextlib.suppress(AttributeError):
+        ctypes.CDLL(None).mallopt(_M_MMAP_THRESHOLD, 32 << 20)
+        ctypes.CDLL(None).mallopt(_M_TRIM_THRESHOLD, 64 << 20)
+
+
+@contextlib.contextmanager
+def own_folder(path: Path) -> Iterator[None]:
+    """Makes the folder, and keeps a second process from using it."""
+    try:
+        path.mkdir(0o750, parents=True, exist_ok=True)
+        fd = os.open(path, os.O_RDONLY)
+    except OSError as error:
+        raise BadConfig(f"can't use {path}: {error.strerror}; choose another folder") from None
+    try:
+        try:
+            fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise BadConfig(f"{path} is in use: stop the node that is already running") from None
+        yield
+    finally:
+        os.close(fd)

@@ -1,0 +1,119 @@
+"""The sockets that nodes call and listen on, and the options that they carry."""
+
+import asyncio
+import contextlib
+import os
+import socket
+from collections.abc import AsyncIterator, Callable
+from functools import partial
+
+import aiohappyeyeballs
+
+from weightrelay.config import split_address
+from weightrelay.errors import BadConfig
+from weightrelay.net.keyring import Keyring
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import cancel
+
+CONTROL_TOS = 0x48  # DSCP AF21: low-latency data
+
+_BACKLOG = 2048
+_KEEPALIVE_S = 8
+# What a reader that has stopped can leave waiting in the kernel, however large the send buffer.
+_UNSENT_BYTES = 2 << 20
+
+
+async def connect(address: str) -> socket.socket:
+    loop = asyncio.get_running_loop()
+    places = await loop.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+    return await aiohappyeyeballs.start_connection(places, socket_factory=make_socket)
+
+
+def make_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    """A node that lost power and came back answers probes, but never the request that it was
+    holding. Only a packet on that very connection draws the reset that ends the wait."""
+    made = socket.socket(*address[:3])
+    made.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, True)
+    for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+        made.setsockopt(socket.IPPROTO_TCP, option, _KEEPALIVE_S)
+    return made
+
+
+def make_control_socket(address: aiohappyeyeballs.AddrInfoType) -> socket.socket:
+    """Marked, so that a network can let it pass the pieces. Replies carry the mark too where the
+    server's kernel has `net.ipv4.tcp_reflect_tos`."""
+    made = make_socket(address)
+    if made.family == socket.AF_INET6:
+        made.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_TCLASS, CONTROL_TOS)
+    else:
+        made.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, CONTROL_TOS)
+    return made
+
+
+@contextlib.asynccontextmanager
+async def listening(
+    address: str, keys: Keyring, make_protocol: Callable[[], asyncio.Protocol]
+) -> AsyncIterator[int]:
+    """Gives the port, for an address that left it to the kernel.
+
+    The loop's `create_server` would keep one TLS context for good. Callers are accepted here
+    instead, each with the certificates of the moment, so that those can be rotated.
+    """
+    loop = asyncio.get_running_loop()
+    tasks: set[asyncio.Task[None]] = set()
+
+    async def shake_hands(connection: socket.socket) -> None:
+        with contextlib.suppress(OSError):
+            await loop.connect_accepted_socket(make_protocol, connection, ssl=keys.server_context())
+
+    async def accept(listener: socket.socket) -> None:
+        connection = await _accept(listener)
+        tasks.add(handshake := asyncio.create_task(shake_hands(connection)))
+        handshake.add_done_callback(tasks.discard)
+        await asyncio.sleep(0)  # A flood of callers mustn't stop everything else.
+
+    with contextlib.ExitStack() as stack:
+        listeners = bind(address, stack)
+        for listener in listeners:
+            tasks.add(asyncio.create_task(forever("accept a caller", partial(accept, listener))))
+        try:
+            yield listeners[0].getsockname()[1]
+        finally:
+            await cancel(tasks)
+
+
+async def _accept(listener: socket.socket) -> socket.socket:
+    """The loop's own `sock_accept` crashes if it is cancelled just as a caller comes."""
+    loop = asyncio.get_running_loop()
+    while True:
+        with contextlib.suppress(BlockingIOError):
+            connection, _ = listener.accept()
+            connection.setblocking(False)
+            return connection
+        has_caller = asyncio.Event()
+        loop.add_reader(listener, has_caller.set)
+        try:
+            await has_caller.wait()
+        finally:
+            loop.remove_reader(listener)
+
+
+def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
+    try:
+        found = socket.getaddrinfo(*split_address(address), type=socket.SOCK_STREAM)
+        listeners = [
+            stack.enter_context(socket.create_server(place, family=family, backlog=_BACKLOG))
+            for family, *_, place in dict.fromkeys(found)
+        ]
+    except OSError as error:
+        reason = os.strerror(error.errno) if error.errno and error.errno > 0 else error
+        raise BadConfig(
+            f"can't listen on {address}: {reason}; free that port, or change the address"
+        ) from None
+    for listener in listeners:
+        listener.setblocking(False)
+        listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
+        # CUBIC, the usual default, all but stops on a long link that loses one packet in 1,000.
+        with contextlib.suppress(OSError):  # `doctor` says how to allow it.
+            listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    return listeners

@@ -1,0 +1,81 @@
+"""Work that would block the event loop."""
+
+import asyncio
+import contextlib
+import os
+import queue
+import threading
+from collections.abc import Callable
+from concurrent.futures import Executor, Future, ThreadPoolExecutor
+from typing import Self, TypeVar
+
+from weightrelay.runtime.tasks import outlast
+
+T = TypeVar("T")
+
+
+def core_count() -> int:
+    return len(os.sched_getaffinity(0))
+
+
+def background_pool(threads: int) -> ThreadPoolExecutor:
+    """Threads that give way to everything else on the machine."""
+
+    def give_way() -> None:
+        with contextlib.suppress(OSError):
+            os.setpriority(os.PRIO_PROCESS, threading.get_native_id(), 10)
+
+    return ThreadPoolExecutor(threads, initializer=give_way)
+
+
+async def in_thread(pool: Executor | None, work: Callable[..., T], *args: object) -> T:
+    """If cancelled, this still waits for the thread, so nothing writes behind the caller's back."""
+    future = asyncio.get_running_loop().run_in_executor(pool, work, *args)
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        await outlast([future])
+        raise
+
+
+class DaemonThread:
+    """For reads that may never return, as on a hung mount. Neither a cancelled caller nor the
+    process's exit waits for one, as they would for a pool's thread."""
+
+    def __init__(self) -> None:
+        self._jobs = queue.SimpleQueue[Callable[[], None] | None]()
+        self._is_running = False
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self._jobs.put(None)
+
+    async def call(self, work: Callable[..., T], *args: object) -> T:
+        outcome = Future[T]()
+        outcome.set_running_or_notify_cancel()
+
+        def run() -> None:
+            try:
+                outcome.set_result(work(*args))
+            except Exception as error:
+                outcome.set_exception(error)
+
+        if self._start():
+            self._jobs.put(run)
+        else:
+            run()
+        return await asyncio.wrap_future(outcome)
+
+    def _start(self) -> bool:
+        """If no thread is to be had just now, that must not end the caller's loop."""
+        if not self._is_running:
+            with contextlib.suppress(RuntimeError):
+                threading.Thread(target=self._serve, daemon=True).start()
+                self._is_running = True
+        return self._is_running
+
+    def _serve(self) -> None:
+        while job := self._jobs.get():
+            job()

@@ -1,0 +1,245 @@
+"""Pieces, manifests and word of the log in an S3 bucket, which all of a cluster's stores share.
+
+    PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
+    PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION
+    PREFIX/CLUSTER/trials/NAME
+
+An object appears whole, by one PUT, and no answer is remembered. Every method blocks, and may be
+called from any thread.
+"""
+
+import contextlib
+import re
+import secrets
+from collections.abc import Iterator
+from datetime import timedelta
+from typing import Any
+
+from weightrelay.codec import envelope
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.config import Cluster
+from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailable
+from weightrelay.protocol import messages
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.log import LogState
+from weightrelay.runtime import metrics
+from weightrelay.runtime.logging import logger
+from weightrelay.storage.disk import MANIFEST, Archive, key_of
+
+# A request that hangs must leave `publish` the time to try it again.
+_TIMEOUT_SHARE = 1 / 3
+_SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
+_MARKS_KEPT = 8
+# The release before left out the version.
+_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})(?:-([0-9]{19}))?")
+
+
+class Bucket:
+    """The objects under a cluster's own prefix. Credentials come from the environment."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        from obstore.store import S3Store  # Most nodes never need it.
+
+        assert cluster.bucket is not None
+        self.cluster_name = cluster.cluster
+        self.url = f"{cluster.bucket.url.rstrip('/')}/{cluster.cluster}"
+        given = {"endpoint": cluster.bucket.endpoint, "region": cluster.bucket.region}
+        config: Any = {key: value for key, value in given.items() if value}
+        name, _, prefix = self.url.removeprefix("s3://").partition("/")
+        self.timeout_s = cluster.settings.publish_timeout_s * _TIMEOUT_SHARE
+        timeout = timedelta(seconds=self.timeout_s)
+        with self._asking(BadConfig):
+            self._store = S3Store(
+                name,
+                prefix=prefix,
+                config=config,
+                client_options={"timeout": timeout, "allow_http": cluster.bucket.is_plaintext},
+                retry_config={"max_retries": 2, "retry_timeout": timeout / 2},
+            )
+
+    def get(self, key: str) -> bytes:
+        with self._asking(Missing):
+            return bytes(self._store.get(key).bytes())
+
+    def size_bytes(self, key: str) -> int:
+        with self._asking(Missing):
+            return self._store.head(key)["size"]
+
+    def put(self, key: str, data: bytes) -> None:
+        """In one part, since the parts of an upload that is cut short stay, unseen."""
+        with self._asking():
+            self._store.put(key, data, use_multipart=False)
+
+    def delete(self, keys: list[str]) -> None:
+        with self._asking():
+            self._store.delete(keys)
+
+    def sizes_in(self, folder: str) -> dict[str, int]:
+        with self._asking():
+            objects = self._store.list_with_delimiter(folder)["objects"]
+        return {each["path"].rpartition("/")[2]: each["size"] for each in objects}
+
+    def folders_in(self, folder: str) -> list[str]:
+        with self._asking():
+            paths = self._store.list_with_delimiter(folder)["common_prefixes"]
+        return [path.rpartition("/")[2] for path in paths]
+
+    def probe(self) -> None:
+        """Raises unless it can be written, listed and read. A server may manage only some."""
+        self.put("trials/probe", bytes(1))
+        self.sizes_in("trials")
+        self.get("trials/probe")
+
+    @contextlib.contextmanager
+    def _asking(self, if_not_found: type[Exception] = Unavailable) -> Iterator[None]:
+        from obstore.exceptions import BaseError
+
+        try:
+            yield
+        except (BaseError, OSError, ValueError) as error:
+            text, _, details = str(error).partition("Debug source")
+            reason = _reason(text, details)
+            if re.search(r"status code: 40[13]", text):
+                advice = "check the stores' AWS credentials and clocks"
+                raise Forbidden(f"the bucket {self.url} refuses ({reason}): {advice}") from None
+            kind = if_not_found if isinstance(error, FileNotFoundError) else Unavailable
+            raise kind(f"the bucket {self.url} fails: {reason}") from None
+
+
+def _reason(text: str, details: str) -> str:
+    """obstore's error in a few words. Only its details tell a silent server from a dead one."""
+    said = re.search(r"<Code>(\w{1,60})<", text)
+    said = said or re.search(r"(?:HTTP error|status code): ([^:\n]{1,60})", text)
+    if not said:
+        return " ".join(text.split())[:200]
+    kind = re.search(r"kind: (Timeout|Connect),", details)
+    reason = _SILENCES[kind[1]] if kind else said[1].strip()
+    method = re.search(r"performing ([A-Z]+) ", text)
+    return f"{reason}, on a {method[1]}" if method else reason
+
+
+class BucketArchive(Archive):
+    """A damaged object is never deleted: the fault may be the read's, and this the last copy.
+
+    This store just takes it for missing, until it has been read intact or put again.
+    """
+
+    def __init__(self, bucket: Bucket) -> None:
+        self._bucket = bucket
+        self.damaged: set[Item] = set()
+
+    def holds(self, item: Item) -> bool:
+        with contextlib.suppress(Missing):
+            return self.length(item) > 0 and item not in self.damaged
+        return False
+
+    def length(self, item: Item) -> int:
+        return self._bucket.size_bytes(f"attempts/{key_of(item)}")
+
+    def size_bytes(self, step: Step) -> int:
+        sizes = self._bucket.sizes_in(f"attempts/{step.manifest.attempt}")
+        return sum(sizes.get(name.leaf, 0) for name in step.pieces())
+
+    def put(self, item: Item, data: bytes | bytearray) -> None:
+        self._bucket.put(f"attempts/{key_of(item)}", bytes(data))
+        metrics.UPLOADED_BYTES.inc(len(data))
+        self.damaged.discard(item)
+
+    def read(self, item: Item) -> bytes:
+        data = self._bucket.get(f"attempts/{key_of(item)}")
+        try:
+            envelope.unseal(data, str(item))
+        except Corrupt:
+            self.discard(item)
+            raise Missing(f"{item} is damaged in the bucket") from None
+        self.damaged.discard(item)
+        return data
+
+    def discard(self, item: Item) -> None:
+        if item not in self.damaged:
+            metrics.DAMAGED_FILES.inc()
+            logger.warning("%s is damaged in the bucket", item)
+        self.damaged.add(item)
+
+    def remove(self, attempt: Attempt) -> None:
+        """The manifest goes first, so that `restore` can't take what is left for a version."""
+        folder = f"attempts/{attempt}"
+        self._bucket.delete([f"{folder}/{MANIFEST}"])
+        self._bucket.delete([f"{folder}/{leaf}" for leaf in self._bucket.sizes_in(folder)])
+        self._bucket.delete([folder])  # Some servers have real folders, and list empty ones.
+
+    def _folders(self) -> list[str]:
+        return self._bucket.folders_in("attempts")
+
+    def _leaves(self, attempt: Attempt) -> list[str]:
+        damaged = set(map(key_of, self.damaged.copy()))
+        leaves = self._bucket.sizes_in(f"attempts/{attempt}")
+        return [leaf for leaf in leaves if f"{attempt}/{leaf}" not in damaged]
+
+
+class Marks:
+    """How far the log has been seen to go. Each state has its own object, so none undoes another.
+
+    Marks can only make a store refuse a log, and `restore` skip numbers, so they need no signature.
+    """
+
+    def __init__(self, bucket: Bucket) -> None:
+        self._bucket = bucket
+        # By their names, as of the last `newest`. It is all that a damaged mark still tells.
+        self.highest_version = self.highest_epoch = 0
+
+    def newest(self, seen: LogState | None = None) -> LogState | None:
+        """A caller that has `seen` the log go as far as any mark replaces one that can't be read.
+
+        Some servers hang on an object that they find damaged. Any other caller has to fail, since
+        that can't be told from a timeout, and the mark may be the only word of a lost commit.
+        """
+        keys = self._keys()
+        names = list(filter(None, map(_MARK_KEY.fullmatch, keys)))
+        self.highest_version = max((int(name[3] or 0) for name in names), default=0)
+        self.highest_epoch = max((int(name[1]) for name in names), default=0)
+        for key in keys:
+            try:
+                return messages.unseal(self._bucket.get(key), LogState, key)
+            except (Missing, Corrupt):
+                continue
+            except Unavailable:
+                if seen is None or not _has_reached(seen, keys[0]):
+                    raise
+                self.add(seen)
+                return seen
+        # With none intact, a name still says enough that a lost log is not taken for a new one.
+        for name in names:
+            return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
+        return None
+
+    def add(self, state: LogState) -> None:
+        self._bucket.put(_mark_key(state), messages.seal(state))
+
+    def prune(self) -> None:
+        self._bucket.delete(self._keys()[_MARKS_KEPT:])
+
+    def _keys(self) -> list[str]:
+        return sorted((f"seen/{name}" for name in self._bucket.sizes_in("seen")), reverse=True)
+
+
+def _mark_key(state: LogState) -> str:
+    return f"seen/{state.epoch:019}-{state.revision:019}-{state.version:019}"
+
+
+def _has_reached(seen: LogState, key: str) -> bool:
+    """A log that has gone back makes up its revisions with new fences, but can't commit."""
+    name = _MARK_KEY.fullmatch(key)
+    return bool(name and name[3] and seen.version >= int(name[3]) and _mark_key(seen) >= key)
+
+
+def try_bucket(cluster: Cluster) -> None:
+    """Does all that a store needs to, and raises unless the bucket shows each change at once."""
+    bucket, name, data = Bucket(cluster), secrets.token_hex(8), secrets.token_bytes(1024)
+    bucket.put(f"trials/{name}", data)
+    try:
+        shown = name in bucket.sizes_in("trials") and bucket.get(f"trials/{name}") == data
+    finally:
+        bucket.delete([f"trials/{name}"])
+    if not shown or name in bucket.sizes_in("trials"):
+        raise BadConfig(f"{bucket.url} doesn't show a change at once: use another kind of bucket")

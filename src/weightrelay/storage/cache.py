@@ -1,0 +1,324 @@
+"""What stores and relays have in common: they hold pieces, serve them, fold them and expire them.
+
+The two differ in where a missing piece comes from, which is the `Upstream`, and in whether a piece
+must reach the disk.
+"""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator
+from concurrent.futures import Executor
+from functools import partial
+from itertools import filterfalse
+from typing import TypeVar
+
+from aiohttp import web
+
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
+from weightrelay.errors import Corrupt, Missing, NoSpace
+from weightrelay.net.filler import Filler
+from weightrelay.net.keyring import Keyring
+from weightrelay.protocol.announcements import ItemSet
+from weightrelay.protocol.catchup import Route, Step, newest_keyframe, trace
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import SingleFlight, together
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.chain import find_route, manifests_after, named_manifest
+from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
+from weightrelay.storage.compaction import Folding, keyframe_before, pieces_under
+from weightrelay.storage.disk import BLOCK_BYTES, Archive, DiskArchive
+
+T = TypeVar("T")
+
+# Given an item and about its size, it has the item fetched and handed to `Depot.accept`.
+Upstream = Callable[[Item, int], Awaitable[None]]
+
+_SPILL_BYTES = 64 << 20
+_SCRUB_DUTY = 0.05
+
+
+async def scrub(
+    archive: Archive, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
+) -> None:
+    """Reads everything once, slowly."""
+    for attempt in await in_thread(pool, archive.attempts):
+        for item in await in_thread(pool, archive.items, attempt):
+            began_s = now_s()
+            with contextlib.suppress(Missing):
+                await read(item)
+            await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
+
+
+class _Spill:
+    """The last few items that found the disk full. A relay can still pass them on."""
+
+    def __init__(self) -> None:
+        self._items: dict[Item, bytes] = {}
+        self._lock = threading.Lock()
+
+    def get(self, item: Item) -> bytes | None:
+        return self._items.get(item)
+
+    def put(self, item: Item, data: bytes | bytearray) -> None:
+        with self._lock:
+            while self._items and sum(map(len, self._items.values())) + len(data) > _SPILL_BYTES:
+                del self._items[next(iter(self._items))]
+            self._items[item] = bytes(data)
+
+
+class Depot:
+    def __init__(
+        self,
+        archive: DiskArchive,
+        keys: Keyring,
+        upstream: Upstream,
+        state: Callable[[], LogState],
+        *,
+        may_fold: Callable[[LogState, int], bool],
+        repair_upstream: Upstream | None = None,
+    ) -> None:
+        """`may_fold` says whether a version's keyframe may be made here rather than fetched.
+
+        `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
+        """
+        self.archive = archive
+        self._open_manifest = partial(open_manifest, keys)
+        self._open_signed_piece = partial(open_signed_piece, keys)
+        self._upstream, self._repair_upstream = upstream, repair_upstream
+        self._state = state
+        self._may_fold = may_fold
+        self._spill = None if archive.durable else _Spill()
+        self._manifests: dict[Attempt, Manifest] = {}
+        self._removing = asyncio.Lock()
+        self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
+        self._flights = SingleFlight[Item, bool]()
+        self._folding = Folding(self)
+        # What it announces. Files may go without notice, which `_prune` makes up for.
+        self.held = ItemSet(
+            item for attempt in archive.attempts() for item in archive.items(attempt)
+        )
+
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.get("/manifests/{attempt}", self._get_manifest),
+            web.get(r"/chunks/{attempt}/{index:[0-9]{1,9}}", self._get_chunk),
+            web.get("/filler", Filler().get),
+        ]
+
+    # What it supplies, to other nodes and to its own folds.
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        if attempt not in self._manifests:
+            if attempt.version < self._state().floor:
+                raise Missing(f"version {attempt.version} is no longer kept")
+            load = partial(self._load, attempt, partial(self._open_manifest, attempt))
+            self._manifests[attempt] = await self._openings.join(attempt, load)
+        return self._manifests[attempt]
+
+    async def piece(self, step: Step, index: int) -> Piece:
+        return await self._load(step.piece(index), partial(open_piece, step, index))
+
+    async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        raise Corrupt(
+            f"the chain does not give chunk {index} of version {manifest.version}:"
+            " publish with keyframe=True"
+        )
+
+    async def obtain(self, item: Item, upstream: Upstream | None = None) -> None:
+        """Sees that it is held. However many ask at once, it is fetched or folded once."""
+        if self._holds(item):
+            self.held.add(item)
+            return
+        self.held.discard(item)
+        size_bytes = 0
+        if isinstance(item, PieceName):
+            step = Step(await self.manifest(item.attempt), item.folded)
+            if item.index not in step.piece_chunks:
+                raise Missing(f"there is no piece {item}")
+            if item.folded and await self._flights.join(item, partial(self._fold, step, item)):
+                return
+            size_bytes = step.size_bytes(item.index)
+        if item not in self.held:
+            await (upstream or self._upstream)(item, size_bytes)
+
+    async def accept(self, item: Item, data: bytes | bytearray) -> None:
+        """Checks and keeps what another node has sent."""
+        manifest = self._manifests.get(attempt_of(item))
+
+        def check_and_keep() -> None:
+            if isinstance(item, Attempt):
+                self._open_manifest(item, data)
+            elif manifest is None and item.folded:
+                raise Missing(f"{item} is no longer wanted")
+            elif manifest is None:
+                self._open_signed_piece(item, data)
+            elif item.index in (step := Step(manifest, item.folded)).piece_chunks:
+                prove_piece(step, item.index, data)
+            else:
+                raise Corrupt(f"there is no piece {item}")
+            self._keep(item, data)
+
+        await in_thread(None, check_and_keep)
+        self.held.add(item)
+
+    async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        """A block at a time, so that a slow reader holds little memory. See `uploader.Read`."""
+        try:
+            if spilled := self._spilled(item):
+                blocks, left_bytes = _in_blocks(spilled), len(spilled)
+            else:
+                blocks, left_bytes = self.archive.blocks(item), self.archive.length(item)
+            with contextlib.closing(blocks):
+                while left_bytes > 0:
+                    if not (block := await in_thread(None, next, blocks, b"")):
+                        raise Missing(f"{item} has been replaced on disk")
+                    left_bytes -= len(block)
+                    yield memoryview(block), left_bytes <= 0
+        except Missing:
+            self.held.discard(item)
+            self._prune()
+            raise
+
+    # Upkeep.
+
+    async def reserve(self, step: Step) -> None:
+        """Sets room aside for a step, if it is optional here. Raises NoSpace."""
+        if step.folded and self._is_optional(step.piece(0)):
+            size_bytes = compaction_bytes(self._state(), step.manifest)
+            await in_thread(None, self.archive.reserve, step, size_bytes)
+
+    async def collect(self, state: LogState) -> None:
+        """Deletes what `state` shows to be garbage. Making space needs no other node."""
+        await self._remove(lambda attempt: is_garbage(attempt, state, None))
+        await in_thread(None, self._remove_superseded, state)
+        self._prune()
+        if chain := await self.chain(state):
+            await self._remove(lambda attempt: is_garbage(attempt, state, chain))
+
+    async def chain(self, state: LogState) -> set[Attempt] | None:
+        """The attempts from the floor to the head, if there is one."""
+        if state.head is None:
+            return None
+        head = await named_manifest(self, state.head)
+        return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
+
+    async def scrub(self, pause_s: float) -> None:
+        def read_through(item: Item) -> None:
+            for _ in self.archive.blocks(item):  # This drops the file, if it has rotted.
+                pass
+
+        await scrub(self.archive, None, partial(in_thread, None, read_through))
+        await asyncio.sleep(pause_s)
+
+    async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
+        async with self._removing:
+            for attempt in filter(is_doomed, await in_thread(None, self.archive.attempts)):
+                await in_thread(None, self.archive.remove, attempt)
+        for attempt in list(filter(is_doomed, self._manifests)):
+            del self._manifests[attempt]
+        self._prune()
+
+    def _prune(self) -> None:
+        """Stops announcing what has been deleted or evicted, which goes a series at a time."""
+        for series in self.held.series:
+            if not self._holds(next(series.items(self.held[series]))):
+                for item in filterfalse(self._holds, series.items(self.held[series])):
+                    self.held.discard(item)
+
+    def _remove_superseded(self, state: LogState) -> None:
+        archive = self.archive
+        for attempt in archive.attempts():
+            if is_superseded(attempt, state) and (
+                archive.is_reserved(attempt) or archive.holds(PieceName(attempt, 0, folded=True))
+            ):
+                archive.remove_compacted(attempt)
+
+    def _is_optional(self, name: PieceName) -> bool:
+        """A relay needs no compacted keyframe. A store needs one once the log has recorded it."""
+        keyframes = self._state().keyframes
+        is_recorded = not keyframes or name.attempt.version <= keyframes[-1].version
+        return name.folded and not (self.archive.durable and is_recorded)
+
+    # Getting what is missing.
+
+    def _holds(self, item: Item) -> bool:
+        return self._spilled(item) is not None or self.archive.holds(item)
+
+    def _keep(self, item: Item, data: bytes | bytearray) -> None:
+        try:
+            if isinstance(item, PieceName) and self._is_optional(item):
+                self.archive.put_reserved(item, data)
+            else:
+                self.archive.put(item, data)
+        except (NoSpace, OSError):
+            if self._spill is None:
+                raise
+            self._spill.put(item, data)
+
+    def _spilled(self, item: Item) -> bytes | None:
+        return self._spill.get(item) if self._spill else None
+
+    async def _load(self, item: Item, opened: Callable[[bytes], T]) -> T:
+        async def read() -> T:
+            await self.obtain(item)
+            spilled = self._spilled(item)
+            return await in_thread(None, lambda: opened(spilled or self.archive.read(item)))
+
+        was_held = self._holds(item)
+        try:
+            return await read()
+        except Corrupt:  # Intact in itself, but not the file that belongs under this name.
+            if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
+                raise
+            await in_thread(None, self.archive.discard, item)
+        except Missing:  # If it was held, the read has just dropped it as damaged.
+            if not was_held:
+                raise
+        return await read()
+
+    async def _fold(self, step: Step, name: PieceName) -> bool:
+        """Returns whether the piece could be made here. Either way, room is set aside for it."""
+        if not self.archive.is_reserved(name.attempt):
+            # A relay that has no room passes the piece on, and keeps none.
+            with contextlib.suppress(*([NoSpace] if self._spill else [])):
+                await self.reserve(step)
+        if route := await self._fold_route(step, name.index):
+            await self._folding.fold(route, step, name.index, self._keep)
+            self.held.add(name)
+        return route is not None
+
+    async def _fold_route(self, step: Step, index: int) -> Route | None:
+        """The way to fold this piece from an older keyframe, if that keyframe is held here."""
+        state = self._state()
+        older = keyframe_before(state, step.manifest.entry)
+        if older is None or not self._may_fold(state, step.manifest.version):
+            return None
+        route = await find_route(self, older, step.manifest)
+        return route if all(map(self._holds, pieces_under(route, step, index))) else None
+
+    # Routes.
+
+    async def _get_manifest(self, request: web.Request) -> web.Response:
+        """For the trainer and the command line, which keep no subscription."""
+        manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
+        return web.Response(body=manifest.encoded)
+
+    async def _get_chunk(self, request: web.Request) -> web.Response:
+        manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
+        index = int(request.match_info["index"])
+        if index >= manifest.layout.chunk_count:
+            raise Missing(f"version {manifest.version} has no chunk {index}")
+        route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
+        _, moves = trace(route, manifest.layout.chunks[index].key, ())
+        names = [move.step.piece(number) for move in moves for number in move.piece_indexes]
+        await together(*(self.obtain(name, self._repair_upstream) for name in names))
+        return web.Response(body=await self._folding.code_chunk(route, manifest, index))
+
+
+def _in_blocks(data: bytes) -> Generator[bytes, None, None]:
+    for start in range(0, len(data), BLOCK_BYTES):
+        yield data[start : start + BLOCK_BYTES]

@@ -1,0 +1,58 @@
+"""What a manifest, a piece or a chunk must pass before it is used. All raise Corrupt."""
+
+from weightrelay.codec.chunk import decode_chunk
+from weightrelay.codec.piece import Attempt, Piece, PieceName, decode_piece
+from weightrelay.errors import Corrupt
+from weightrelay.net.keyring import Keyring
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.weights.layout import CHUNK_BYTES
+
+
+def open_manifest(keys: Keyring, attempt: Attempt, data: bytes | bytearray) -> Manifest:
+    manifest = Manifest(bytes(data), keys.verify_trainer)
+    if manifest.attempt != attempt:
+        raise Corrupt(f"the manifest of {manifest.attempt} came in place of that of {attempt}")
+    return manifest
+
+
+def open_signed_piece(keys: Keyring, name: PieceName, data: bytes | bytearray) -> Piece:
+    """The trainer's signature vouches for a piece before there is a manifest to name it."""
+    piece = decode_piece(memoryview(data))
+    keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
+    if name.folded or piece.name != name:
+        raise Corrupt(f"that is not the trainer's piece {name}")
+    return piece
+
+
+def open_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
+    check_piece(step, index, piece := decode_piece(memoryview(data)))
+    return piece
+
+
+def check_piece(step: Step, index: int, piece: Piece) -> None:
+    """A folded piece isn't named by the manifest: only what it decodes to can vouch for it."""
+    manifest = step.manifest
+    named = step.folded or piece.sealed.checksum == manifest.pieces[index].checksum
+    if not named or piece.name != step.piece(index) or piece.span != step.piece_chunks[index]:
+        raise Corrupt(f"another piece came in place of {step.piece(index)}")
+
+
+def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
+    """The full check, for a node that will keep the piece and pass it on."""
+    piece = open_piece(step, index, data)
+    if step.folded:
+        scratch = memoryview(bytearray(CHUNK_BYTES))
+        for chunk in step.manifest.layout.chunks[piece.span.start : piece.span.stop]:
+            out = scratch[: chunk.size_bytes]
+            open_chunk(step.manifest, chunk.index, piece.chunk(chunk.index), out)
+    return piece
+
+
+def open_chunk(
+    manifest: Manifest, index: int, coded: bytearray | memoryview, out: memoryview
+) -> None:
+    decode_chunk(memoryview(coded), None, out, manifest.layout.chunks[index].tensor.dtype)
+    if hash_chunk(out) != manifest.chunk_hash(index):
+        raise Corrupt(f"chunk {index} of version {manifest.version} does not match its hash")

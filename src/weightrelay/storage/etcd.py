@@ -1,0 +1,175 @@
+"""The version log, kept in etcd and reached through its JSON gateway.
+
+The usual client libraries wait for ever on a frozen member. Here every request is raced across
+the members, which is safe for writes too: each is a compare-and-swap, so only one copy can land.
+"""
+
+import asyncio
+import base64
+import json
+from collections.abc import Awaitable, Callable
+from functools import partial
+from typing import NamedTuple, TypeVar
+
+import msgspec
+
+from weightrelay.config import Cluster
+from weightrelay.errors import BadLog, Unavailable, WeightRelayError
+from weightrelay.net.client import Client, Post
+from weightrelay.net.hedging import Sources
+from weightrelay.protocol.log import RESTORE_ADVICE, LogState
+from weightrelay.protocol.manifest import Entry, Natural
+from weightrelay.protocol.reports import NO_MAJORITY
+
+T = TypeVar("T")
+
+_HEDGE_S = 0.25
+_TIMEOUT_S = 2.0
+_HISTORY_VERSIONS = 10_000
+
+
+class _Pair(msgspec.Struct):
+    value: bytes
+    mod_revision: str
+    create_revision: str = ""
+    version: Natural = 0  # how often it has been written
+
+
+class _Range(msgspec.Struct):
+    header: dict[str, str]
+    kvs: list[_Pair] = []
+
+
+class _Transaction(msgspec.Struct):
+    header: dict[str, str]
+    succeeded: bool = False
+
+
+class Sighting(NamedTuple):
+    """The log, as one member has it."""
+
+    member: str
+    state: LogState
+    # Each change writes the record once, so this moves only if it is deleted or put back by hand.
+    lineage: tuple[str, int]
+
+
+class Log:
+    def __init__(self, cluster: Cluster, client: Client, first: int = 0) -> None:
+        self._name = cluster.cluster
+        self._members = Sources(client, lambda now: now.etcd, first)
+
+    async def read(self) -> LogState:
+        """Linearizable."""
+        return (await self._read())[0]
+
+    async def change(self, change: Callable[[LogState], LogState]) -> LogState:
+        """Applies one of `protocol.log`'s changes. After Unavailable it may still land."""
+        while True:
+            old, revision = await self._read()
+            new = change(old)
+            if new == old or await self._swap(revision, old, new):
+                return new
+
+    async def committed(self, version: int) -> Entry | None:
+        """What was committed under this number, if it is recent."""
+        pairs = await self._get(_history_key(version))
+        return _decode(pairs[0].value, Entry) if pairs else None
+
+    async def troubles(self, timeout_s: float) -> dict[str, str | None]:
+        """For each member, why it can't give a linearizable read."""
+
+        async def trouble(address: str, *, serializable: bool) -> str | None:
+            post = partial(self._members.client.request, address, "POST", timeout_s=timeout_s)
+            query = {"key": self._key("state"), "serializable": serializable}
+            try:
+                await _call(post, "range", query, _Range)
+            except Unavailable as error:
+                return str(error)
+            return None
+
+        async def ask(address: str) -> tuple[str, str | None]:
+            alone, agreed = await asyncio.gather(
+                trouble(address, serializable=True), trouble(address, serializable=False)
+            )
+            return address, agreed and (alone or NO_MAJORITY)
+
+        return dict(await asyncio.gather(*map(ask, self._members.addresses)))
+
+    async def _read(self) -> tuple[LogState, str]:
+        pairs = await self._get("state")
+        if not pairs:
+            return LogState(self._name), "0"
+        return _decode(pairs[0].value, LogState), pairs[0].mod_revision
+
+    async def _get(self, key: str) -> list[_Pair]:
+        return (await self._call("range", {"key": self._key(key)}, _Range)).kvs
+
+    async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
+        writes = [self._put("state", new)]
+        if new.head != old.head:
+            expired = {
+                "key": self._key(_history_key(0)),
+                "range_end": self._key(_history_key(max(1, new.version - _HISTORY_VERSIONS))),
+            }
+            writes += [
+                self._put(_history_key(new.version), new.head),
+                {"request_delete_range": expired},
+            ]
+        unchanged = {"key": self._key("state"), "target": "MOD", "mod_revision": revision}
+        transaction = {"compare": [unchanged], "success": writes}
+        return (await self._call("txn", transaction, _Transaction)).succeeded
+
+    async def _call(self, verb: str, arguments: object, kind: type[T]) -> T:
+        def ask(address: str) -> Awaitable[T]:
+            post = partial(self._members.client.request, address, "POST", timeout_s=_TIMEOUT_S)
+            return _call(post, verb, arguments, kind)
+
+        try:
+            return await self._members.hedged(ask, hedge_s=_HEDGE_S)
+        except Unavailable as error:
+            raise Unavailable(
+                f"etcd has no majority in reach; start its members ({error})"
+            ) from None
+
+    def _put(self, key: str, value: object) -> dict[str, dict[str, str]]:
+        encoded = base64.b64encode(msgspec.json.encode(value)).decode()
+        return {"request_put": {"key": self._key(key), "value": encoded}}
+
+    def _key(self, key: str) -> str:
+        return _key(self._name, key)
+
+
+async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sighting:
+    query = {"key": _key(cluster_name, "state"), "serializable": not linearizable}
+    match await _call(post, "range", query, _Range):
+        case _Range({"member_id": member}, [pair]):
+            state = _decode(pair.value, LogState)
+            lineage = pair.create_revision, pair.version - state.revision
+            return Sighting(member, state, lineage)
+    raise Unavailable("the log is empty")
+
+
+async def _call(post: Post, verb: str, arguments: object, kind: type[T]) -> T:
+    try:
+        reply = await post(f"/v3/kv/{verb}", json.dumps(arguments).encode())
+        return msgspec.json.decode(reply, type=kind, strict=False)  # Its numbers come as text.
+    except (WeightRelayError, ValueError, RecursionError, msgspec.DecodeError) as error:
+        raise Unavailable(str(error)) from None  # etcd's statuses don't mean what ours do.
+
+
+def _key(cluster_name: str, key: str) -> str:
+    return base64.b64encode(f"/weightrelay/{cluster_name}/{key}".encode()).decode()
+
+
+def _history_key(version: int) -> str:
+    return f"versions/{version:019d}"
+
+
+def _decode(value: bytes, kind: type[T]) -> T:
+    try:
+        return msgspec.json.decode(value, type=kind)
+    except (msgspec.DecodeError, UnicodeError, RecursionError, WeightRelayError) as error:
+        raise BadLog(
+            f"the log in etcd is malformed ({error}): delete it and {RESTORE_ADVICE}"
+        ) from None

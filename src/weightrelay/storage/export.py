@@ -1,0 +1,95 @@
+"""Writes a published version to a file or a folder, from the stores, in little memory."""
+
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
+from pathlib import Path
+from typing import NamedTuple
+
+from weightrelay.config import Cluster
+from weightrelay.errors import BadConfig, Missing, Unavailable
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime import progress
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import each
+from weightrelay.runtime.threads import core_count, in_thread
+from weightrelay.runtime.writing import output_file, write_at
+from weightrelay.storage.chain import find_kept
+from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
+from weightrelay.storage.stores import Stores
+from weightrelay.weights.header import encode_header
+from weightrelay.weights.layout import WEIGHTS_FILE, Layout
+
+_THREADS = min(8, core_count())
+
+
+class _Place(NamedTuple):
+    fd: int
+    start_bytes: int
+
+
+async def export(
+    cluster: Cluster, version: int | None, path: Path, *, as_folder: bool = False
+) -> Manifest:
+    if as_folder and path.exists() and (not path.is_dir() or any(path.iterdir())):
+        raise BadConfig(f"{path} is in the way: name a new or empty folder")
+    timeout_s = cluster.settings.publish_timeout_s
+    keys = Keyring.any_of(cluster, Role.OPERATOR, Role.TRAINER, Role.STORE)
+    async with Client(cluster, keys) as client:
+        stores = Stores(cluster, client)
+        supply, state = stores.supply, await retry(lambda: _read_head(stores), timeout_s)
+        if state.head is None:
+            raise Missing("nothing has been published: publish first")
+        target, route = await find_kept(
+            supply, state, state.version if version is None else version
+        )
+        with ThreadPoolExecutor(_THREADS) as pool, ExitStack() as outputs:
+            places = _open_outputs(target.layout, path, as_folder, outputs)
+            rebuilder = Rebuilder(supply, pool)
+            stage = progress.begin("exporting", target.layout.size_bytes)
+
+            def write(slots: list[Slot]) -> None:
+                for slot in slots:
+                    if place := places.get(slot.chunk.tensor.name):
+                        write_at(place.fd, slot.out, place.start_bytes + slot.chunk.offset_bytes)
+
+            async def make(span: range) -> None:
+                slots = fresh_slots(target, span)
+                await retry(lambda: rebuilder.fill(route, target, slots), timeout_s)
+                await in_thread(pool, write, slots)
+                stage.done_bytes += target.layout.span_bytes(span)
+
+            await each(target.spans, make, width=_THREADS)
+    return target
+
+
+def _open_outputs(
+    layout: Layout, path: Path, as_folder: bool, outputs: ExitStack
+) -> dict[str, _Place]:
+    """For each tensor or file that is wanted. The weights appear last, to mark a whole folder."""
+    if as_folder:
+        try:
+            path.mkdir(parents=True, exist_ok=True)
+        except OSError as error:
+            raise BadConfig(f"can't make {path}: {error.strerror}; write elsewhere") from None
+    fd = outputs.enter_context(output_file(path / WEIGHTS_FILE if as_folder else path))
+    write_at(fd, header := encode_header(layout), 0)
+    starts = layout.weights.starts_bytes
+    places = {name: _Place(fd, len(header) + start) for name, start in starts.items()}
+    if as_folder:
+        for name, file in layout.files.items():
+            places[file.name] = _Place(outputs.enter_context(output_file(path / name)), 0)
+    return places
+
+
+async def _read_head(stores: Stores) -> LogState:
+    """The last store left may lack a second to vouch with, and must still give up the weights."""
+    try:
+        return await stores.read_head()
+    except Unavailable:
+        state = await stores.read_head(remember=True)
+    logger.warning("only one store says that the head is version %d", state.version)
+    return state

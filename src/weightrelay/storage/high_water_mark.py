@@ -1,0 +1,105 @@
+"""Remembers how far the log has been seen to go, across restarts, to refuse one that goes back."""
+
+import asyncio
+from collections.abc import Callable
+from pathlib import Path
+
+from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.protocol import messages
+from weightrelay.protocol.log import LogState, check_follows, gone_backwards
+from weightrelay.runtime.logging import logger
+from weightrelay.runtime.retries import Trouble
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.writing import replace_file
+
+_MARK_WAIT_S = 2.0
+
+
+class Witness:
+    def __init__(self, cluster_name: str, folder: Path, *, has_bucket: bool = False) -> None:
+        self._path = folder / "seen"
+        self._trouble = Trouble("save the log's state")
+        self._saving = asyncio.Lock()
+        self.changes = Changes()
+        self.seen = self._load() or LogState(cluster_name)
+        self._saved: LogState | None = self.seen
+        # How far the bucket says that the log went. A store with an empty disk has only that to
+        # go by, so until it has been read this is None, and no read of the log is believed.
+        self._mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
+        self._marked_version = 0
+        if self.seen.cluster != cluster_name:
+            raise BadConfig(
+                f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
+            )
+
+    def note_mark(self, mark: LogState, version: int) -> None:
+        """`version` is above the mark's own if a later mark is damaged."""
+        self._mark, self._marked_version = mark, version
+        self.changes.announce()
+
+    async def until_mark_is_known(self) -> None:
+        if self._mark is None and not await self.changes.until(lambda: self._mark, _MARK_WAIT_S):
+            raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
+
+    def expect(self) -> Callable[[LogState], LogState]:
+        """Call it as a read of the log is issued, and pass the answer through what it returns.
+
+        Reads overtake each other, so each must follow only from what had been seen by its start.
+        """
+        before, mark, marked_version = self.seen, self._mark, self._marked_version
+
+        def accept(state: LogState) -> LogState:
+            check_follows(state, before)
+            check_follows(state, mark or before)
+            if state.version < marked_version:
+                raise gone_backwards(state, marked_version)
+            if state.is_after(self.seen):
+                self.seen = state
+                self.changes.announce()
+            return state
+
+        return accept
+
+    async def save(self) -> None:
+        """A disk that can't be written costs this safeguard, but doesn't stop the node."""
+        async with self._saving:
+            if (state := self.seen) is self._saved:
+                return
+            try:
+                await in_thread(None, self._write, state)
+            except OSError as error:
+                self._trouble.note(error)
+            else:
+                self._trouble.end()
+            self._saved = state
+
+    async def scrub(self) -> None:
+        """While the log stands still, nothing else would replace a file that has rotted."""
+        async with self._saving:
+            if await in_thread(None, self._is_rotten):
+                logger.warning("replacing %s, which is damaged on disk", self._path)
+                self._saved = None
+        await self.save()
+
+    def _is_rotten(self) -> bool:
+        try:
+            self._read()
+        except (Corrupt, OSError) as error:
+            return not isinstance(error, FileNotFoundError)
+        return False
+
+    def _load(self) -> LogState | None:
+        try:
+            return self._read()
+        except FileNotFoundError:
+            return None
+        except Corrupt as error:
+            logger.warning("starting as if with an empty disk: %s", error)
+            return None
+
+    def _read(self) -> LogState:
+        return messages.unseal(self._path.read_bytes(), LogState, str(self._path))
+
+    def _write(self, state: LogState) -> None:
+        replace_file(self._path, messages.seal(state), durable=True)

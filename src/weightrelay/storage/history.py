@@ -1,0 +1,75 @@
+"""A node's accounts of the last thousand versions. They outlast a restart, and retention."""
+
+import asyncio
+import contextlib
+from pathlib import Path
+from typing import Generic, TypeVar
+
+from aiohttp import web
+
+from weightrelay.codec import envelope, packing
+from weightrelay.errors import Corrupt
+from weightrelay.net.keyring import Role
+from weightrelay.protocol import messages
+from weightrelay.protocol.reports import HISTORY_VERSIONS, Publication, Spread
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.writing import replace_file
+
+T = TypeVar("T", Publication, Spread)
+
+SURVEYORS = (Role.OPERATOR, Role.TRAINER, Role.STORE, Role.RELAY)
+HISTORY_PATH = r"/history/{up_to:[0-9]{1,19}}/{count:[0-9]{1,4}}"
+
+_SAVE_AFTER_S = 1.0  # Changes come in bursts, while there is more urgent work.
+
+
+class Chronicle(Generic[T]):
+    def __init__(self, folder: Path, kind: type[T]) -> None:
+        self._path = folder / "history"
+        self._accounts: dict[int, T] = {}
+        self._is_saved = True
+        self._changes = Changes()
+        with contextlib.suppress(Corrupt, OSError):
+            data = self._path.read_bytes()
+            self._accounts = messages.unseal(data, dict[int, kind], str(self._path))  # type: ignore[valid-type]
+
+    def put(self, account: T) -> None:
+        self._accounts[account.version] = account
+        if len(self._accounts) > HISTORY_VERSIONS:
+            del self._accounts[min(self._accounts)]
+        self._is_saved = False
+        self._changes.announce()
+
+    def asked_for(self, request: web.Request) -> list[T]:
+        up_to, count = (int(request.match_info[name]) for name in ("up_to", "count"))
+        versions = sorted((version for version in self._accounts if version <= up_to), reverse=True)
+        return [self._accounts[version] for version in versions[:count]]
+
+    async def save_changes(self) -> None:
+        await self._changes.until(lambda: not self._is_saved)
+        try:
+            await asyncio.sleep(_SAVE_AFTER_S)
+        finally:  # also when the node is told to stop
+            self._is_saved = True
+            await in_thread(None, self._write, messages.seal(self._accounts))
+
+    async def scrub(self) -> None:
+        """While nothing is published, nothing else would replace a file that has rotted."""
+        try:
+            envelope.unseal(await in_thread(None, self._path.read_bytes), str(self._path))
+        except FileNotFoundError:
+            pass
+        except (Corrupt, OSError):
+            self._is_saved = False
+            self._changes.announce()
+
+    def _write(self, data: bytes) -> None:
+        """It is not worth an fsync, nor a complaint about a disk that others complain of."""
+        with contextlib.suppress(OSError):
+            replace_file(self._path, data, durable=False)
+
+
+def packed(report: object) -> web.Response:
+    """Reports cross the links, and are much alike from row to row."""
+    return web.Response(body=packing.pack(messages.encode(report)))

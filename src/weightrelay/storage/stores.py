@@ -1,0 +1,238 @@
+"""The stores as one: ask them all, and go on when two different machines have agreed.
+
+Two addresses may lead to one store, so an answer counts for the store that it names. One of the
+release before names none, and is taken to be the store that was asked.
+"""
+
+import asyncio
+import contextlib
+import math
+import secrets
+from collections import deque
+from collections.abc import Awaitable, Callable
+from functools import reduce
+from typing import Any
+
+from msgspec.structs import replace
+
+from weightrelay.codec.piece import Item
+from weightrelay.config import Cluster, addresses_of, find_node
+from weightrelay.errors import (
+    BadLog,
+    Declined,
+    Forbidden,
+    Missing,
+    NoSpace,
+    Unavailable,
+    WeightRelayError,
+)
+from weightrelay.net.client import Client
+from weightrelay.net.hedging import Sources
+from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Draft
+from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
+from weightrelay.protocol.log import LogState, check_cluster
+from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.protocol.reports import Publication
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import cancel, mark_seen
+from weightrelay.storage.paths import path_of
+from weightrelay.storage.remote import Remote
+
+COPIES = 2
+_READ_TIMEOUT_S = 4.0
+_LAST_WORD_S = 1.0
+# Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
+_STRAGGLING_BYTES = 32 << 20
+_STRAGGLER_MIN_BYTES = 1 << 20
+
+
+class Stores:
+    def __init__(self, cluster: Cluster, client: Client) -> None:
+        self._client = client
+        self._timeout_s = cluster.settings.publish_timeout_s
+        self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
+        self._sources = Sources(client, lambda now: addresses_of(now.stores))
+        self._recording: asyncio.Future[None] | None = None
+        self.supply = Remote(self._sources)
+
+    def announce(self, draft: Draft) -> None:
+        """Only a hint, so nobody waits for it."""
+        for address in addresses_of(self._client.cluster.stores):
+            told = self._client.request(
+                address, "PUT", "/draft", messages.encode(draft), timeout_s=_READ_TIMEOUT_S
+            )
+            self._let_straggle(asyncio.ensure_future(told), 0)
+
+    def record(self, publication: Publication) -> None:
+        """For the history. Only `close` waits for it."""
+        body = messages.encode(replace(publication, members_tag=self._client.cluster.members_tag))
+
+        async def tell(at: str) -> str:
+            told = self._client.request(at, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
+            return (await told).decode(errors="replace")
+
+        self._recording = asyncio.ensure_future(self._on_two(tell))
+        self._let_straggle(self._recording, 0)
+
+    async def put(self, item: Item, data: bytes) -> None:
+        async def write(address: str) -> str:
+            name = await self._client.transfer(address, "PUT", path_of(item), data)
+            return name.decode(errors="replace")
+
+        await self._on_two_making_room(
+            lambda at: retry(lambda: write(at), self._timeout_s), len(data)
+        )
+
+    async def secure(self, wish: Secure) -> None:
+        """Returns once two stores have the version and its whole chain in their vaults."""
+        on_two = self._on_two if wish.keyframe else self._on_two_making_room
+        await on_two(lambda address: self._secure_on(address, wish))
+
+    async def check_room(self, size_bytes: int) -> None:
+        """Raises NoSpace unless two machines can take this much optional work."""
+
+        async def ask(at: str) -> str:
+            asked = self._client.request(
+                at, "GET", f"/room/{size_bytes}", timeout_s=_READ_TIMEOUT_S
+            )
+            return (await asked).decode(errors="replace")
+
+        await self._on_two(ask)
+
+    async def witness_log(self, timeout_s: float) -> LogState:
+        """Has two machines read the log. They remember it, and refuse one that has gone back."""
+        return reduce(LogState.or_later, await self._read_on_two(timeout_s))
+
+    async def agree_on_log(self, timeout_s: float) -> LogState:
+        """A state that two machines have each accepted."""
+
+        async def read() -> LogState:
+            first, *others = await self._read_on_two(timeout_s)
+            if any(other != first for other in others):
+                raise Unavailable("the log changed between two stores' reads")
+            return first
+
+        return await retry(read, timeout_s)
+
+    async def _read_on_two(self, timeout_s: float) -> list[LogState]:
+        states: list[LogState] = []
+
+        async def read(address: str) -> str:
+            nonce = secrets.token_bytes(NONCE_BYTES)
+            head, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
+            check_cluster(state, self._client.cluster.cluster)
+            states.append(state)
+            return head.store
+
+        await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
+        return list(states)
+
+    async def read_head(self, *, remember: bool = False) -> LogState:
+        """A read of the log for those who have no credentials for etcd."""
+        nonce = secrets.token_bytes(NONCE_BYTES)
+        _, state = await self._sources.hedged(
+            lambda at: ask_head(self._client, at, nonce, _READ_TIMEOUT_S, remember=remember),
+            hedge_s=0.5,
+        )
+        check_cluster(state, self._client.cluster.cluster)
+        return state
+
+    async def close(self) -> None:
+        if self._recording:
+            await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
+        await cancel(task for task, _ in self._stragglers)
+
+    async def _secure_on(self, address: str, wish: Secure) -> str:
+        """Waits as long as the store is making progress, however much it has to fetch."""
+
+        async def ask() -> Progress:
+            reply = await self._client.transfer(address, "POST", "/secure", messages.encode(wish))
+            return messages.decode(reply, Progress)
+
+        fewest, deadline_s = math.inf, math.inf
+        while missing := (progress := await retry(ask, self._timeout_s)).missing_pieces:
+            if missing < fewest:
+                fewest, deadline_s = missing, now_s() + self._timeout_s
+            elif now_s() > deadline_s:
+                raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
+        return progress.store
+
+    async def _on_two_making_room(
+        self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0
+    ) -> None:
+        """One full disk should not cost every store its older versions, so no store gives those up
+        by itself. They do so when too few have room for a publish, which only the writer sees."""
+
+        async def make_room(address: str) -> str:
+            return (await self._client.transfer(address, "POST", "/room")).decode(errors="replace")
+
+        try:
+            await self._on_two(work, size_bytes)
+        except NoSpace:
+            with contextlib.suppress(WeightRelayError):  # The second try tells what is wrong.
+                await self._on_two(make_room)
+            await self._on_two(work, size_bytes)
+
+    async def _on_two(self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0) -> None:
+        """`work` takes an address, and gives the name of the store that did it."""
+        stores = self._client.cluster.stores  # The two are of one list, even if it changes.
+        pending = {asyncio.ensure_future(work(store.address)): store for store in stores}
+        agreed: set[str] = set()
+        errors: list[WeightRelayError] = []
+        try:
+            while len(agreed) < COPIES:
+                if len(agreed | {store.failure_domain for store in pending.values()}) < COPIES:
+                    raise _too_few(errors)
+                done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                for task in done:
+                    asked = pending.pop(task)
+                    try:
+                        agreed.add(find_node(stores, task.result() or asked.name).failure_domain)
+                    except BadLog:
+                        raise
+                    except WeightRelayError as error:
+                        errors.append(error)
+        except BaseException:
+            await cancel(pending)
+            raise
+        for task in pending:
+            self._let_straggle(task, max(size_bytes, _STRAGGLER_MIN_BYTES))
+
+    def _let_straggle(self, task: asyncio.Future[Any], size_bytes: int) -> None:
+        task.add_done_callback(mark_seen)
+        self._stragglers = deque(pair for pair in self._stragglers if not pair[0].done())
+        self._stragglers.append((task, size_bytes))
+        while sum(size for _, size in self._stragglers) > _STRAGGLING_BYTES:
+            self._stragglers.popleft()[0].cancel()
+
+
+async def ask_head(
+    client: Client,
+    store: str,
+    root: bytes,
+    timeout_s: float,
+    *,
+    remember: bool = False,
+    known: bytes = b"",
+) -> tuple[SignedHead, LogState]:
+    """With `remember`, the store gives its own read, with no second's, once that is on its disk.
+
+    If the state is still the `known` one, the store sends only its signature.
+    """
+    query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
+    reply = await client.request(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
+    head = messages.decode(reply, SignedHead)
+    head = replace(head, state=head.state or known)
+    return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
+
+
+def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
+    reasons = "; ".join(map(str, errors))
+    for kind in (Forbidden, NoSpace, Missing):
+        if any(isinstance(error, kind) for error in errors):
+            return kind(f"too few stores can hold this version: {reasons}")
+    if errors and all(isinstance(error, Declined) for error in errors):  # They are running.
+        return Unavailable(f"too few stores can do it just now: {reasons}")
+    return Unavailable(f"too few stores: start at least two, on different machines ({reasons})")
