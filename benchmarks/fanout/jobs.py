@@ -110,7 +110,7 @@ class Versions:
     def size_bytes(self, item: Item) -> int:
         if isinstance(item, Attempt):
             return HASH_BYTES * self._layout.chunk_count + 42 * len(self._ranges)
-        if item.folded:
+        if item.compacted:
             return int(KEYFRAME_SHARE * self.span_bytes[item.index])
         return self._sizes_bytes[item]
 

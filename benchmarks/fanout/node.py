@@ -15,7 +15,7 @@ from functools import partial
 from benchmarks.fanout import jobs
 from benchmarks.fanout.events import Clock, Pipe, Queue
 from benchmarks.fanout.jobs import Fault, Job, Versions
-from weightrelay.codec.piece import Item, is_folded
+from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler
 
@@ -223,7 +223,7 @@ class Node:
     def _dispatch(self) -> None:
         for name, item in self.scheduler.requests(self.clock_s()):
             subscription = self.sources[name]
-            queue = subscription.snapshots if is_folded(item) else subscription.deltas
+            queue = subscription.snapshots if is_compacted(item) else subscription.deltas
             subscription.tell(partial(queue.append, item))
 
     def _arrive(self, subscription: Subscription, batch: list[Message], item: Item | None) -> None:

@@ -9,7 +9,7 @@ from benchmarks.fanout import jobs
 from benchmarks.fanout.events import Queue
 from benchmarks.fanout.jobs import attempt
 from benchmarks.fanout.node import Node, Subscription, Task, World, each
-from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_folded
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.catchup import Unclaimed
 from weightrelay.protocol.freshness import MAX_BEHIND
@@ -67,7 +67,7 @@ class Relay(Node):
 
     def keep(self, source: Node, item: Item) -> None:
         self.held.add(item)
-        if not is_folded(item):
+        if not is_compacted(item):
             self._tracker.seed(item, is_owner=isinstance(source, Store))
 
     def _owned(self, series: Series) -> int:
@@ -103,8 +103,8 @@ class Relay(Node):
             peers = self._tracker.help(subscription, series.version, self.clock.now_s)
             self._list_peers(subscription, peers)
             self.announce_to(subscription, self.held.series)
-        if needed & ~self.held[series] and (series.version == 1 or not series.folded):
-            whole = self.versions.snapshot if series.folded else self.versions.delta
+        if needed & ~self.held[series] and (series.version == 1 or not series.compacted):
+            whole = self.versions.snapshot if series.compacted else self.versions.delta
             self.prefetched[series] = ItemSet(whole(series.version))[series] & ~self.held[series]
             self.wake()
 
@@ -252,7 +252,7 @@ class Worker(Node):
         if isinstance(item, Attempt):
             is_in_buffer = version == self.version or version in self._built.values()
         else:
-            is_in_buffer = item.folded and self._built.get(item.index) == version
+            is_in_buffer = item.compacted and self._built.get(item.index) == version
         if not is_in_buffer:
             self.held.discard(item)
 
@@ -263,7 +263,7 @@ class Worker(Node):
                 self.update_want(series)
 
     def read_at_s(self, item: Item) -> float:
-        if isinstance(item, PieceName) and item.folded and item not in self._taken:
+        if isinstance(item, PieceName) and item.compacted and item not in self._taken:
             work_s = self.versions.span_bytes[item.index] / jobs.ENCODE_BYTES_PER_S
             return self._threads.book(work_s)
         return self.clock.now_s
@@ -338,13 +338,13 @@ class Worker(Node):
         """Each further step of a chain costs half as much as the first, which is hashed too."""
         yield from self._apply(self.versions.span_bytes[span] * (1 + steps) / 2)
         if not self.version:
-            for item in list(filter(is_folded, self._taken)):
+            for item in list(filter(is_compacted, self._taken)):
                 if locate(item)[1] == span + 1:
                     self._evict(item)
-            self.held.discard(PieceName(attempt(self._built.get(span, 0)), span, folded=True))
+            self.held.discard(PieceName(attempt(self._built.get(span, 0)), span, compacted=True))
             self._built[span] = target
             self.held.add(attempt(target))
-            self.held.add(PieceName(attempt(target), span, folded=True))
+            self.held.add(PieceName(attempt(target), span, compacted=True))
 
     def _join_span(self, unclaimed: Unclaimed) -> Task:
         def is_within_reach(item: Item) -> bool:
@@ -404,12 +404,12 @@ class Worker(Node):
         self.swaps.append((version, self.clock.now_s))
         for item in [*self._taken, *self._untaken]:
             age = version - attempt_of(item).version
-            if is_folded(item) or age >= version - former + VERSIONS_KEPT:
+            if is_compacted(item) or age >= version - former + VERSIONS_KEPT:
                 self._evict(item)
             elif age >= 0:
                 self.has(item)
         for series in self.held.series:
-            if series.folded:
+            if series.compacted:
                 self.held[series] = 0
             elif series.attempt not in self._taken and series.attempt not in self._untaken:
                 self.held.discard(series.attempt)

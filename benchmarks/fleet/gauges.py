@@ -30,7 +30,7 @@ class Counters:
     cpu_s: dict[str, float]  # by process
     # The nodes' own, since TLS hides what the bytes are.
     served_bytes: dict[str, float]  # by relay: pieces and manifests
-    keyframe_bytes: dict[str, float]  # by relay: folded keyframes that it brought over the link
+    keyframe_bytes: dict[str, float]  # by relay: compacted keyframes that it brought over the link
     delta_bytes: dict[str, float]  # by relay: all else that it brought over the link
     link_requests: dict[str, float]  # by store, from all regions
 

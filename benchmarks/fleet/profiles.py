@@ -22,7 +22,7 @@ PACE = 15 / 90
 SETTINGS = Settings(
     pin_limit_s=Settings().pin_limit_s * PACE,
     drain_s=Settings().drain_s * PACE,
-    # Version 11's keyframe is sent over the links, and version 21's is folded by the relays.
+    # Version 11's keyframe is sent over the links, and version 21's is compacted by the relays.
     keyframe_every=10,
     send_keyframe_every=11,
 )

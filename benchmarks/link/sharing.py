@@ -40,7 +40,7 @@ def rate_limit() -> Figures:
 
 def stuck_regions() -> Figures:
     """One region's link falls to 1 Mbit/s, and another's relays freeze in mid-transfer."""
-    synth = make_synth(MODEL_BYTES, 0.12)  # Too little for a fold, which would add memory.
+    synth = make_synth(MODEL_BYTES, 0.12)  # Too little for a compaction, which would add memory.
     with open_rig(STANDIN_BITS_PER_S, (0.15, 0.09, 0.04), settings=Settings(cutoff_s=3.0)) as rig:
         first = rig.publisher.publish(synth.tensors).number
         for region in rig.local.regions:

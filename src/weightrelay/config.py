@@ -39,7 +39,7 @@ class Settings(_Section, frozen=True):
     stop_timeout_s: Seconds = 30.0
     # How long `publish` waits for stores or the log while nothing moves.
     publish_timeout_s: Seconds = 30.0
-    # Stores and relays fold a keyframe after this many versions,
+    # Stores and relays compact a keyframe after this many versions,
     keyframe_every: Count = 20
     # and once in this many, relays fetch it over the link instead.
     send_keyframe_every: Count = 200

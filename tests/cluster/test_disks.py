@@ -157,7 +157,7 @@ def test_the_older_chain_gives_way_to_a_publish(launch: Launch, train: Train) ->
     local = launch(settings=limited(2.6))
     trainer = train(local)
     trainer.publish(4)
-    wait_until(lambda: any("folded a keyframe" in local.log_path(s).read_text() for s in STORES))
+    wait_until(lambda: any("compacted a keyframe" in local.log_path(s).read_text() for s in STORES))
     version = trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
     trainer.history[version.number] = trainer.history[4]
     trainer.assert_served(5)

@@ -40,7 +40,7 @@ def test_a_healthy_cluster_says_next_to_nothing(launch: Launch, train: Train) ->
     at_start = {name: len(events(local, name)) for name in names}
     for _ in range(7):
         local.wait_for_version(trainer.publish().number)
-    wait_until(lambda: any("folded" in local.log_path(name).read_text() for name in names))
+    wait_until(lambda: any("compacted" in local.log_path(name).read_text() for name in names))
     trainer.publisher.close()
     local.__exit__()
 

@@ -254,7 +254,7 @@ def test_a_chain_lost_everywhere_is_replaced_by_a_keyframe(launch: Launch, train
     trainer.assert_served(3)
 
 
-def test_folding_bounds_the_disks_and_keeps_what_the_head_needs(
+def test_compaction_bounds_the_disks_and_keeps_what_the_head_needs(
     launch: Launch, train: Train, tmp_path: Path
 ) -> None:
     local = launch(settings=replace(QUICK, keyframe_every=3))

@@ -125,7 +125,7 @@ def test_relays_with_full_disks_still_pass_versions_on(launch: Launch, train: Tr
     trainer.assert_served(trainer.publish(2).number)
 
 
-def test_relays_fold_most_keyframes_and_are_sent_the_rest(launch: Launch, train: Train) -> None:
+def test_relays_compact_most_keyframes_and_are_sent_the_rest(launch: Launch, train: Train) -> None:
     local = launch(settings=replace(QUICK, keyframe_every=3, send_keyframe_every=12))
     trainer = train(local)
     trainer.assert_served(trainer.publish().number)

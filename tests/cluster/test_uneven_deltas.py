@@ -12,7 +12,7 @@ from tests.waiting import wait_until
 from weightrelay.weights.layout import CHUNK_BYTES
 
 
-def test_an_uneven_delta_is_cut_small_served_rolled_back_folded_exported_and_restored(
+def test_an_uneven_delta_is_cut_small_served_rolled_back_compacted_exported_and_restored(
     launch: Launch, tmp_path: Path
 ) -> None:
     local, rng = (

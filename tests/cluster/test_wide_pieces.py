@@ -26,7 +26,7 @@ def test_at_140_gb_a_delta_has_an_eighth_of_a_keyframes_pieces() -> None:
     assert len(plan_spans(layout)) / 8.1 < len(pieces) < len(plan_spans(layout)) / 7.5
 
 
-def test_wide_pieces_are_streamed_chained_folded_and_exported(
+def test_wide_pieces_are_streamed_chained_compacted_and_exported(
     launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch, tmp_path: Path
 ) -> None:
     monkeypatch.setattr("weightrelay.publisher.ranks.ownership.plan_delta_pieces", in_halves)

@@ -100,12 +100,12 @@ def test_slices_that_do_not_belong_together_are_refused() -> None:
 
 
 @pytest.mark.parametrize(
-    ("is_folded", "slices"),
+    ("is_compacted", "slices"),
     [(True, range(2)), (False, range(1, 3)), (False, range(PIECES_PER_RANGE + 1))],
 )
-def test_a_slice_with_an_impossible_header_is_refused(is_folded: bool, slices: range) -> None:
+def test_a_slice_with_an_impossible_header_is_refused(is_compacted: bool, slices: range) -> None:
     with pytest.raises(Corrupt, match="malformed header"):
-        decode_piece(encode_piece(PieceName(ATTEMPT, 0, is_folded), 0, [b"a"], slices=slices))
+        decode_piece(encode_piece(PieceName(ATTEMPT, 0, is_compacted), 0, [b"a"], slices=slices))
 
 
 def test_a_span_that_does_not_shrink_fits_in_a_piece() -> None:
@@ -132,9 +132,9 @@ def test_pieces_are_found_by_their_indexes() -> None:
     assert [index for chunk in range(6) for index in step.pieces_of(chunk)] == [0, 0, 1, 1, 16, 16]
     assert [name.leaf for name in step.pieces()] == ["p0", "p1", "p16"]
     assert step.size_bytes(16) == 116
-    folded = Step(step.manifest, folded=True)
-    assert list(folded.piece_chunks) == list(range(6))
-    assert all(list(folded.pieces_of(chunk)) == [chunk] for chunk in range(6))
+    compacted = Step(step.manifest, compacted=True)
+    assert list(compacted.piece_chunks) == list(range(6))
+    assert all(list(compacted.pieces_of(chunk)) == [chunk] for chunk in range(6))
 
 
 def manifest_of(chunk_counts: dict[int, int]) -> Manifest:

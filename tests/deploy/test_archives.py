@@ -95,7 +95,7 @@ def test_an_empty_one_holds_nothing(place: Place) -> None:
     archive.remove(FIRST)
 
 
-@pytest.mark.parametrize("item", [FIRST, PIECE, PieceName(FIRST, 0, folded=True)], ids=str)
+@pytest.mark.parametrize("item", [FIRST, PIECE, PieceName(FIRST, 0, compacted=True)], ids=str)
 def test_what_is_put_is_there_at_once_and_after_a_restart(place: Place, item: Item) -> None:
     archive, data = place.open(), sealed(9 << 20)
     assert not archive.holds(item)
@@ -112,7 +112,7 @@ def test_it_says_what_a_version_lacks(place: Place) -> None:
     step = Step(Manifest.make(FIRST, None, layout, bytes(96), pieces, {}, envelope.unsigned))
     archive, names = place.open(), step.pieces()
     archive.put(names[1], sealed())
-    archive.put(PieceName(FIRST, 0, folded=True), sealed())
+    archive.put(PieceName(FIRST, 0, compacted=True), sealed())
     assert archive.missing_items(step) == [FIRST, names[0], names[2]]
     assert archive.missing_pieces(step) == [names[0], names[2]]
     for item in archive.missing_items(step):
@@ -240,7 +240,7 @@ def test_a_mark_that_gets_no_answer_is_replaced_only_by_one_who_has_seen_as_much
 
 def log_of(cluster: Cluster, revision: int, version: int) -> LogState:
     head = Entry(Attempt(version, 1, 1), "0" * 64, bytes(32), 1)
-    keyframes = (Keyframe(head, 1, folded=False),)
+    keyframes = (Keyframe(head, 1, compacted=False),)
     return LogState(cluster.cluster, 0, revision, head=head, keyframes=keyframes)
 
 

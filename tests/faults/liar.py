@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from tests.faults import client
 from weightrelay.cli import worker
-from weightrelay.codec.piece import Item, PieceName, decode_piece, encode_piece, is_folded
+from weightrelay.codec.piece import Item, PieceName, decode_piece, encode_piece, is_compacted
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, Missing
 from weightrelay.net.channel import Channel
@@ -65,11 +65,11 @@ class Liar(Swarm):
         await self.changes.next()
         claims = {series: self._held[series] for series in self._held.series}
         for series in self._scheduler.announced_series():
-            if not series.folded:
+            if not series.compacted:
                 claims[series] = self._held[series] | self._scheduler.announced_by_any(series)
         if self.lie == "boasts":  # Even of what nobody has yet, and of what will never exist.
             attempts = [it.attempt for it in claims] + [it.attempt for it in self._live_drafts()]
-            every_series = (Series(it, folded) for it in attempts for folded in (False, True))
+            every_series = (Series(it, compacted) for it in attempts for compacted in (False, True))
             claims = dict.fromkeys(every_series, _EVERY_ITEM)
         for series in {*claims, *self._claimed.series}:
             self._claimed[series] = claims.get(series, 0)
@@ -77,7 +77,7 @@ class Liar(Swarm):
     async def _read_falsely(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         if self.lie == "refuses":
             raise Missing("no")
-        if item not in self._held and not is_folded(item):
+        if item not in self._held and not is_compacted(item):
             await self._fetcher.fetch(item)
         data = bytearray().join([block async for block, _ in self._read(item)])
         if self.lie == "trickles":

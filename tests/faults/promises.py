@@ -91,7 +91,8 @@ def _must_export(t: Timeline, audit: Audit) -> bool:
         return False
     if audit.version is None:
         return True
-    # It is kept until there are two newer keyframes, or one from the trainer. Any version may fold.
+    # It is kept until there are two newer keyframes, or one from the trainer. Any version may be
+    # compacted.
     newer = t.head_at_most(audit.at) - audit.version
     after = t.by_version.get(audit.version + 1)
     return newer == 0 or bool(newer == 1 and after and after.result and not after.result.keyframe)
@@ -409,7 +410,7 @@ def once(t: Timeline) -> Verdicts:
 
 
 class _SentKeyframes:
-    """What one link may still carry for the keyframes that the stores fold and send.
+    """What one link may still carry for the keyframes that the stores compact and send.
 
     One falls due at each multiple of `send_keyframe_every`. It explains no bytes before then, nor
     once the next is due, and it may be spread over several stretches.
@@ -417,7 +418,7 @@ class _SentKeyframes:
 
     def __init__(self, t: Timeline) -> None:
         self._t = t
-        # A folded keyframe is coded as the trainer's are. A restore records no size.
+        # A compacted keyframe is coded as the trainer's are. A restore records no size.
         sizes = (call.result.size_bytes for call in t.calls if call.result and call.result.keyframe)
         self.each_bytes = LINK_FACTOR * (max(sizes, default=0) or t.weights_bytes)
         self._left_bytes: dict[int, float] = {}

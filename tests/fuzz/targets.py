@@ -96,7 +96,7 @@ def run(name: str, data: bytes) -> bool:
 
 ATTEMPT = Attempt(7, 2, 99)
 ENTRY, OLDER = Entry(ATTEMPT, "ab" * 32, bytes(32), 900), Entry(Attempt(3, 2, 5), "", b"", 400)
-KEYFRAME = Keyframe(OLDER, 400, folded=True)
+KEYFRAME = Keyframe(OLDER, 400, compacted=True)
 STATE = LogState("test", 1, 9, 2, 5, ENTRY, (KEYFRAME,), ENTRY, cutoff_s=15.0)
 LAYOUT = Layout(
     [
@@ -346,11 +346,11 @@ def use_state(state: LogState) -> None:
     assert messages.decode(messages.encode(state), LogState).version == state.version
     freshness.judge(freshness.Read.of(state, 1.0, 15.0), 7, 0.5, 2.0)
     assert freshness.earliest_commit_s(0.0, state) < 1e6
-    retention.fold_has_stalled(state, 20)
+    retention.compaction_has_stalled(state, 20)
     retention.is_garbage(ATTEMPT, state, None)
     retention.is_sent(state, 7, 200)
-    log.begin_fold(state, 20)
-    log.record_keyframe(state, Keyframe(ENTRY, 1, folded=True))
+    log.begin_compaction(state, 20)
+    log.record_keyframe(state, Keyframe(ENTRY, 1, compacted=True))
     with contextlib.suppress(Missing):
         catchup.choose_keyframe(state, OLDER)
     with contextlib.suppress(BadLog):

@@ -128,7 +128,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         spare, real.base, real.layout, real.chunk_hashes, real.pieces.values(), {}
     )
     piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
-    wish = Secure(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, folded=True))
+    wish = Secure(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
     calls += [
         ("GET", "/news/0", b""),
         *(("GET", path.format(real.attempt), b"") for path in ITEMS),
@@ -196,7 +196,7 @@ def test_no_request_harms_a_node(fleet: Fleet, name: str) -> None:
 
 def batch_from_subscriber(fuzz: Mutator, fleet: Fleet) -> bytes:
     """True messages about what the node holds, with false fields or else damaged."""
-    series = Series(fleet.manifest.attempt, folded=fuzz.below(4) == 0)
+    series = Series(fleet.manifest.attempt, compacted=fuzz.below(4) == 0)
     true = [Hello("127.0.0.1:9"), Stalled(series, b"\xff"), Request(series, 0), Request(series, 1)]
     if fuzz.below(4) == 0:
         return packed(fuzz, true)
@@ -226,7 +226,9 @@ def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None
             with contextlib.suppress(Unavailable):  # It hangs up on what is malformed.
                 for _ in range(3):
                     await channel._connection.send_bytes(batch_from_subscriber(fuzz, fleet))
-                await channel.send([last := Request(Series(Attempt(99, 99, 99), folded=True), 99)])
+                await channel.send(
+                    [last := Request(Series(Attempt(99, 99, 99), compacted=True), 99)]
+                )
                 told: list[FromSource] = []
                 while Refusal(last.series, last.position) not in told:
                     told = await channel.receive(list[FromSource])

@@ -6,7 +6,7 @@ from weightrelay.protocol.catchup import choose_keyframe
 from weightrelay.protocol.log import (
     Keyframe,
     LogState,
-    begin_fold,
+    begin_compaction,
     check_follows,
     commit,
     record_keyframe,
@@ -25,13 +25,13 @@ def entry(version: int, fence: int = 1) -> Entry:
     return Entry(Attempt(version, fence, 0), f"hash {version}", b"", total_bytes)
 
 
-def log_of(versions: int, folded: tuple[int, ...] = ()) -> LogState:
+def log_of(versions: int, compacted: tuple[int, ...] = ()) -> LogState:
     state = take_fence(LogState("test"), TOKEN, 15.0)
     for version in range(1, versions + 1):
         state = commit(state, TOKEN, entry(version), state.head)
-        if version in folded:
-            keyframe = Keyframe(entry(version), KEYFRAME_BYTES, folded=True)
-            state = record_keyframe(begin_fold(state, every=1), keyframe)
+        if version in compacted:
+            keyframe = Keyframe(entry(version), KEYFRAME_BYTES, compacted=True)
+            state = record_keyframe(begin_compaction(state, every=1), keyframe)
     return state
 
 
@@ -53,26 +53,26 @@ def test_a_delta_on_another_base_is_not_committed() -> None:
         commit(log_of(2), TOKEN, entry(3), entry(2, fence=0))
 
 
-def test_a_fold_begins_when_the_chain_is_long_or_heavy() -> None:
-    assert begin_fold(log_of(5), every=5).folding is None
-    assert begin_fold(log_of(6), every=5).folding == entry(6)
-    assert begin_fold(log_of(11), every=99).folding == entry(11)
+def test_a_compaction_begins_when_the_chain_is_long_or_heavy() -> None:
+    assert begin_compaction(log_of(5), every=5).compacting is None
+    assert begin_compaction(log_of(6), every=5).compacting == entry(6)
+    assert begin_compaction(log_of(11), every=99).compacting == entry(11)
 
 
 def test_the_older_chain_is_released_only_for_the_keyframe_that_was_confirmed() -> None:
-    confirmed, later = log_of(4, folded=(3,)), log_of(6, folded=(3, 5))
+    confirmed, later = log_of(4, compacted=(3,)), log_of(6, compacted=(3, 5))
     assert release_older_chain(confirmed, confirmed.keyframes[-1]).floor == 3
     assert release_older_chain(later, confirmed.keyframes[-1]) == later
 
 
 def test_a_keyframe_may_be_deleted_only_once_it_can_never_be_recorded() -> None:
-    named = begin_fold(log_of(3), every=1)
+    named = begin_compaction(log_of(3), every=1)
     assert supersede_compaction(named) == named
     assert not any(is_superseded(entry(3).attempt, state) for state in (log_of(4), named))
     moved = supersede_compaction(commit(named, TOKEN, entry(4), entry(3)))
     assert is_superseded(entry(3).attempt, moved)
-    assert record_keyframe(moved, Keyframe(entry(3), KEYFRAME_BYTES, folded=True)) == moved
-    assert not is_superseded(entry(3).attempt, log_of(6, folded=(3, 5)))
+    assert record_keyframe(moved, Keyframe(entry(3), KEYFRAME_BYTES, compacted=True)) == moved
+    assert not is_superseded(entry(3).attempt, log_of(6, compacted=(3, 5)))
 
 
 @pytest.mark.parametrize("read", [log_of(2), LogState("test"), LogState("other", revision=99)])
@@ -83,14 +83,14 @@ def test_a_log_that_went_back_or_is_another_clusters_is_refused(read: LogState) 
 
 
 def test_catching_up_takes_the_chain_only_while_it_is_kept_and_no_larger() -> None:
-    state = log_of(25, folded=(5, 20))
+    state = log_of(25, compacted=(5, 20))
     by_chain = [held for held in range(1, 25) if choose_keyframe(state, entry(held)) is None]
     assert by_chain == list(range(10, 25))
-    assert choose_keyframe(log_of(9, folded=(4, 8)), entry(3)) is not None
+    assert choose_keyframe(log_of(9, compacted=(4, 8)), entry(3)) is not None
 
 
 def test_an_attempt_is_garbage_only_once_it_cannot_commit_or_be_needed() -> None:
-    state = take_fence(log_of(9, folded=(4, 8)), 8, 15.0)
+    state = take_fence(log_of(9, compacted=(4, 8)), 8, 15.0)
     chain = {entry(version).attempt for version in range(4, 10)}
     assert not any(is_garbage(attempt, state, chain) for attempt in chain)
     assert not is_garbage(Attempt(10, 2, 0), state, chain)

@@ -16,7 +16,7 @@ from weightrelay.protocol.scheduler import (
 
 MB = 1_000_000
 V1, V2, V3 = (Series(Attempt(version, 1, 1)) for version in (1, 2, 3))
-SNAPSHOT = Series(V3.attempt, folded=True)
+SNAPSHOT = Series(V3.attempt, compacted=True)
 
 
 def bits(*positions: int) -> int:

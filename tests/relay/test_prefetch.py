@@ -47,7 +47,7 @@ class Region:
         self._held: set[PieceName] = set()
         self._manifests: list[Manifest] = []
         self.commit()
-        self.fold(1, HEAVY_BYTES)
+        self.compact(1, HEAVY_BYTES)
 
     def commit(self, count: int = 1) -> None:
         hashes = bytes(HASH_BYTES * PIECES)
@@ -59,8 +59,8 @@ class Region:
         if self.state.keyframes:
             self._change(self.state.keyframes)
 
-    def fold(self, version: int, size_bytes: int) -> None:
-        keyframe = Keyframe(self._manifests[version - 1].entry, size_bytes, folded=True)
+    def compact(self, version: int, size_bytes: int) -> None:
+        keyframe = Keyframe(self._manifests[version - 1].entry, size_bytes, compacted=True)
         self._change((*self.state.keyframes[-1:], keyframe))
 
     def _change(self, keyframes: tuple[Keyframe, ...]) -> None:
@@ -82,17 +82,17 @@ class Region:
         return [name for name in step.pieces() if name not in self._held]
 
     async def obtain(self, item: PieceName, upstream: object = None) -> None:
-        if item.folded:
+        if item.compacted:
             self.keyframe_asked = item.attempt.version
         else:
             self.asked.append((item.attempt.version, item.index))
             self.pending.add(item.attempt.version)
         self.changes.announce()
         try:
-            await self.changes.until(lambda: item.folded or not self.is_stuck(item))
+            await self.changes.until(lambda: item.compacted or not self.is_stuck(item))
             self._held.add(item)
         finally:
-            if not item.folded:
+            if not item.compacted:
                 self.pending.discard(item.attempt.version)
 
     async def reserve(self, step: Step) -> None: ...
@@ -143,7 +143,7 @@ def test_a_chain_is_dropped_at_once_for_a_keyframe_that_workers_will_skip_to() -
             region.commit(4)
             await region.until_asked(6, PIECES - 1)
             region.asked.clear()
-            region.fold(5, LIGHT_BYTES)
+            region.compact(5, LIGHT_BYTES)
             await region.until_asked(6, PIECES - 1)
             assert region.pending == {6}
             assert region.asked == [(6, index) for index in range(PIECES)]
@@ -160,7 +160,7 @@ def test_a_pass_that_was_dropped_does_not_count_as_catching_up() -> None:
             region.commit(4)
             await region.until_asked(6, PIECES - 1)
             region.commit(2)
-            region.fold(7, 3 * PIECES)  # Less than the chain from 2, and more than that from 6.
+            region.compact(7, 3 * PIECES)  # Less than the chain from 2, and more than that from 6.
             await region.until_asked(8, 0)
             assert (7, 0) not in region.asked
 
@@ -174,7 +174,7 @@ def test_a_chain_that_workers_still_want_goes_on_ahead_of_newer_versions() -> No
             region.commit(4)
             await region.until_asked(6, PIECES - 1)
             region.commit()
-            region.fold(6, HEAVY_BYTES)
+            region.compact(6, HEAVY_BYTES)
             await region.changes.until(lambda: region.keyframe_asked == 6)
             region.unstick()
             await region.until_asked(7, PIECES - 1)
@@ -193,7 +193,7 @@ def test_a_keyframe_that_is_sent_waits_for_a_draft_but_not_for_ever(
         async with level_at_version_2() as region:
             region.prefetcher.fetch_draft(Draft(Attempt(3, 1, 1), Attempt(2, 1, 1)))
             began_s = time.monotonic()
-            region.fold(2, HEAVY_BYTES)
+            region.compact(2, HEAVY_BYTES)
             await region.changes.until(lambda: region.keyframe_asked == 2)
             assert time.monotonic() - began_s > 1  # A slow machine can only help this to pass.
 

@@ -43,9 +43,9 @@ class Exchange:
 
     @property
     def kind(self) -> str:
-        """head, manifests, pieces, folded or chunks"""
+        """head, manifests, pieces, compacted or chunks"""
         parts = self.path.split("/")
-        return "folded" if parts[-1].startswith("k") else parts[1]
+        return "compacted" if parts[-1].startswith("k") else parts[1]
 
 
 # An item may be given a block at a time.

@@ -111,7 +111,7 @@ def zeroed(
 
 def naming(manifest: Manifest, answer: HeadAnswer) -> LogState:
     state = messages.decode(answer.head.state, LogState)
-    keyframe = Keyframe(manifest.entry, manifest.size_bytes, folded=False)
+    keyframe = Keyframe(manifest.entry, manifest.size_bytes, compacted=False)
     return replace(state, head=manifest.entry, keyframes=(keyframe,), revision=state.revision + 1)
 
 
@@ -154,7 +154,7 @@ def altered(exchange: Exchange, scene: Scene) -> bytes:
 
 def test_an_altered_piece_is_refused(scene: Scene) -> None:
     before = scene.head
-    scene.lie_about({"pieces", "folded", "chunks"}, lambda exchange: altered(exchange, scene))
+    scene.lie_about({"pieces", "compacted", "chunks"}, lambda exchange: altered(exchange, scene))
     scene.trainer.publish()
     scene.assert_withstood("pieces", before)
 
@@ -164,9 +164,9 @@ def test_a_forged_keyframe_is_refused(scene: Scene) -> None:
         scene.trainer.publish()
     scene.trainer.assert_served(scene.trainer.publish(2).number)
     scene.local.wipe(WORKER)
-    scene.lie_about({"folded", "chunks"}, lambda exchange: altered(exchange, scene))
+    scene.lie_about({"compacted", "chunks"}, lambda exchange: altered(exchange, scene))
     scene.local.start(WORKER)
-    scene.assert_withstood("folded", 0)
+    scene.assert_withstood("compacted", 0)
 
 
 def test_forged_chunks_that_would_mend_a_rotten_base_are_refused(scene: Scene) -> None:
@@ -245,7 +245,7 @@ def test_a_worker_cannot_pose_as_a_relay(cluster: tuple[LocalCluster, Trainer]) 
 def test_a_manifest_is_not_parsed_before_its_signature_is_checked(
     cluster: tuple[LocalCluster, Trainer],
 ) -> None:
-    """Parsing is the costly part: these few KB would unfold into a million tensors."""
+    """Parsing is the costly part: these few KB would expand into a million tensors."""
     rows = [("tensor", "U8", ())] * 1_000_000
     layout = zstandard.compress(msgspec.msgpack.encode(rows))
     body = msgspec.msgpack.encode([Attempt(1, 1, 1), None, {}, layout, b"", []])

@@ -110,9 +110,9 @@ class Crowd(RealFleet):
         super()._count(end, block)
         name, is_honest = item_in(block), end.name not in self.peer_lies | self.false_advice
         if isinstance(name, PieceName) and is_honest and end.other.name in self.workers:
-            keyframes = [k.entry.attempt for k in self.ledger.state.keyframes if not k.folded]
-            self.sent[end.name, name.attempt] += not name.folded
-            self.keyframe_pieces[end.name] += name.folded or name.attempt in keyframes
+            keyframes = [k.entry.attempt for k in self.ledger.state.keyframes if not k.compacted]
+            self.sent[end.name, name.attempt] += not name.compacted
+            self.keyframe_pieces[end.name] += name.compacted or name.attempt in keyframes
 
     def _lying(self) -> list[str]:
         return [*dict.fromkeys([*self.liars, *self.peer_lies, *self.false_advice])]

@@ -136,4 +136,4 @@ class Forger:
     def _recent_series(self) -> list[Series]:
         keyframes = [keyframe.entry.attempt for keyframe in self._fleet.ledger.state.keyframes]
         attempts = dict.fromkeys([*keyframes, *list(self._attempts)[-4:]])
-        return [Series(attempt, folded) for attempt in attempts for folded in (False, True)]
+        return [Series(attempt, compacted) for attempt in attempts for compacted in (False, True)]

@@ -25,7 +25,7 @@ class Ledger:
         self._manifests: dict[Attempt, tuple[Manifest, float]] = {}  # with when each was made
         self._committed: dict[int, Entry] = {}
         self._refused: set[str] = set()
-        self._fold_began_s = self._keyframe_recorded_s = 0.0
+        self._compaction_began_s = self._keyframe_recorded_s = 0.0
         self.active: dict[str, int] = {}
         self._head_at_start: dict[str, int] = {}
         self._proven_s: dict[str, float] = {}
@@ -55,7 +55,7 @@ class Ledger:
             steps.append(Step(self.manifest(entry.attempt)))
             entry = steps[-1].manifest.base
         self._require(entry == keyframe.entry, "1: the head does not descend from a keyframe")
-        return [Step(self.manifest(keyframe.entry.attempt), keyframe.folded), *reversed(steps)]
+        return [Step(self.manifest(keyframe.entry.attempt), keyframe.compacted), *reversed(steps)]
 
     # The trainer and the log.
 
@@ -79,7 +79,8 @@ class Ledger:
                 self.counts["forks"] += 1
                 return
             self._advance(new.version)
-            # A log that lost only the record of a fold can carry on, and overtake what was lost.
+            # A log that lost only the record of a compaction can carry on, and overtake what was
+            # lost.
             if not new.restoring and new.fence >= old.fence and _reach(new) >= _reach(old):
                 self.state = new
             return
@@ -89,16 +90,16 @@ class Ledger:
             new.fence_holder == old.fence_holder or new.fence > old.fence,
             "1: two holders share a fence, so their attempts can't be told apart",
         )
-        if new.folding and new.folding != old.folding:
-            self._fold_began_s = self._world.now_s
+        if new.compacting and new.compacting != old.compacting:
+            self._compaction_began_s = self._world.now_s
         if restored:
             self._check_restore(new)
         elif new.head != old.head:
             self._check_commit(old, new)
         elif new.keyframes != old.keyframes:
-            self.counts["folds"] += 1
+            self.counts["compactions"] += 1
             self._keyframe_recorded_s = self._world.now_s
-            self._check_copies(self.chain()[:1], self._fold_began_s)
+            self._check_copies(self.chain()[:1], self._compaction_began_s)
 
     def log_lost(self, backup: LogState, cutoff_s: float) -> None:
         self.log_is_lost, self.head = True, backup.version

@@ -232,7 +232,7 @@ class Schedule:
         )
         world.require(
             world.run_until(self._stores_are_level, _DUE_AFTER_FAULT_S),
-            "8: a store lacks the chain or keeps garbage, or no keyframe was folded",
+            "8: a store lacks the chain or keeps garbage, or no keyframe was compacted",
         )
 
     def _all_admit(self) -> bool:

@@ -29,7 +29,7 @@ from weightrelay.weights.layout import ChunkKey, Layout, Tensor
 
 T = TypeVar("T")
 Wake = Callable[[Any], None]
-Held = tuple[Attempt, bool]  # an attempt's pieces: the trainer's, or folded
+Held = tuple[Attempt, bool]  # an attempt's pieces: the trainer's, or compacted
 
 _LAYOUTS = [Layout([Tensor(n, DTYPES["BF16"], (8,)) for n in names]) for names in ("abc", "bcd")]
 _TIMEOUT_S = 4.0
@@ -198,7 +198,7 @@ class Store(Node):
         return heads.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:
-        if not any((attempt, folded) in self.disk.held for folded in kinds):
+        if not any((attempt, compacted) in self.disk.held for compacted in kinds):
             raise Missing(self.name)
         return self.ledger.manifest(attempt)
 
@@ -228,7 +228,7 @@ class Store(Node):
 
     async def _obtain(self, route: Route) -> None:
         for step in route.steps:
-            if (key := (step.manifest.attempt, step.folded)) not in self.disk.held:
+            if (key := (step.manifest.attempt, step.compacted)) not in self.disk.held:
                 await self._from_peers(*key)
                 self.disk.held[key] = None
 
@@ -242,23 +242,23 @@ class Store(Node):
         await self.sleep(self.rng.random() ** 4)  # The log may move on before anything is deleted.
         if any(retention.is_garbage(attempt, state, chain) for attempt, _ in self.disk.held):
             await self.on_two_stores(Store.read_log)
-        for attempt, folded in list(self.disk.held):
+        for attempt, compacted in list(self.disk.held):
             if retention.is_garbage(attempt, state, chain):
                 self.ledger.deleted(self.name, attempt)
-                del self.disk.held[attempt, folded]
+                del self.disk.held[attempt, compacted]
         await self._obtain(await find_route(self.supply, state.keyframes[-1], head))
-        await self._fold(state)
+        await self._compact(state)
 
-    async def _fold(self, state: LogState) -> None:
-        begin = partial(log.begin_fold, every=self.fleet.shape.keyframe_every)
+    async def _compact(self, state: LogState) -> None:
+        begin = partial(log.begin_compaction, every=self.fleet.shape.keyframe_every)
         if begin(state) != state:
             await self.change(begin)
             state = await self.read_log()
-        if state.folding and state.head:
+        if state.compacting and state.head:
             head = await named_manifest(self.supply, state.head)
             await self._obtain(await find_route(self.supply, state.keyframes[-1], head))
-            self.disk.held[state.folding.attempt, True] = None
-            keyframe = Keyframe(state.folding, 1000, folded=True)
+            self.disk.held[state.compacting.attempt, True] = None
+            keyframe = Keyframe(state.compacting, 1000, compacted=True)
             await self.on_two_stores(lambda store: store.secure(head, keyframe, is_new=False))
             await self.change(lambda latest: log.record_keyframe(latest, keyframe))
 
@@ -375,14 +375,14 @@ class Worker(Node):
     async def _follow(self, route: Route, target: Manifest) -> dict[ChunkKey, bytes]:
         """Nothing is hashed at the end, so a plan that meets the wrong base can't be hidden."""
         if route.origin is None:
-            await self._fetch(route.steps[0].manifest.attempt, route.steps[0].folded)
+            await self._fetch(route.steps[0].manifest.attempt, route.steps[0].compacted)
         made = {}
         for chunk in target.layout.chunks:
             own = self.bits.get(chunk.key)
             start, moves = catchup.trace(route, chunk.key, [own] if own else [])
             bits = own if start else None
             for step, index in moves:
-                base = None if step.folded else step.manifest.base
+                base = None if step.compacted else step.manifest.base
                 due = base and self.ledger.manifest(base.attempt).hash_at(chunk.key)
                 bits = step.manifest.chunk_hash(index) if due in (None, bits) else b"garbage"
             made[chunk.key] = bits or b"nothing"
@@ -424,7 +424,7 @@ class Trainer(Node):
         log.check_follows(state, self._seen)
         log.check_fence(state, token)
         self._seen = state
-        stalled = retention.fold_has_stalled(state, self.fleet.shape.keyframe_every)
+        stalled = retention.compaction_has_stalled(state, self.fleet.shape.keyframe_every)
         base = None if stalled or self.rng.random() < 0.04 else state.head
         attempt = Attempt(state.version + 1, state.fence, self.rng.getrandbits(63))
         size_bytes = self.rng.choice((30, 30, 600)) if base else 1000
@@ -500,8 +500,8 @@ class Operator(Node):
                 if (manifest.attempt, True) in held:
                     break
                 manifest = self.ledger.manifest(manifest.base.attempt)
-            if (manifest.attempt, folded := manifest.base is not None) in held:
-                return newest, Keyframe(manifest.entry, 1000, folded)
+            if (manifest.attempt, compacted := manifest.base is not None) in held:
+                return newest, Keyframe(manifest.entry, 1000, compacted)
         raise Missing("no whole version")
 
 
@@ -544,7 +544,7 @@ class SketchedFleet(Fleet):
         return node.would_admit(self.world.clock_s())
 
     def copies(self, step: Step) -> int:
-        key = step.manifest.attempt, step.folded
+        key = step.manifest.attempt, step.compacted
         return sum(key in self.disks[store].held for store in STORES)
 
     def attempts_on(self, store: str) -> int:

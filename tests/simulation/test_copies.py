@@ -39,14 +39,14 @@ def _play(scenario: Scenario, seed: int) -> tuple[str | None, int]:
         return fleet.world.violation, sum(fleet.keyframe_pieces[relay] for relay in fleet.relays)
 
 
-def _stop_trainer(fleet: Crowd, past_fold: int) -> None:
-    """At that many versions after a folded keyframe. Pieces are counted from then."""
+def _stop_trainer(fleet: Crowd, past_compaction: int) -> None:
+    """At that many versions after a compacted keyframe. Pieces are counted from then."""
 
     def is_there() -> bool:
         newest = fleet.ledger.state.keyframes[-1]
-        return newest.folded and fleet.ledger.head == newest.version + past_fold
+        return newest.compacted and fleet.ledger.head == newest.version + past_compaction
 
-    fleet.world.require(fleet.world.run_until(is_there, 300), "no keyframe was folded")
+    fleet.world.require(fleet.world.run_until(is_there, 300), "no keyframe was compacted")
     fleet.processes[TRAINERS[0]].freezes += 1
     fleet.keyframe_pieces.clear()
 
@@ -63,12 +63,12 @@ def _join(fleet: Crowd, joiners: list[str]) -> None:
 def _ask_for_a_keyframe_and_leave(fleet: Crowd) -> None:
     """The worker that is asked has a silent peer, and finds that out at the next delta."""
     fleet.has_rollouts = False
-    _stop_trainer(fleet, past_fold=2)
+    _stop_trainer(fleet, past_compaction=2)
     fleet.world.run(15)
     asked, asker = fleet.workers[:2]
     silent = next(name for name in fleet.peers_of(asked) if name != asker)
     fleet.peer_lies[silent] = "withholds"
-    series = Series(fleet.ledger.state.keyframes[-1].entry.attempt, folded=True)
+    series = Series(fleet.ledger.state.keyframes[-1].entry.attempt, compacted=True)
 
     async def ask() -> None:
         async with fleet._wire.connect(f"{asked}:1", "/subscribe/worker", 3) as end:
@@ -81,7 +81,7 @@ def _ask_for_a_keyframe_and_leave(fleet: Crowd) -> None:
     fleet.world.run(8)
     # The trainer now and then publishes a keyframe of its own, which relays must send.
     for keyframe in fleet.ledger.state.keyframes:
-        if not keyframe.folded and keyframe.version > series.version:
+        if not keyframe.compacted and keyframe.version > series.version:
             for relay in fleet.relays:
                 fleet.keyframe_pieces[relay] -= fleet.sent[relay, keyframe.entry.attempt]
 
@@ -90,31 +90,31 @@ def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:
     assert keyframe_pieces_from_relays(_ask_for_a_keyframe_and_leave) == 0
 
 
-def _join_at_a_fold(fleet: Crowd, joiners: int = 3) -> None:
+def _join_at_a_compaction(fleet: Crowd, joiners: int = 3) -> None:
     """Long rollouts keep many donors from that version for some seconds yet."""
-    _stop_trainer(fleet, past_fold=0)
+    _stop_trainer(fleet, past_compaction=0)
     _join(fleet, fleet.workers[:joiners])
 
 
 @pytest.mark.parametrize("joiners", [3, 13])  # So many have to feed each other.
-def test_joiners_take_a_version_that_has_just_been_folded_from_their_peers(joiners: int) -> None:
-    assert keyframe_pieces_from_relays(partial(_join_at_a_fold, joiners=joiners)) == 0
+def test_joiners_take_a_version_that_has_just_been_compacted_from_their_peers(joiners: int) -> None:
+    assert keyframe_pieces_from_relays(partial(_join_at_a_compaction, joiners=joiners)) == 0
 
 
-def _join_at_a_fold_among_liars(fleet: Crowd) -> None:
-    _stop_trainer(fleet, past_fold=0)
+def _join_at_a_compaction_among_liars(fleet: Crowd) -> None:
+    _stop_trainer(fleet, past_compaction=0)
     fleet.world.run(15)
     fleet.peer_lies = dict.fromkeys(fleet.workers, "withholds")
     _join(fleet, fleet.workers[:1])
 
 
 def test_a_joiner_whose_donors_all_withhold_that_version_takes_it_from_a_relay() -> None:
-    assert keyframe_pieces_from_relays(_join_at_a_fold_among_liars) > 0
+    assert keyframe_pieces_from_relays(_join_at_a_compaction_among_liars) > 0
 
 
 def _join_as_donors_leave(fleet: Crowd, how: str) -> None:
     """About half of them. The relays still list those that froze when the joiner first asks."""
-    _stop_trainer(fleet, past_fold=2)
+    _stop_trainer(fleet, past_compaction=2)
     fleet.world.run(15)
     joiner, *others = fleet.workers
     relays = {name: worker._heads._relays.addresses[0] for name, worker in fleet._workers.items()}
@@ -139,7 +139,7 @@ def _find_the_chain_broken(fleet: Crowd) -> None:
             raise WrongBase("it does not descend from that")
         return await find_route(supply, start, to)
 
-    _stop_trainer(fleet, past_fold=0)
+    _stop_trainer(fleet, past_compaction=0)
     with patch("weightrelay.worker.building.builder.find_route", from_a_keyframe):
         fleet.world.run(_SHAPE.cutoff_s * 2 / 3 + 3)  # A pin may take all but the 3 s.
     fleet.world.require(min(fleet.ledger.active.values()) == fleet.ledger.head, "a worker is late")

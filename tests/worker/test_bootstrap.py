@@ -52,9 +52,9 @@ class Region:
 
     def is_within_reach(self, name: PieceName) -> bool:
         """No worker is shown the relay's keyframe until it has stalled."""
-        return not name.folded or self.peers_hold(name.attempt.version)
+        return not name.compacted or self.peers_hold(name.attempt.version)
 
-    def offered_pieces(self, attempt: Attempt, *, folded: bool) -> int:
+    def offered_pieces(self, attempt: Attempt, *, compacted: bool) -> int:
         return (1 << SPANS) - 1 if self.peers_hold(attempt.version) else 0
 
     def offer_span(self, manifest: Manifest, index: int) -> None: ...

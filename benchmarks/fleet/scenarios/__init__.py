@@ -25,7 +25,9 @@ SCENARIOS = {
         steady.steady,
         adapt=lambda profile: profile,
     ),
-    "folds": Scenario("workers join while keyframes are folded", steady.steady, steady.for_folds),
+    "folds": Scenario(
+        "workers join while keyframes are compacted", steady.steady, steady.for_compactions
+    ),
     "curve": Scenario("from 0.5% to 80% changed", steady.curve),
     "uneven": Scenario(
         "concentrated deltas, dense ones, and dense ones in a row", uneven.uneven, uneven.for_uneven

@@ -41,7 +41,7 @@ def _pause(run: Run, sleepers: list[str]) -> Figures:
 
 
 def for_cut_off(profile: Profile) -> Profile:
-    """A keyframe is folded, and sent, just as the link comes back."""
+    """A keyframe is compacted, and sent, just as the link comes back."""
     quiet = undisturbed(profile)
     last = quiet.versions + VERSIONS_CUT_OFF
     return quiet.with_settings(keyframe_every=last - 1, send_keyframe_every=last)

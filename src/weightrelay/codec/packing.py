@@ -1,4 +1,4 @@
-"""Zstandard for layouts and headers, such that a few bytes can't unfold into very many."""
+"""Zstandard for layouts and headers, such that a few bytes can't expand into very many."""
 
 import struct
 

@@ -16,7 +16,7 @@ from weightrelay.errors import Corrupt
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
 MAGIC, _SLICE_MAGIC = b"WRP1", b"WRS1"
-# magic, attempt (version, fence, nonce), index, folded, first chunk, chunk count
+# magic, attempt (version, fence, nonce), index, compacted, first chunk, chunk count
 _HEADER = struct.Struct("<4sQQQIBII")
 # A slice's header goes on: the index of the first slice, and how many there are.
 _SLICES = struct.Struct("<II")
@@ -66,15 +66,15 @@ class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
 class PieceName:
     attempt: Attempt
     index: int
-    # A folded piece holds the same chunks as the trainer's piece, coded without a base.
-    folded: bool = False
+    # A compacted piece holds the same chunks as the trainer's piece, coded without a base.
+    compacted: bool = False
 
     def __str__(self) -> str:
         return f"{self.attempt}/{self.leaf}"
 
     @property
     def leaf(self) -> str:
-        return f"{'k' if self.folded else 'p'}{self.index}"
+        return f"{'k' if self.compacted else 'p'}{self.index}"
 
     @property
     def turn(self) -> int:
@@ -98,8 +98,8 @@ def attempt_of(item: Item) -> Attempt:
     return item if isinstance(item, Attempt) else item.attempt
 
 
-def is_folded(item: Item) -> bool:
-    return isinstance(item, PieceName) and item.folded
+def is_compacted(item: Item) -> bool:
+    return isinstance(item, PieceName) and item.compacted
 
 
 @dataclass(frozen=True, slots=True)
@@ -126,7 +126,7 @@ def encode_piece(
 ) -> bytes:
     attempt = msgspec.structs.astuple(name.attempt)
     magic = _SLICE_MAGIC if len(slices) > 1 else MAGIC
-    header = _HEADER.pack(magic, *attempt, name.index, name.folded, first_chunk, len(coded))
+    header = _HEADER.pack(magic, *attempt, name.index, name.compacted, first_chunk, len(coded))
     if magic == _SLICE_MAGIC:
         header += _SLICES.pack(slices[0], len(slices))
     sizes = struct.pack(f"<{len(coded)}I", *map(len, coded))
@@ -139,22 +139,22 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     body = sealed.body
     if len(body) < _HEADER.size or body[:4] not in (MAGIC, _SLICE_MAGIC):
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
-    magic, version, fence, nonce, index, folded, first, count = _HEADER.unpack_from(body)
+    magic, version, fence, nonce, index, compacted, first, count = _HEADER.unpack_from(body)
     table_start = _HEADER.size + (_SLICES.size if magic == _SLICE_MAGIC else 0)
     table_end = table_start + 4 * count
-    if folded > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
+    if compacted > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
         raise Corrupt("a piece has a malformed header")
     slices = range(index, index + 1)
     if magic == _SLICE_MAGIC:
         first_slice, slice_count = _SLICES.unpack_from(body, _HEADER.size)
         slices = range(first_slice, first_slice + slice_count)
-        if folded or index not in slices or not 1 < slice_count <= PIECES_PER_RANGE:
+        if compacted or index not in slices or not 1 < slice_count <= PIECES_PER_RANGE:
             raise Corrupt("a slice has a malformed header")
     sizes = struct.unpack_from(f"<{count}I", body, table_start)
     edges = list(accumulate(sizes, initial=table_end))
     if edges[-1] != len(body):
         raise Corrupt("a piece's chunks do not add up to its size")
-    name = PieceName(Attempt(version, fence, nonce), index, bool(folded))
+    name = PieceName(Attempt(version, fence, nonce), index, bool(compacted))
     coded = [body[start:end] for start, end in pairwise(edges)]
     return Piece(name, range(first, first + count), coded, sealed, slices)
 

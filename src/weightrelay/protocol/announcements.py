@@ -29,14 +29,14 @@ class Series(NamedTuple):
     """
 
     attempt: Attempt
-    folded: bool = False
+    compacted: bool = False
 
     @property
     def version(self) -> int:
         return self.attempt.version
 
     def item_at(self, position: int) -> Item:
-        return PieceName(self.attempt, position - 1, self.folded) if position else self.attempt
+        return PieceName(self.attempt, position - 1, self.compacted) if position else self.attempt
 
     def items(self, bits: int) -> Iterator[Item]:
         return map(self.item_at, positions(bits))
@@ -46,7 +46,7 @@ def locate(item: Item) -> tuple[Series, int]:
     """An item's series, and its position there."""
     if isinstance(item, Attempt):
         return Series(item), 0
-    return Series(item.attempt, item.folded), item.index + 1
+    return Series(item.attempt, item.compacted), item.index + 1
 
 
 def lowest(bits: int) -> int:

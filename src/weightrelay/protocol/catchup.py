@@ -16,19 +16,19 @@ from weightrelay.weights.layout import ChunkKey
 
 @dataclass(frozen=True, slots=True)
 class Step:
-    """One version's pieces: the trainer's, or the keyframe folded from them."""
+    """One version's pieces: the trainer's, or the keyframe compacted from them."""
 
     manifest: Manifest
-    folded: bool = False
+    compacted: bool = False
 
     @property
     def piece_chunks(self) -> dict[int, range]:
         """Those of each piece, by its index, in order. A delta's indexes have gaps."""
-        return self.manifest.folded_chunks if self.folded else self.manifest.piece_chunks
+        return self.manifest.compacted_chunks if self.compacted else self.manifest.piece_chunks
 
     def pieces_of(self, chunk_index: int) -> range:
         """The index of the piece that holds this chunk, or those of its slices."""
-        if self.folded:
+        if self.compacted:
             stop = bisect_right(self.manifest.spans, chunk_index, key=attrgetter("start"))
             return range(stop - 1, stop)
         return self.manifest.pieces_of(chunk_index)
@@ -37,11 +37,11 @@ class Step:
         return list(map(self.piece, self.piece_chunks))
 
     def piece(self, index: int) -> PieceName:
-        return PieceName(self.manifest.attempt, index, self.folded)
+        return PieceName(self.manifest.attempt, index, self.compacted)
 
     def size_bytes(self, index: int) -> int:
-        """Of one piece. A folded one has no recorded size, and is counted as if raw."""
-        if self.folded:
+        """Of one piece. A compacted one has no recorded size, and is counted as if raw."""
+        if self.compacted:
             return self.manifest.layout.span_bytes(self.manifest.spans[index])
         return self.manifest.pieces[index].size_bytes
 

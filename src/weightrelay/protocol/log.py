@@ -23,7 +23,7 @@ class Keyframe(msgspec.Struct, frozen=True, array_like=True):
     entry: Entry
     size_bytes: Natural
     # Made by the stores from a chain. Otherwise the trainer published it without a base.
-    folded: bool
+    compacted: bool
 
     @property
     def version(self) -> int:
@@ -39,7 +39,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     head: Entry | None = None
     # Oldest first. The older of the two stays for whoever is still fetching it.
     keyframes: tuple[Keyframe, ...] = ()
-    folding: Entry | None = None  # the version that the stores are making a keyframe of
+    compacting: Entry | None = None  # the version that the stores are making a keyframe of
     restoring: bool = False
     # The fence holder's. A worker takes the lesser of this and its own, so they needn't agree.
     cutoff_s: _Cutoff = 0.0
@@ -47,7 +47,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     former_cutoff_s: _Cutoff = 0.0
 
     def __post_init__(self) -> None:
-        if (self.head or self.folding) and not self.keyframes:
+        if (self.head or self.compacting) and not self.keyframes:
             raise Corrupt("the log names a version, and no keyframe to build it from")
 
     @property
@@ -98,27 +98,27 @@ def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> Log
     if entry.version != state.version + 1 or base not in (None, state.head):
         raise BadLog(f"the head moved under this publisher's fence: {RESTORE_ADVICE}")
     if base is None:
-        keyframe = Keyframe(entry, entry.total_bytes, folded=False)
-        state = msgspec.structs.replace(state, keyframes=(keyframe,), folding=None)
+        keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
+        state = msgspec.structs.replace(state, keyframes=(keyframe,), compacting=None)
     return _changed(state, head=entry, former_cutoff_s=0.0)
 
 
-def begin_fold(state: LogState, every: int) -> LogState:
+def begin_compaction(state: LogState, every: int) -> LogState:
     """Names the head as the next keyframe once the chain is long, or outweighs a keyframe."""
-    if state.head is None or state.folding is not None:
+    if state.head is None or state.compacting is not None:
         return state
     newest = state.keyframes[-1]
     chain_bytes = state.head.total_bytes - newest.entry.total_bytes
     if state.version - newest.version < every and chain_bytes < newest.size_bytes:
         return state
-    return _changed(state, folding=state.head)
+    return _changed(state, compacting=state.head)
 
 
 def record_keyframe(state: LogState, keyframe: Keyframe) -> LogState:
     """Only once two machines hold it and the chain after it: this releases an older chain."""
-    if state.folding != keyframe.entry:
+    if state.compacting != keyframe.entry:
         return state
-    return _changed(state, keyframes=(state.keyframes[-1], keyframe), folding=None)
+    return _changed(state, keyframes=(state.keyframes[-1], keyframe), compacting=None)
 
 
 def release_older_chain(state: LogState, newest: Keyframe) -> LogState:
@@ -134,9 +134,9 @@ def supersede_compaction(state: LogState) -> LogState:
     The head is named in its place. If nothing were, the same version could be named again, and
     then be recorded on the word of a store that has since deleted it.
     """
-    if state.folding in (None, state.head):
+    if state.compacting in (None, state.head):
         return state
-    return _changed(state, folding=state.head)
+    return _changed(state, compacting=state.head)
 
 
 def begin_restore(
@@ -164,7 +164,7 @@ def finish_restore(state: LogState, token: int, entry: Entry, keyframe: Keyframe
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
-    return _changed(state, head=entry, keyframes=(keyframe,), folding=None, restoring=False)
+    return _changed(state, head=entry, keyframes=(keyframe,), compacting=None, restoring=False)
 
 
 def check_cluster(state: LogState, cluster: str) -> None:

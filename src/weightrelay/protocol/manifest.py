@@ -131,8 +131,8 @@ class Manifest:
         return all_spans(self.layout)
 
     @cached_property
-    def folded_chunks(self) -> dict[int, range]:
-        """However the trainer cut its own pieces, a folded one holds one span."""
+    def compacted_chunks(self) -> dict[int, range]:
+        """However the trainer cut its own pieces, a compacted one holds one span."""
         return dict(enumerate(self.spans))
 
     def pieces_of(self, chunk_index: int) -> range:

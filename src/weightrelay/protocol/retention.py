@@ -19,7 +19,7 @@ def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | No
 
 def is_superseded(attempt: Attempt, state: LogState) -> bool:
     """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
-    named = [*(keyframe.entry for keyframe in state.keyframes), *filter(None, [state.folding])]
+    named = [*(keyframe.entry for keyframe in state.keyframes), *filter(None, [state.compacting])]
     is_named = any(entry.attempt == attempt for entry in named)
     return bool(named) and not is_named and attempt.version < named[-1].version
 
@@ -40,7 +40,7 @@ def older_chain_bytes(state: LogState) -> int:
     return older.size_bytes + newer.entry.total_bytes - older.entry.total_bytes
 
 
-def fold_has_stalled(state: LogState, keyframe_every: int) -> bool:
+def compaction_has_stalled(state: LogState, keyframe_every: int) -> bool:
     """Whether the trainer should send a keyframe itself, to keep the chain short."""
     if state.head is None:
         return False
@@ -51,6 +51,7 @@ def fold_has_stalled(state: LogState, keyframe_every: int) -> bool:
 
 
 def is_sent(state: LogState, version: int, send_every: int) -> bool:
-    """Whether this version's keyframe crosses the links, where the others are folded by relays."""
+    """Whether this version's keyframe crosses the links, where the others are compacted by
+    relays."""
     previous = max((k.version for k in state.keyframes if k.version < version), default=version)
     return version // send_every > previous // send_every

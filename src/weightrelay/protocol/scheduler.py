@@ -27,7 +27,7 @@ from enum import Enum
 from itertools import accumulate, cycle, product
 from typing import NamedTuple
 
-from weightrelay.codec.piece import PIECES_PER_RANGE, Item, attempt_of, is_folded
+from weightrelay.codec.piece import PIECES_PER_RANGE, Item, attempt_of, is_compacted
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest
 
 
@@ -275,7 +275,7 @@ class Scheduler:
         """
         sources = [self._sources[name] for name in stores if name in self._sources]
         sources = [store for store in sources if store.is_reliable]
-        if not sources or any(not it.folded for s in sources for it in s.requested.series):
+        if not sources or any(not it.compacted for s in sources for it in s.requested.series):
             return []
         bits = self._unrequested(series) & self._owned(series) & ~self._in_region(series)
         sources.sort(key=lambda store: store.owed)  # One may be busy with a keyframe.
@@ -387,7 +387,7 @@ class Scheduler:
 
         def urgency(series: Series) -> tuple[bool, int, int, int]:
             turn = series.version if self._wants[series].bits < 0 else 0
-            return series.folded, turn, lowest(offered[series]), series.version
+            return series.compacted, turn, lowest(offered[series]), series.version
 
         series = min((series for series in offered if offered[series]), key=urgency, default=None)
         return series.item_at(lowest(offered[series])) if series else None
@@ -457,7 +457,7 @@ class Scheduler:
         earned_s = self._link_pace.allowance_s(size_bytes)
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():
-            counts = is_folded(item) or attempt_of(item).version <= series.version
+            counts = is_compacted(item) or attempt_of(item).version <= series.version
             if counts and want.stalls_at_s != math.inf:
                 earned_until_s = min(latest_s, want.stalls_at_s + earned_s)
                 want.stalls_at_s = max(want.stalls_at_s, earned_until_s)

@@ -15,7 +15,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Draft
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.protocol.retention import fold_has_stalled
+from weightrelay.protocol.retention import compaction_has_stalled
 from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.previous import Options, Previous
@@ -91,7 +91,7 @@ class Leader:
 
     async def _should_end_chain(self, state: LogState) -> bool:
         """A keyframe in place of a stalled compaction is optional, so it must fit."""
-        if not fold_has_stalled(state, self._keyframe_every):
+        if not compaction_has_stalled(state, self._keyframe_every):
             return False
         try:
             await self._session.stores.check_room(self._plan(state.head).layout.size_bytes)

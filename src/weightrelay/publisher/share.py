@@ -180,7 +180,7 @@ class Share:
         """Returns the head's chunks that are then lacking, a span at a time."""
         shared = list(filter(None, (head.layout.find(chunk.key) for chunk in self._chunks())))
         self._base.keep_only({chunk.key: head.chunk_hash(chunk.index) for chunk in shared})
-        groups, step = defaultdict[range, list[Chunk]](list), Step(head, folded=True)
+        groups, step = defaultdict[range, list[Chunk]](list), Step(head, compacted=True)
         for chunk in filter(self._base.lacks, shared):
             groups[step.pieces_of(chunk.index)].append(chunk)
         return list(groups.values())

@@ -10,7 +10,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 
-from weightrelay.codec.piece import Item, is_folded
+from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
@@ -102,7 +102,9 @@ class Link:
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)
         if has_crossed:
-            metrics.LINK_BYTES.labels("keyframe" if is_folded(item) else "version").inc(len(data))
+            metrics.LINK_BYTES.labels("keyframe" if is_compacted(item) else "version").inc(
+                len(data)
+            )
             self.traffic.add(item, len(data))
             await self._keep_to_limit(len(data))
         await self._keep(item, data, has_crossed)

@@ -50,7 +50,7 @@ class Relay:
             client.keys,
             lambda item, _: self._link.fetcher.fetch(item),
             lambda: self._heads.state,
-            may_fold=lambda state, version: (
+            may_compact=lambda state, version: (
                 not is_sent(state, version, settings.send_keyframe_every)
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),

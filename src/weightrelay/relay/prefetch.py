@@ -119,7 +119,7 @@ class Prefetcher:
                 await self._depot.obtain(attempt)
 
         announced = self._link.scheduler.announced_series()
-        attempts = [s.attempt for s in announced if not s.folded and version < s.version]
+        attempts = [s.attempt for s in announced if not s.compacted and version < s.version]
         await together(*(fetch_ahead(it) for it in attempts if it.version < head.version))
         return await manifests_after(self._depot, version, await named_manifest(self._depot, head))
 
@@ -138,13 +138,13 @@ class Prefetcher:
 
     async def _fetch_keyframe(self, state: LogState) -> None:
         keyframe = state.keyframes[-1]
-        step = Step(await named_manifest(self._depot, keyframe.entry), keyframe.folded)
+        step = Step(await named_manifest(self._depot, keyframe.entry), keyframe.compacted)
         if not self._is_unfetched(step):
             return
         is_new = keyframe.version > self._heads.first_version
         with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
             await self._depot.reserve(step)
-            if is_new and not keyframe.folded:
+            if is_new and not keyframe.compacted:
                 await self._fetch([step], _WIDTH)
             elif is_new and is_sent(state, keyframe.version, self._send_every):
                 await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
@@ -155,10 +155,10 @@ class Prefetcher:
         """The worker will need the rest of the series too. A worker may ask for anything, so only
         what the log vouches for is fetched."""
         state = self._heads.state
-        keyframes = [keyframe.entry.attempt for keyframe in state.keyframes if keyframe.folded]
-        kept = keyframes if series.folded else await self._depot.chain(state) or ()
+        keyframes = [keyframe.entry.attempt for keyframe in state.keyframes if keyframe.compacted]
+        kept = keyframes if series.compacted else await self._depot.chain(state) or ()
         if series.attempt in kept:
-            step = Step(await self._depot.manifest(series.attempt), series.folded)
+            step = Step(await self._depot.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
                 await self._fetch([step], _WIDTH)
             items: list[Item] = [series.attempt, *step.pieces()]
@@ -168,7 +168,7 @@ class Prefetcher:
     # Fetching.
 
     def _is_unfetched(self, step: Step) -> bool:
-        return Series(step.manifest.attempt, step.folded) not in self._fetched
+        return Series(step.manifest.attempt, step.compacted) not in self._fetched
 
     async def _fetch(
         self, steps: list[Step], width: int, obtain: Callable[[Item], Awaitable[None]] | None = None
@@ -180,8 +180,8 @@ class Prefetcher:
         with contextlib.suppress(_NotInRegion):
             await each(names, obtain or self._depot.obtain, width=min(width, len(names)))
             for step in steps:
-                self._fetched.add(Series(step.manifest.attempt, step.folded))
-                if obtain is None and not step.folded:
+                self._fetched.add(Series(step.manifest.attempt, step.compacted))
+                if obtain is None and not step.compacted:
                     metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))
 
     async def _from_region(self, item: Item) -> None:

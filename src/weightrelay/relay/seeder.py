@@ -4,7 +4,7 @@ import random
 import secrets
 from collections.abc import Callable
 
-from weightrelay.codec.piece import Item, is_folded
+from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
@@ -33,7 +33,7 @@ class Seeder(Uploader):
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
         """Not a compacted keyframe, which no worker needs unless it says so."""
-        if not is_folded(item):
+        if not is_compacted(item):
             self._tracker.seed(item, is_owner=has_crossed)
 
     def _on_change(self, series: Series) -> None:

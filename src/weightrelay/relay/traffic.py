@@ -2,7 +2,7 @@
 
 import math
 
-from weightrelay.codec.piece import Item, attempt_of, is_folded
+from weightrelay.codec.piece import Item, attempt_of, is_compacted
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -19,7 +19,7 @@ class Traffic:
     def add(self, item: Item, size_bytes: int) -> None:
         second, version = int(now_s()), attempt_of(item).version
         self._bytes_by_second[second] = self._bytes_by_second.get(second, 0) + size_bytes
-        if not is_folded(item):
+        if not is_compacted(item):
             self._by_version[version] = self.crossed(version)[0] + size_bytes, now_s()
 
     def crossed(self, version: int) -> tuple[int, float]:

@@ -1,4 +1,5 @@
-"""What stores and relays have in common: they hold pieces, serve them, fold them and expire them.
+"""What stores and relays have in common: they hold pieces, serve them, compact them and expire
+them.
 
 The two differ in where a missing piece comes from, which is the `Upstream`, and in whether a piece
 must reach the disk.
@@ -29,7 +30,7 @@ from weightrelay.runtime.tasks import SingleFlight, together
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
-from weightrelay.storage.compaction import Folding, keyframe_before, pieces_under
+from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
 from weightrelay.storage.disk import BLOCK_BYTES, Archive, DiskArchive
 
 T = TypeVar("T")
@@ -78,10 +79,10 @@ class Depot:
         upstream: Upstream,
         state: Callable[[], LogState],
         *,
-        may_fold: Callable[[LogState, int], bool],
+        may_compact: Callable[[LogState, int], bool],
         repair_upstream: Upstream | None = None,
     ) -> None:
-        """`may_fold` says whether a version's keyframe may be made here rather than fetched.
+        """`may_compact` says whether a version's keyframe may be made here rather than fetched.
 
         `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
         """
@@ -90,13 +91,13 @@ class Depot:
         self._open_signed_piece = partial(open_signed_piece, keys)
         self._upstream, self._repair_upstream = upstream, repair_upstream
         self._state = state
-        self._may_fold = may_fold
+        self._may_compact = may_compact
         self._spill = None if archive.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
         self._removing = asyncio.Lock()
         self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
         self._flights = SingleFlight[Item, bool]()
-        self._folding = Folding(self)
+        self._compactor = Compactor(self)
         # What it announces. Files may go without notice, which `_prune` makes up for.
         self.held = ItemSet(
             item for attempt in archive.attempts() for item in archive.items(attempt)
@@ -109,7 +110,7 @@ class Depot:
             web.get("/filler", Filler().get),
         ]
 
-    # What it supplies, to other nodes and to its own folds.
+    # What it supplies, to other nodes and to its own compactions.
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt not in self._manifests:
@@ -129,17 +130,19 @@ class Depot:
         )
 
     async def obtain(self, item: Item, upstream: Upstream | None = None) -> None:
-        """Sees that it is held. However many ask at once, it is fetched or folded once."""
+        """Sees that it is held. However many ask at once, it is fetched or compacted once."""
         if self._holds(item):
             self.held.add(item)
             return
         self.held.discard(item)
         size_bytes = 0
         if isinstance(item, PieceName):
-            step = Step(await self.manifest(item.attempt), item.folded)
+            step = Step(await self.manifest(item.attempt), item.compacted)
             if item.index not in step.piece_chunks:
                 raise Missing(f"there is no piece {item}")
-            if item.folded and await self._flights.join(item, partial(self._fold, step, item)):
+            if item.compacted and await self._flights.join(
+                item, partial(self._compact, step, item)
+            ):
                 return
             size_bytes = step.size_bytes(item.index)
         if item not in self.held:
@@ -152,11 +155,11 @@ class Depot:
         def check_and_keep() -> None:
             if isinstance(item, Attempt):
                 self._open_manifest(item, data)
-            elif manifest is None and item.folded:
+            elif manifest is None and item.compacted:
                 raise Missing(f"{item} is no longer wanted")
             elif manifest is None:
                 self._open_signed_piece(item, data)
-            elif item.index in (step := Step(manifest, item.folded)).piece_chunks:
+            elif item.index in (step := Step(manifest, item.compacted)).piece_chunks:
                 prove_piece(step, item.index, data)
             else:
                 raise Corrupt(f"there is no piece {item}")
@@ -187,7 +190,7 @@ class Depot:
 
     async def reserve(self, step: Step) -> None:
         """Sets room aside for a step, if it is optional here. Raises NoSpace."""
-        if step.folded and self._is_optional(step.piece(0)):
+        if step.compacted and self._is_optional(step.piece(0)):
             size_bytes = compaction_bytes(self._state(), step.manifest)
             await in_thread(None, self.archive.reserve, step, size_bytes)
 
@@ -233,7 +236,7 @@ class Depot:
         archive = self.archive
         for attempt in archive.attempts():
             if is_superseded(attempt, state) and (
-                archive.is_reserved(attempt) or archive.holds(PieceName(attempt, 0, folded=True))
+                archive.is_reserved(attempt) or archive.holds(PieceName(attempt, 0, compacted=True))
             ):
                 archive.remove_compacted(attempt)
 
@@ -241,7 +244,7 @@ class Depot:
         """A relay needs no compacted keyframe. A store needs one once the log has recorded it."""
         keyframes = self._state().keyframes
         is_recorded = not keyframes or name.attempt.version <= keyframes[-1].version
-        return name.folded and not (self.archive.durable and is_recorded)
+        return name.compacted and not (self.archive.durable and is_recorded)
 
     # Getting what is missing.
 
@@ -280,22 +283,22 @@ class Depot:
                 raise
         return await read()
 
-    async def _fold(self, step: Step, name: PieceName) -> bool:
+    async def _compact(self, step: Step, name: PieceName) -> bool:
         """Returns whether the piece could be made here. Either way, room is set aside for it."""
         if not self.archive.is_reserved(name.attempt):
             # A relay that has no room passes the piece on, and keeps none.
             with contextlib.suppress(*([NoSpace] if self._spill else [])):
                 await self.reserve(step)
-        if route := await self._fold_route(step, name.index):
-            await self._folding.fold(route, step, name.index, self._keep)
+        if route := await self._compaction_route(step, name.index):
+            await self._compactor.compact(route, step, name.index, self._keep)
             self.held.add(name)
         return route is not None
 
-    async def _fold_route(self, step: Step, index: int) -> Route | None:
-        """The way to fold this piece from an older keyframe, if that keyframe is held here."""
+    async def _compaction_route(self, step: Step, index: int) -> Route | None:
+        """The way to compact this piece from an older keyframe, if that keyframe is held here."""
         state = self._state()
         older = keyframe_before(state, step.manifest.entry)
-        if older is None or not self._may_fold(state, step.manifest.version):
+        if older is None or not self._may_compact(state, step.manifest.version):
             return None
         route = await find_route(self, older, step.manifest)
         return route if all(map(self._holds, pieces_under(route, step, index))) else None
@@ -316,7 +319,7 @@ class Depot:
         _, moves = trace(route, manifest.layout.chunks[index].key, ())
         names = [move.step.piece(number) for move in moves for number in move.piece_indexes]
         await together(*(self.obtain(name, self._repair_upstream) for name in names))
-        return web.Response(body=await self._folding.code_chunk(route, manifest, index))
+        return web.Response(body=await self._compactor.code_chunk(route, manifest, index))
 
 
 def _in_blocks(data: bytes) -> Generator[bytes, None, None]:

@@ -43,7 +43,7 @@ async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifes
         raise WrongBase(f"version {target.version} does not descend from {start.entry.attempt}")
     if isinstance(start, Manifest):
         return Route(start, steps)
-    return Route(None, (Step(await named_manifest(supply, start.entry), start.folded), *steps))
+    return Route(None, (Step(await named_manifest(supply, start.entry), start.compacted), *steps))
 
 
 async def find_kept(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:

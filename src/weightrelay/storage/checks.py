@@ -21,7 +21,7 @@ def open_signed_piece(keys: Keyring, name: PieceName, data: bytes | bytearray) -
     """The trainer's signature vouches for a piece before there is a manifest to name it."""
     piece = decode_piece(memoryview(data))
     keys.verify_trainer(piece.sealed.body_hash, piece.sealed.signature)
-    if name.folded or piece.name != name:
+    if name.compacted or piece.name != name:
         raise Corrupt(f"that is not the trainer's piece {name}")
     return piece
 
@@ -32,9 +32,9 @@ def open_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
 
 
 def check_piece(step: Step, index: int, piece: Piece) -> None:
-    """A folded piece isn't named by the manifest: only what it decodes to can vouch for it."""
+    """A compacted piece isn't named by the manifest: only what it decodes to can vouch for it."""
     manifest = step.manifest
-    named = step.folded or piece.sealed.checksum == manifest.pieces[index].checksum
+    named = step.compacted or piece.sealed.checksum == manifest.pieces[index].checksum
     if not named or piece.name != step.piece(index) or piece.span != step.piece_chunks[index]:
         raise Corrupt(f"another piece came in place of {step.piece(index)}")
 
@@ -42,7 +42,7 @@ def check_piece(step: Step, index: int, piece: Piece) -> None:
 def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
     """The full check, for a node that will keep the piece and pass it on."""
     piece = open_piece(step, index, data)
-    if step.folded:
+    if step.compacted:
         scratch = memoryview(bytearray(CHUNK_BYTES))
         for chunk in step.manifest.layout.chunks[piece.span.start : piece.span.stop]:
             out = scratch[: chunk.size_bytes]

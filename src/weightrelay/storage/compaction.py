@@ -14,33 +14,34 @@ from weightrelay.storage.chain import Supply
 from weightrelay.storage.checks import prove_piece
 from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
 
-FOLD_THREADS = min(4, core_count())
+COMPACTION_THREADS = min(4, core_count())
 
 
 def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
-    """The one to fold `entry` from, if the log names that as a keyframe or for folding."""
-    later = [*(keyframe.entry for keyframe in state.keyframes[1:]), state.folding]
+    """The one to compact `entry` from, if the log names that as a keyframe or for compaction."""
+    later = [*(keyframe.entry for keyframe in state.keyframes[1:]), state.compacting]
     return state.keyframes[later.index(entry)] if entry in later else None
 
 
 def pieces_under(route: Route, step: Step, index: int) -> set[PieceName]:
-    """Those of the route's keyframe that one folded piece is made from."""
+    """Those of the route's keyframe that one compacted piece is made from."""
     older, span = route.steps[0], step.manifest.spans[index]
     chunks = step.manifest.layout.chunks[span.start : span.stop]
     found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
     return {older.piece(held) for chunk in found for held in older.pieces_of(chunk.index)}
 
 
-class Folding:
+class Compactor:
     def __init__(self, supply: Supply) -> None:
-        self._pool = background_pool(FOLD_THREADS)
+        self._pool = background_pool(COMPACTION_THREADS)
         self._rebuilder = Rebuilder(supply, self._pool)
-        self._folds = asyncio.Semaphore(FOLD_THREADS)
-        # A worker is waiting for a chunk that it asks for, so those don't queue behind a fold.
-        self._chunk_rebuilder = Rebuilder(supply, ThreadPoolExecutor(FOLD_THREADS))
-        self._chunks = asyncio.Semaphore(FOLD_THREADS)
+        self._compactions = asyncio.Semaphore(COMPACTION_THREADS)
+        # A worker is waiting for a chunk that it asks for, so those don't queue behind a
+        # compaction.
+        self._chunk_rebuilder = Rebuilder(supply, ThreadPoolExecutor(COMPACTION_THREADS))
+        self._chunks = asyncio.Semaphore(COMPACTION_THREADS)
 
-    async def fold(
+    async def compact(
         self, route: Route, step: Step, index: int, keep: Callable[[PieceName, bytes], None]
     ) -> None:
         """Makes one piece of the keyframe `step`, and calls `keep` with it, in a thread."""
@@ -53,7 +54,7 @@ class Folding:
             prove_piece(step, index, data)  # An older chain will be deleted on its word.
             keep(step.piece(index), data)
 
-        async with self._folds:
+        async with self._compactions:
             slots = fresh_slots(step.manifest, step.manifest.spans[index])
             await self._rebuilder.fill(route, step.manifest, slots)
             await in_thread(self._pool, recode, slots)

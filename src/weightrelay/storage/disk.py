@@ -18,7 +18,7 @@ from blake3 import blake3
 from rich.filesize import decimal
 
 from weightrelay.codec import envelope
-from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_folded
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime import metrics
@@ -149,7 +149,7 @@ class DiskArchive(Archive):
 
     def put(self, item: Item, data: bytes | bytearray) -> None:
         """A required write. Raises NoSpace only when nothing is left that can give way to it."""
-        if is_folded(item) and attempt_of(item) in self._reservations:
+        if is_compacted(item) and attempt_of(item) in self._reservations:
             with self._rearranging:  # The keyframe has become required.
                 self._reservations.pop(attempt_of(item), None)
         with contextlib.suppress(NoSpace):
@@ -220,7 +220,7 @@ class DiskArchive(Archive):
         with self._rearranging:
             self._reservations.pop(attempt, None)
             # The first piece goes last, so that it still shows what a crash has left.
-            names = [it for it in self.items(attempt) if isinstance(it, PieceName) and it.folded]
+            names = [it for it in self.items(attempt) if isinstance(it, PieceName) and it.compacted]
             for name in sorted(names, key=lambda name: -name.index):
                 self._unlink(name)
 

@@ -1,4 +1,5 @@
-"""Makes a version's bits from a route. Workers, folds, `export` and the publisher all use this.
+"""Makes a version's bits from a route. Workers, compaction, `export` and the publisher all use
+this.
 
 Each chunk is visited once: the whole chain is applied to it while in cache. Chunks are decoded a
 batch at a time and then hashed, because threads queue for the GIL (journal/threads.md).

@@ -1,1 +1,1 @@
-"""The store: keeps pieces safe, answers for the log, folds keyframes and repairs lost copies."""
+"""The store: keeps pieces safe, answers for the log, compacts keyframes and repairs lost copies."""

@@ -23,10 +23,10 @@ async def take_stock(vault: Vault, keys: Keyring, inventory: Inventory) -> None:
             manifest = open_manifest(keys, attempt, archive.read(attempt))
             if not archive.missing_pieces(Step(manifest)):
                 inventory.whole.append(attempt)
-            step = Step(manifest, folded=manifest.base is not None)
+            step = Step(manifest, compacted=manifest.base is not None)
             if not archive.missing_pieces(step):
                 size_bytes = archive.size_bytes(step)
-                inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.folded))
+                inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.compacted))
 
     attempts = await in_thread(vault.pool, archive.attempts)
     inventory.attempts.extend(attempts)

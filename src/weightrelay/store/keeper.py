@@ -11,7 +11,7 @@ from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
     Keyframe,
     LogState,
-    begin_fold,
+    begin_compaction,
     record_keyframe,
     release_older_chain,
     supersede_compaction,
@@ -23,7 +23,7 @@ from weightrelay.runtime.tasks import SingleFlight, each
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import Depot
 from weightrelay.storage.chain import find_route, named_manifest
-from weightrelay.storage.compaction import FOLD_THREADS
+from weightrelay.storage.compaction import COMPACTION_THREADS
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.stores import Stores
 from weightrelay.store.reader import Reader
@@ -107,29 +107,29 @@ class Keeper:
                 await vault.fill(missing)
             vault.oldest_version = state.floor
 
-    async def fold(self, state: LogState) -> None:
+    async def compact(self, state: LogState) -> None:
         """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
         every = self._settings.keyframe_every
-        if begin_fold(state, every) != state:
-            await self._log.change(lambda latest: begin_fold(latest, every))
+        if begin_compaction(state, every) != state:
+            await self._log.change(lambda latest: begin_compaction(latest, every))
             state = await self._reader.read()
-        if state.folding is None:
+        if state.compacting is None:
             return
-        step = Step(await named_manifest(self._depot, state.folding), folded=True)
+        step = Step(await named_manifest(self._depot, state.compacting), compacted=True)
         try:
             await self._depot.reserve(step)
         except NoSpace:
             await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
             raise
         missing = await in_thread(None, self._archive.missing_pieces, step)
-        await each(missing, self._depot.obtain, width=FOLD_THREADS)
+        await each(missing, self._depot.obtain, width=COMPACTION_THREADS)
         size_bytes = await in_thread(None, self._archive.size_bytes, step)
-        keyframe = Keyframe(state.folding, size_bytes, folded=True)
+        keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state = await self._reader.read()
-        if state.head is not None and state.folding == keyframe.entry:
+        if state.head is not None and state.compacting == keyframe.entry:
             await self._stores.secure(Secure(state.head.attempt, keyframe))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
-            logger.info("folded a keyframe", extra={"version": keyframe.version})
+            logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
     async def make_room(self) -> None:
         """Has the log release all that the head doesn't need, since a publish has found no room."""
@@ -140,7 +140,7 @@ class Keeper:
         """What this disk lacks for the next compaction, even if the older chain is released."""
         if not state.keyframes:
             return 0
-        attempt = state.folding.attempt if state.folding else None
+        attempt = state.compacting.attempt if state.compacting else None
         short_bytes = self._archive.shortfall_bytes(state.keyframes[-1].size_bytes, attempt)
         return max(short_bytes - older_chain_bytes(state), 0)
 

@@ -87,8 +87,8 @@ class Store:
             client.keys,
             self._fetch,
             lambda: self._witness.seen,
-            # Once it is recorded, two stores hold it, and copying is quicker than folding.
-            may_fold=lambda state, version: version > state.keyframes[-1].version,
+            # Once it is recorded, two stores hold it, and copying is quicker than compacting.
+            may_compact=lambda state, version: version > state.keyframes[-1].version,
         )
         self._disk = DiskVault(depot, reader)
         self._bucket: BucketVault | None = None
@@ -119,7 +119,7 @@ class Store:
             forever("watch etcd's members", self._tethers.keep),
             self._on_change("collect garbage", disk, keeper.collect),
             self._on_change("repair", disk, keeper.repair),
-            self._on_change("fold a keyframe", disk, lambda _, state: keeper.fold(state)),
+            self._on_change("compact a keyframe", disk, lambda _, state: keeper.compact(state)),
             forever("scrub", self._scrub),
             forever("save the history", self._chronicle.save_changes),
             *([self._keep_bucket(self._bucket)] if self._bucket else []),
@@ -278,8 +278,13 @@ class Store:
 
     async def _get_room(self, request: web.Request) -> web.Response:
         await self._collect_now()
-        size_bytes, folding = int(request.match_info["size_bytes"]), self._witness.seen.folding
-        if self._depot.archive.shortfall_bytes(size_bytes, folding.attempt if folding else None):
+        size_bytes, compacting = (
+            int(request.match_info["size_bytes"]),
+            self._witness.seen.compacting,
+        )
+        if self._depot.archive.shortfall_bytes(
+            size_bytes, compacting.attempt if compacting else None
+        ):
             raise NoSpace(f"there is no room to spare for {size_bytes} bytes")
         return web.Response(text=self._name)
 

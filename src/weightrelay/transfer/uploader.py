@@ -7,7 +7,7 @@ from collections.abc import AsyncGenerator, Callable, Iterable
 
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, is_folded
+from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, is_compacted
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net import channel
 from weightrelay.net.channel import Channel
@@ -68,7 +68,7 @@ class Subscriber:
             ):  # It comes last, but a keyframe can't be built without it.
                 self.deltas.appendleft(item)
             else:
-                (self.snapshots if is_folded(item) else self.deltas).append(item)
+                (self.snapshots if is_compacted(item) else self.deltas).append(item)
             self.has_work.set()
 
     def take_standing(self, series: Series, bits: int) -> None:

@@ -19,7 +19,7 @@ from weightrelay.codec.piece import (
     PieceName,
     attempt_of,
     encode_piece,
-    is_folded,
+    is_compacted,
 )
 from weightrelay.config import RegionNode, Settings, addresses_of
 from weightrelay.errors import Corrupt, Missing
@@ -130,7 +130,7 @@ class Swarm:
         return manifest
 
     async def piece(self, step: Step, index: int) -> Piece:
-        if step.folded:
+        if step.compacted:
             self._awaited_snapshots[step.manifest.attempt] = step.manifest
         piece = await self._take(step.piece(index))
         assert isinstance(piece, Piece)
@@ -162,7 +162,7 @@ class Swarm:
             [PieceName(piece.name.attempt, index) for index in piece.slices]
             for piece in pieces
             if piece.name.attempt in attempts
-            and not piece.name.folded
+            and not piece.name.compacted
             and piece.name.index == piece.slices.start
         )
         return [names for names in runs if all(map(self._cached, names))]
@@ -185,9 +185,9 @@ class Swarm:
     def is_within_reach(self, item: Item) -> bool:
         return self._cached(item) is not None or self._scheduler.is_available(item)
 
-    def offered_pieces(self, attempt: Attempt, *, folded: bool) -> int:
+    def offered_pieces(self, attempt: Attempt, *, compacted: bool) -> int:
         """A bitmap of those that a source has announced, by their indexes."""
-        return self._scheduler.available(Series(attempt, folded)) >> 1
+        return self._scheduler.available(Series(attempt, compacted)) >> 1
 
     # What the builder tells it.
 
@@ -197,22 +197,22 @@ class Swarm:
         The snapshot piece that it was made from goes, or these would soon push every delta out of
         the cache, and the other joiners need those to follow the head.
         """
-        self._evict([it for it in self._taken if is_folded(it) and locate(it)[1] == index + 1])
+        self._evict([it for it in self._taken if is_compacted(it) and locate(it)[1] == index + 1])
         for attempt in self._snapshots:
-            if not self._cached(name := PieceName(attempt, index, folded=True)):
+            if not self._cached(name := PieceName(attempt, index, compacted=True)):
                 self._held.discard(name)
         self._snapshots[manifest.attempt] = manifest
         self._held.add(manifest.attempt)
-        self._held.add(PieceName(manifest.attempt, index, folded=True))
+        self._held.add(PieceName(manifest.attempt, index, compacted=True))
 
     def on_swap(self, manifest: Manifest, former_version: int) -> None:
         """A keyframe's pieces go now, as the buffer can supply the same bits."""
         state = self._heads.state
-        keyframes = [k.entry.attempt for k in state.keyframes if not k.folded] if state else []
+        keyframes = [k.entry.attempt for k in state.keyframes if not k.compacted] if state else []
 
         def is_spent(item: Item) -> bool:
             is_of_keyframe = isinstance(item, PieceName) and (
-                item.folded or item.attempt in keyframes
+                item.compacted or item.attempt in keyframes
             )
             return is_of_keyframe or attempt_of(item).version <= former_version - _VERSIONS_KEPT
 
@@ -222,11 +222,11 @@ class Swarm:
         former, self._snapshots = self._snapshots, {manifest.attempt: manifest}
         self._evict(list(filter(is_spent, self._taken)))
         for attempt in former:
-            self._held[Series(attempt, folded=True)] = 0
+            self._held[Series(attempt, compacted=True)] = 0
             if not self._cached(attempt):
                 self._held.discard(attempt)
         self._held.add(manifest.attempt)
-        self._held[Series(manifest.attempt, folded=True)] = (1 << len(manifest.spans)) - 1 << 1
+        self._held[Series(manifest.attempt, compacted=True)] = (1 << len(manifest.spans)) - 1 << 1
         self._end_drafts()
 
     def clear_cache(self) -> None:
@@ -240,7 +240,7 @@ class Swarm:
         but a worker that is already behind would have to refuse rollouts by then."""
         (series, position), version = locate(item), self._buffers.version
         has_draft = any(Series(draft.attempt) == series for draft in self._live_drafts())
-        is_urgent = series.folded or 1 < self._heads.version - version <= MAX_BEHIND
+        is_urgent = series.compacted or 1 < self._heads.version - version <= MAX_BEHIND
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
         if version and is_urgent and not has_draft and occasion not in self._hurried:
             self._hurried[occasion] = None
@@ -261,10 +261,10 @@ class Swarm:
     async def _accept(self, source: str, item: Item, data: bytearray) -> Piece | Manifest:
         """A snapshot piece has no signature. Only what it decodes to can vouch for it."""
         opened: Piece | Manifest
-        if isinstance(item, PieceName) and item.folded:
+        if isinstance(item, PieceName) and item.compacted:
             if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
                 raise Missing(f"{item} is no longer wanted")
-            step = Step(manifest, folded=True)
+            step = Step(manifest, compacted=True)
             opened = await in_thread(None, prove_piece, step, item.index, data)
             self.used_peers |= source not in self._relays.addresses
         elif len(data) > _INLINE_BYTES:
@@ -371,7 +371,7 @@ class Swarm:
         manifest = self._snapshots.get(attempt_of(item))
         if manifest is None or isinstance(item, Attempt):
             return manifest is not None
-        spans = manifest.spans[item.index : item.index + 1] if is_folded(item) else []
+        spans = manifest.spans[item.index : item.index + 1] if is_compacted(item) else []
         return any(self._buffers.holding(manifest, span) for span in spans)
 
     async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:

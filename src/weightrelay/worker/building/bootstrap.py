@@ -112,7 +112,7 @@ class Bootstrap:
             if is_snapshot and route.steps[0].manifest.layout != target.layout:
                 self._has_new_layout = target.entry
                 return False
-            pieces.extend(pieces_under(route, Step(target, folded=True), number))
+            pieces.extend(pieces_under(route, Step(target, compacted=True), number))
             await self._build_span(standby, route, target, number)
             return True
 
@@ -143,17 +143,17 @@ class Bootstrap:
         """
         offered, keyframe = self._swarm.offered_pieces, self._state.keyframes[-1]
         kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
-        pieces = offered(keyframe.entry.attempt, folded=keyframe.folded)
-        counts = keyframe.folded or pieces.bit_count() >= len(target.spans)
-        return reduce(or_, (offered(it, folded=True) for it in kept), 0), pieces if counts else 0
+        pieces = offered(keyframe.entry.attempt, compacted=keyframe.compacted)
+        counts = keyframe.compacted or pieces.bit_count() >= len(target.spans)
+        return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
 
     def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
         """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
         that nobody stores."""
         for entry in versions:
-            name = PieceName(entry.attempt, number, folded=True)
+            name = PieceName(entry.attempt, number, compacted=True)
             if entry.version >= self._state.floor and self._swarm.is_within_reach(name):
-                return Keyframe(entry, 0, folded=True)
+                return Keyframe(entry, 0, compacted=True)
         return None
 
     # Following the head.
