@@ -33,7 +33,7 @@ class Relay(Node):
     def __init__(self, world: World, name: str) -> None:
         super().__init__(world, name, Scheduler(self._owned, TIMING))
         self.relays: list[Relay] = []
-        self._draft = 0
+        self._pending_version = 0
         self._tracker = Tracker[Subscription](random.Random(world.random.random()), TIMING.stall_s)
 
     def run(self, version: int) -> None:
@@ -43,20 +43,20 @@ class Relay(Node):
             if relay is not self:
                 self.subscribe(relay, SERVER)
 
-    def on_draft(self, version: int) -> None:
+    def on_pending_version(self, version: int) -> None:
         series = Series(attempt(version))
         self.prefetched[series] = ALL & ~self.held[series]
-        self._draft = version
+        self._pending_version = version
         for subscription in self.subscribers:
-            self._pass_on_draft(subscription)
+            self._pass_on_pending_version(subscription)
 
     def accept(self, subscription: Subscription) -> None:
         super().accept(subscription)
-        self._pass_on_draft(subscription)
+        self._pass_on_pending_version(subscription)
 
-    def _pass_on_draft(self, subscription: Subscription) -> None:
+    def _pass_on_pending_version(self, subscription: Subscription) -> None:
         if isinstance(worker := subscription.subscriber, Worker):
-            subscription.send("draft", partial(worker.on_draft, self._draft))
+            subscription.send("pending", partial(worker.on_pending_version, self._pending_version))
 
     def on_lost(self, subscription: Subscription) -> None:
         super().on_lost(subscription)
@@ -140,8 +140,8 @@ class Worker(Node):
         self._untaken: dict[Item, int] = {}
         self._cached_bytes = self._untaken_bytes = 0
         self._limit_bytes = CACHE_BYTES + CACHE_SHARE_OF_MODEL * self.job.model_bytes
-        self._drafts: list[int] = []
-        self._staged: set[Item] = set()
+        self._pending_versions: list[int] = []
+        self._pre_applied: set[Item] = set()
         self._built: dict[int, int] = {}  # the version that each span holds, while it joins
         for held in range(max(version - VERSIONS_KEPT + 1, 2), version + 1):
             for item in self.versions.delta(held):
@@ -270,19 +270,21 @@ class Worker(Node):
 
     # Building.
 
-    def on_draft(self, version: int) -> None:
-        if version > self.version and version not in self._drafts:
+    def on_pending_version(self, version: int) -> None:
+        if version > self.version and version not in self._pending_versions:
             series = Series(attempt(version))
             self.prefetched[series] = ALL & ~self.held[series]
-            self._drafts.append(version)
-            self._end_drafts()
+            self._pending_versions.append(version)
+            self._end_pending_versions()
 
-    def _end_drafts(self) -> None:
-        live = [version for version in self._drafts if version > self.version][-MAX_BEHIND:]
-        for version in self._drafts:
+    def _end_pending_versions(self) -> None:
+        live = [version for version in self._pending_versions if version > self.version][
+            -MAX_BEHIND:
+        ]
+        for version in self._pending_versions:
             if version not in live:
                 self.prefetched[Series(attempt(version))] = 0
-        self._drafts = live
+        self._pending_versions = live
 
     def _build(self) -> Task:
         spans = range(len(self.versions.spans))
@@ -292,13 +294,13 @@ class Worker(Node):
                 filling = each((self._join_span(unclaimed) for _ in spans), self._width)
                 yield from each([filling, self._follow_head()], 2)
             while self.version and self.head <= self.version:
-                yield from self._stage_draft()
+                yield from self._pre_apply_pending_version()
             target, is_next = self.head, self.version and self.head == self.version + 1
             chain = range((self.version or min(self._built.values())) + 1, target + 1)
             yield from self._take_manifests(chain)
             if is_next:
-                pieces = [it for it in self.versions.pieces[target] if it not in self._staged]
-                yield from each(map(self._stage, pieces), self._width)
+                pieces = [it for it in self.versions.pieces[target] if it not in self._pre_applied]
+                yield from each(map(self._pre_apply, pieces), self._width)
             else:
                 wanted = ItemSet(p for v in chain if self.version for p in self.versions.pieces[v])
                 for series in wanted.series:
@@ -308,18 +310,18 @@ class Worker(Node):
                     self.prefetched[series] = 0
             self._swap(target)
 
-    def _stage_draft(self) -> Task:
+    def _pre_apply_pending_version(self) -> Task:
         following = attempt(self.version + 1)
         pieces = [p for p in self._untaken if isinstance(p, PieceName) and p.attempt == following]
         if pieces:
-            yield from each(map(self._stage, pieces[: self._width]), self._width)
+            yield from each(map(self._pre_apply, pieces[: self._width]), self._width)
         else:
             yield
 
-    def _stage(self, piece: PieceName) -> Task:
+    def _pre_apply(self, piece: PieceName) -> Task:
         yield from self.take([piece])
         yield from self._apply(self.versions.covered[piece] * self.job.model_bytes)
-        self._staged.add(piece)
+        self._pre_applied.add(piece)
 
     def _take_manifests(self, chain: range) -> Task:
         """Each names the one before."""
@@ -400,7 +402,7 @@ class Worker(Node):
             yield
 
     def _swap(self, version: int) -> None:
-        former, self.version, self._built, self._staged = self.version, version, {}, set()
+        former, self.version, self._built, self._pre_applied = self.version, version, {}, set()
         self.swaps.append((version, self.clock.now_s))
         for item in [*self._taken, *self._untaken]:
             age = version - attempt_of(item).version
@@ -415,4 +417,4 @@ class Worker(Node):
                 self.held.discard(series.attempt)
         self.held.add(attempt(version))
         self.held[Series(attempt(version), True)] = (1 << len(self.versions.spans)) - 1 << 1
-        self._end_drafts()
+        self._end_pending_versions()

@@ -98,7 +98,7 @@ class Simulation:
         clock, job = self._clock, self._job
         self._published_s[version] = coded_s = clock.now_s
         for relay in self._relays:
-            clock.after(job.round_trip_s / 2, relay.on_draft, version)
+            clock.after(job.round_trip_s / 2, relay.on_pending_version, version)
         for piece in self._versions.pieces[version]:
             coded_s += job.encode_s * self._versions.covered[piece]
             clock.at(coded_s, self._upload, piece)

@@ -197,18 +197,19 @@ BROKEN = {
         "a hash that is not its weights'",
         [Patch("publisher/blocking.py", "tensors.released.wait()", "pass")],
     ),
-    "swaps on a draft": Broken(
-        stage.draft_dies,
+    "swaps on a pending version": Broken(
+        stage.pending_version_dies,
         promises.tagged,
         "no such thing was committed",
         [
             Patch(
                 "worker/building/builder.py",
-                "await each(pieces, stage, width=len(pieces))\n",
-                "await each(pieces, stage, width=len(pieces));"
-                " draft = await self._swarm.manifest(pieces[0][0].name.attempt);"
-                " await self._stage_the_rest(await find_route(self._swarm, base, draft), standby);"
-                " self._buffers.swap(draft); return\n",
+                "await each(pieces, pre_apply, width=len(pieces))\n",
+                "await each(pieces, pre_apply, width=len(pieces));"
+                " pending = await self._swarm.manifest(pieces[0][0].name.attempt);"
+                " route = await find_route(self._swarm, base, pending);"
+                " await self._pre_apply_the_rest(route, standby);"
+                " self._buffers.swap(pending); return\n",
             ),
             before(
                 "worker/building/builder.py",
@@ -217,7 +218,7 @@ BROKEN = {
             ),
         ],
     ),
-    "trusts what it has staged": Broken(
+    "trusts what it has pre-applied": Broken(
         stage.base_rots,
         promises.exact,
         "rollout was not of version",
@@ -283,7 +284,7 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.two_trainers: ["fenced_calls"],
     stage.memory_rots: ["faults"],
     stage.crowd_under_one_relay: ["relay_stretches"],
-    stage.draft_dies: ["calls_excused"],
+    stage.pending_version_dies: ["calls_excused"],
     stage.base_rots: ["faults"],
     stage.gateway_swaps: ["cuts", "minimum_versions"],
     stage.engine_fails: ["faults", "cuts", "minimum_versions"],

@@ -220,10 +220,10 @@ def rank_lost(for_good: bool, _: Random) -> Fault:
     return of_trainer(partial(streams.rank_lost, for_good=for_good), down=True)
 
 
-def staged_memory_rot(rng: Random) -> Fault:
+def pre_applied_memory_rot(rng: Random) -> Fault:
     worker, seed = _one(rng, "worker"), rng.getrandbits(32)
     damage = Damage(down=Names(["trainer"]), rotted=Names([worker]))
-    inject = partial(streams.staged_memory_rotted, worker=worker, seed=seed)
+    inject = partial(streams.pre_applied_memory_rotted, worker=worker, seed=seed)
     return Fault([worker, "trainer"], damage, inject)
 
 
@@ -351,7 +351,7 @@ KINDS: dict[str, Kind] = {
     "freeze_trainer_in_mid_stream": Kind(partial(in_mid_stream, False), moment="any"),
     "kill_rank": Kind(partial(rank_lost, True), alone=True),
     "freeze_rank": Kind(partial(rank_lost, False), alone=True),
-    "staged_memory_rot": Kind(staged_memory_rot, alone=True),
+    "staged_memory_rot": Kind(pre_applied_memory_rot, alone=True),
     "both_relays_lose_disks": Kind(both_relays_lose_disks),
     **{f"stop_{role}": Kind(partial(stop, role), alone=role == "worker") for role in DISKS},
     **{f"move_{role}": Kind(partial(move, role), alone=True) for role in ("store", "relay")},

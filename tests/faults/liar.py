@@ -68,7 +68,9 @@ class Liar(Swarm):
             if not series.compacted:
                 claims[series] = self._held[series] | self._scheduler.announced_by_any(series)
         if self.lie == "boasts":  # Even of what nobody has yet, and of what will never exist.
-            attempts = [it.attempt for it in claims] + [it.attempt for it in self._live_drafts()]
+            attempts = [it.attempt for it in claims] + [
+                it.attempt for it in self._live_pending_versions()
+            ]
             every_series = (Series(it, compacted) for it in attempts for compacted in (False, True))
             claims = dict.fromkeys(every_series, _EVERY_ITEM)
         for series in {*claims, *self._claimed.series}:

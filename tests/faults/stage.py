@@ -236,7 +236,7 @@ def _resting_trainer(stage: Stage) -> Process:
     return trainer
 
 
-def _stage_next(stage: Stage, trainer: Process) -> None:
+def _pre_apply_next(stage: Stage, trainer: Process) -> None:
     """The next version reaches the standby buffers, and its commit is held back."""
     trainer.send_signal(holds.BEFORE_COMMIT)
     stage.run_for(0.3)
@@ -270,11 +270,11 @@ def crowd_under_one_relay(stage: Stage) -> None:
     stage.run_for(0.3)
 
 
-def draft_dies(stage: Stage) -> None:
+def pending_version_dies(stage: Stage) -> None:
     """All of it reaches the workers, and it is never committed."""
     trainer = _resting_trainer(stage)
     fault = stage.recorder.fault("kill", ["trainer"], publishing_may_fail=True)
-    _stage_next(stage, trainer)
+    _pre_apply_next(stage, trainer)
     trainer.kill()
     call = read([stage.history]).of(Publishing)[-1]
     stage.recorder.write(Published(call.attempt, "failed", error="killed before its commit"))
@@ -283,10 +283,10 @@ def draft_dies(stage: Stage) -> None:
 
 
 def base_rots(stage: Stage) -> None:
-    """No scrub comes in time, so the next draft is decoded against bad bits."""
+    """No scrub comes in time, so the next pending version is decoded against bad bits."""
     trainer = _resting_trainer(stage)
     _rot(stage)
-    _stage_next(stage, trainer)
+    _pre_apply_next(stage, trainer)
     trainer.send_signal(holds.RELEASE)
     stage.wait_for_outcomes(3)
     _stop(trainer)

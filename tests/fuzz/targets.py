@@ -32,12 +32,12 @@ from weightrelay.protocol import catchup, freshness, heads, log, messages, reten
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
-    Draft,
     Due,
     FromSource,
     FromSubscriber,
     Hello,
     PeerList,
+    PendingVersion,
     Ping,
     Refusal,
     Request,
@@ -357,13 +357,13 @@ def use_state(state: LogState) -> None:
         log.check_follows(state, STATE)
 
 
-DRAFT, SERIES = Draft(ATTEMPT, OLDER.attempt, 2), Series(ATTEMPT)
+PENDING, SERIES = PendingVersion(ATTEMPT, OLDER.attempt, 2), Series(ATTEMPT)
 FROM_SOURCE: list[FromSource] = [
     Announcement(SERIES, b"\7", b"\10"),
     Block(SERIES, 1, memoryview(b"data"), is_last=True),
     Refusal(SERIES, 2),
     PeerList(["a.lab:1", "10.0.0.1:2", "[::1]:3"]),
-    DRAFT,
+    PENDING,
     Ping(),
 ]
 FROM_SUBSCRIBER: list[FromSubscriber] = [
@@ -381,7 +381,7 @@ MESSAGES: list[object] = [
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
     heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", report=REPORT),
-    DRAFT,
+    PENDING,
     7,
 ]
 
@@ -413,7 +413,7 @@ def from_source(fuzz: Mutator) -> None:
             scheduler.want(told.series, owned_by(0, 2, told.series), 0.0, is_awaited=True)
         elif isinstance(told, Block | Refusal):
             scheduler.is_reply("source", told.series.item_at(told.position), 0.0)
-        elif isinstance(told, Draft):
+        elif isinstance(told, PendingVersion):
             may_commit(told.attempt, STATE)
     for _, item in scheduler.requests(0.0):
         scheduler.refused("source", item, 0.0)

@@ -172,8 +172,8 @@ def look_as_an_operator(local: LocalCluster) -> None:
 # With the messages that each kind of node must have been seen to lie in.
 LIARS = {
     ("us-worker-1", "us-worker-2"): "HeadQuery Hello Stalled Request Announcement Block",
-    ("us-relay-1",): "HeadAnswer PeerList Draft Request Announcement Block",
-    ("store-1", "store-2", "store-3"): "SignedHead Draft Announcement Block",
+    ("us-relay-1",): "HeadAnswer PeerList PendingVersion Request Announcement Block",
+    ("store-1", "store-2", "store-3"): "SignedHead PendingVersion Announcement Block",
 }
 
 

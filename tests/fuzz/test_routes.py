@@ -36,9 +36,9 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.announcements import (
     Block,
-    Draft,
     FromSource,
     Hello,
+    PendingVersion,
     Refusal,
     Request,
     Series,
@@ -132,7 +132,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     calls += [
         ("GET", "/news/0", b""),
         *(("GET", path.format(real.attempt), b"") for path in ITEMS),
-        ("PUT", "/draft", packed(fuzz, Draft(spare, real.attempt))),
+        ("PUT", "/pending", packed(fuzz, PendingVersion(spare, real.attempt))),
         ("GET", "/inventory", b""),
         ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),

@@ -115,7 +115,7 @@ def test_sources_share_the_lowest_items_and_each_delivery_makes_room_for_one_mor
     assert node.requests() == [("b", 5)]
 
 
-def test_a_chain_comes_in_building_order_then_a_draft_and_then_a_snapshot() -> None:
+def test_a_chain_comes_in_building_order_then_a_pending_version_and_then_a_snapshot() -> None:
     node = Node()
     node.connect("store", ACROSS_LINK, held=bits(1, 2))
     node.want(bits(1), SNAPSHOT)

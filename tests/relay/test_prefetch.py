@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
-from weightrelay.protocol.announcements import Draft, ItemSet
+from weightrelay.protocol.announcements import ItemSet, PendingVersion
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
@@ -184,14 +184,16 @@ def test_a_chain_that_workers_still_want_goes_on_ahead_of_newer_versions() -> No
     asyncio.run(scenario())
 
 
-def test_a_keyframe_that_is_sent_waits_for_a_draft_but_not_for_ever(
+def test_a_keyframe_that_is_sent_waits_for_a_pending_version_but_not_for_ever(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setattr("weightrelay.relay.prefetch.is_sent", lambda *_: True)
 
     async def scenario() -> None:
         async with level_at_version_2() as region:
-            region.prefetcher.fetch_draft(Draft(Attempt(3, 1, 1), Attempt(2, 1, 1)))
+            region.prefetcher.fetch_pending_version(
+                PendingVersion(Attempt(3, 1, 1), Attempt(2, 1, 1))
+            )
             began_s = time.monotonic()
             region.compact(2, HEAVY_BYTES)
             await region.changes.until(lambda: region.keyframe_asked == 2)
@@ -200,12 +202,12 @@ def test_a_keyframe_that_is_sent_waits_for_a_draft_but_not_for_ever(
     asyncio.run(scenario())
 
 
-def test_a_relay_that_has_not_read_the_log_fetches_no_draft() -> None:
+def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
     """It may be the head, which the region's workers have had for a long time."""
     heads, link = Mock(state=LogState("test"), has_read=False), Mock()
     prefetcher = Prefetcher(Settings(), heads, link, Mock(held=ItemSet()))
-    draft = Draft(Attempt(7, 1, 1), None)
-    assert not prefetcher.fetch_draft(draft)
+    pending = PendingVersion(Attempt(7, 1, 1), None)
+    assert not prefetcher.fetch_pending_version(pending)
     heads.has_read = True
-    assert prefetcher.fetch_draft(draft)
+    assert prefetcher.fetch_pending_version(pending)
     link.fetcher.prefetch.assert_called_once()

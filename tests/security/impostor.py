@@ -19,7 +19,7 @@ from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Draft, ItemSet, PeerList
+from weightrelay.protocol.announcements import ItemSet, PeerList, PendingVersion
 from weightrelay.protocol.heads import Batch, HeadQuery
 from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
 from weightrelay.runtime.retries import forever
@@ -81,7 +81,7 @@ class Impostor:
         self.asked, self.lies = Counter[str](), Counter[str]()  # by kind
         self.requests = 0
         self.stock: dict[Item, bytes] = {}  # what it also announces, and sends instead of the truth
-        self.drafts: list[Draft] = []  # that it is yet to tell of
+        self.pending_versions: list[PendingVersion] = []  # that it is yet to tell of
         self.only_promises = False  # It then says that each item is still crossing the link.
         self._held, self._crossing = ItemSet(), ItemSet()
         self._uploader = _LivelyUploader(self._held, self._read, self._crossing)
@@ -110,14 +110,14 @@ class Impostor:
         async def accept(*_: object) -> None:
             raise AssertionError("it requests nothing on its subscriptions")
 
-        def on_message(_source: str, message: Draft | PeerList) -> None:
-            if isinstance(message, Draft):
-                self.drafts.append(message)
+        def on_message(_source: str, message: PendingVersion | PeerList) -> None:
+            if isinstance(message, PendingVersion):
+                self.pending_versions.append(message)
 
         async def copy_announcements() -> None:
             await asyncio.sleep(TIMING.announce_s)
-            while self.drafts:
-                self._uploader.pass_on(self.drafts.pop(0))
+            while self.pending_versions:
+                self._uploader.pass_on(self.pending_versions.pop(0))
             stock = ItemSet(list(self.stock))
             for series in {*scheduler.announced_series(), *stock.series, *self._held.series}:
                 shown = self._crossing if self.only_promises else self._held

@@ -35,7 +35,12 @@ READS = [MANIFEST, f"GET /pieces/{ATTEMPT}/p0", CHUNK]
 SUBSCRIBE = {role: f"GET /subscribe/{role}" for role in ROLES}
 HEALTH = ["GET /healthz", "GET /readyz"]
 WATCH = ["GET /status", "GET /metrics"]
-WRITES = [f"PUT /manifests/{ATTEMPT}", f"PUT /pieces/{ATTEMPT}/p0", "GET /inventory", "PUT /draft"]
+WRITES = [
+    f"PUT /manifests/{ATTEMPT}",
+    f"PUT /pieces/{ATTEMPT}/p0",
+    "GET /inventory",
+    "PUT /pending",
+]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [

@@ -24,7 +24,7 @@ from weightrelay.errors import Corrupt
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Draft
+from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.heads import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Manifest, PieceInfo
@@ -194,7 +194,7 @@ def test_a_signed_attempt_that_was_never_committed_is_not_activated(
         return messages.encode(replace(answer, head=forged))
 
     scene.relay.stock = files
-    scene.relay.drafts.append(Draft(attempt, head.attempt))
+    scene.relay.pending_versions.append(PendingVersion(attempt, head.attempt))
     scene.lie_about({"head"}, forge)
     wait_until(lambda: scene.relay.lies["head"] >= 4 or scene.served != head.version)
     assert scene.served == head.version

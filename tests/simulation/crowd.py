@@ -17,9 +17,9 @@ from weightrelay.errors import Unavailable
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
-    Draft,
     Hello,
     PeerList,
+    PendingVersion,
     Ping,
     Refusal,
 )
@@ -47,7 +47,7 @@ SYBIL = "multiplies"
 FALSE_ADVICE = (
     "black holes",  # It lists peers that don't exist.
     "cliques",  # It lists the same few peers to everyone, and nodes that are no workers.
-    "drafts",  # It invents drafts, and announces their pieces.
+    "pending versions",  # It invents pending versions, and announces their pieces.
     "plenty",  # It announces everything to every worker.
     "crossings",  # It tells the other relay that it is bringing everything over the link.
 )
@@ -189,7 +189,7 @@ class Crowd(RealFleet):
             case "misleads" if is_source:
                 return [
                     forger.black_holes(),
-                    forger.draft(),
+                    forger.pending_version(),
                     *forger.announcements(end, "crossing"),
                 ]
             case "misleads":
@@ -236,8 +236,8 @@ class Crowd(RealFleet):
                 return []
             case "black holes" | "cliques", PeerList():
                 return self._relay_says(advice, end)
-            case "drafts", Draft():
-                return [self._forger.draft()]
+            case "pending versions", PendingVersion():
+                return [self._forger.pending_version()]
             case "plenty", Announcement(series):
                 return [self._forger.announcement(end, series, "held")]
             case "crossings", Announcement(series) if end.other.name in self.relays:
@@ -254,9 +254,9 @@ class Crowd(RealFleet):
             case "cliques":
                 names = [*self.workers[:3], end.other.name, "store-0", "etcd-0", *self.relays]
                 return [PeerList([f"{name}:1" for name in self.rng.sample(names, 6)])]
-            case "drafts":
-                drafts = [forger.draft() for _ in range(8)]
-                return [*drafts, forger.pieces_of(end, drafts[-1].attempt)]
+            case "pending versions":
+                pending_versions = [forger.pending_version() for _ in range(8)]
+                return [*pending_versions, forger.pieces_of(end, pending_versions[-1].attempt)]
             case "plenty":
                 return [*forger.announcements(end, "held")]
         return []

@@ -12,8 +12,8 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
-    Draft,
     PeerList,
+    PendingVersion,
     Refusal,
     Request,
     Series,
@@ -112,12 +112,12 @@ class Forger:
     def black_holes(self) -> PeerList:
         return PeerList([self._black_hole() for _ in range(16)])
 
-    def draft(self) -> Draft:
+    def pending_version(self) -> PendingVersion:
         """An invented attempt, or the true one, perhaps with the wrong base."""
         head, true = self._fleet.ledger.state.head, list(self._attempts)[-3:]
         attempt = self._rng.choice((self._invented(), *true[-1:]))
         any_base = self._rng.choice([*true, None])
-        return Draft(attempt, self._rng.choice((head.attempt if head else None, any_base)))
+        return PendingVersion(attempt, self._rng.choice((head.attempt if head else None, any_base)))
 
     def request(self) -> Request:
         return Request(Series(self._invented()), self._rng.randrange(200))

@@ -41,7 +41,13 @@ from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Announcement, Block, Draft, PeerList, Refusal
+from weightrelay.protocol.announcements import (
+    Announcement,
+    Block,
+    PeerList,
+    PendingVersion,
+    Refusal,
+)
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.heads import HeadAnswer, HeadQuery
@@ -78,8 +84,8 @@ class RealFleet(Fleet):
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
-        # Each byte that has rotted, and when its chunk had been staged and hashed, if it had.
-        self._staged_rot: dict[Buffer, list[tuple[int, float]]] = {}
+        # Each byte that has rotted, and when its chunk had been pre-applied and hashed, if it had.
+        self._pre_applied_rot: dict[Buffer, list[tuple[int, float]]] = {}
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
         self._cluster = self._clusters[TRAINERS[0]]
@@ -257,8 +263,8 @@ class RealFleet(Fleet):
             if request.method == "PUT" and request.path.startswith("/manifests"):
                 self.ledger.uploaded(manifest := Manifest(request.body))
                 self._last_attempted = manifest.entry
-            if request.path == "/draft":
-                self._forger.learn(messages.decode(request.body, Draft).attempt)
+            if request.path == "/pending":
+                self._forger.learn(messages.decode(request.body, PendingVersion).attempt)
             is_item = request.path.startswith(("/pieces", "/manifests"))
             assert not (is_item and request.sender in self.relays), "a crossing that is not counted"
             return await store(request)
@@ -329,8 +335,8 @@ class RealFleet(Fleet):
             case Announcement() if rng.random() < 0.5:
                 claim = rng.choice(("nothing", "held", "crossing"))
                 return [forger.announcement(end, message.series, claim)]
-            case Draft() | PeerList() if rng.random() < 0.5:
-                return [rng.choice((forger.draft, forger.black_holes))()]
+            case PendingVersion() | PeerList() if rng.random() < 0.5:
+                return [rng.choice((forger.pending_version, forger.black_holes))()]
         return [message]
 
     def _make_mischief(self) -> None:
@@ -430,9 +436,9 @@ class RealFleet(Fleet):
             self._spawn(self._roll_out(name, worker))
 
     def _fresh_rot(self, buffer: Buffer) -> list[tuple[int, float]]:
-        """A staged chunk is not hashed again unless a scrub of it is due (guarantee 2)."""
+        """A pre-applied chunk is not hashed again unless a scrub of it is due (guarantee 2)."""
         since_s = self.world.clock_s() - self._cluster.settings.scrub_pause_s * DRIFT_MARGIN
-        rot = self._staged_rot.pop(buffer, [])
+        rot = self._pre_applied_rot.pop(buffer, [])
         return [(at, then_s) for at, then_s in rot if since_s < then_s == _hashed_at_s(buffer, at)]
 
     async def _roll_out(self, name: str, worker: Worker) -> None:
@@ -501,7 +507,9 @@ class RealFleet(Fleet):
                 if buffer and self.rng.random() < 0.7:
                     buffer.data[at := self.rng.randrange(len(buffer.data))] ^= 1
                     self._rotten.add(buffer)
-                    self._staged_rot.setdefault(buffer, []).append((at, _hashed_at_s(buffer, at)))
+                    self._pre_applied_rot.setdefault(buffer, []).append(
+                        (at, _hashed_at_s(buffer, at))
+                    )
 
 
 def _hashed_at_s(buffer: Buffer, offset: int) -> float:

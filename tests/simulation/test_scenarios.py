@@ -236,7 +236,8 @@ def test_publish_does_not_return_until_two_stores_have_seen_the_commit() -> None
 
 
 def _crossed_twice_as_relays_return(fleet: RealFleet) -> list[str]:
-    """Each comes back in the moments around a commit, after which the next draft flows at once."""
+    """Each comes back in the moments around a commit, after which the next pending version flows at
+    once."""
     world, ledger, twice = fleet.world, fleet.ledger, []
     for turn in range(_RETURNS):
         relay = fleet.relays[turn % 2]

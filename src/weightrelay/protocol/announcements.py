@@ -188,7 +188,7 @@ class PeerList(_Message, frozen=True, tag=7):
     addresses: Annotated[list[Address], msgspec.Meta(max_length=16)]
 
 
-class Draft(_Message, frozen=True, tag=8):
+class PendingVersion(_Message, frozen=True, tag=8):
     """The trainer has begun this attempt, so its pieces are worth fetching before the commit.
 
     This is a hint, and nobody signs it. The most that a false one can do is have a worker fill its
@@ -201,7 +201,7 @@ class Draft(_Message, frozen=True, tag=8):
 
 
 FromSubscriber = Ping | Hello | Request | StandingRequest | Due | Stalled
-FromSource = Ping | Announcement | Block | Refusal | PeerList | Draft
+FromSource = Ping | Announcement | Block | Refusal | PeerList | PendingVersion
 
 
 def may_commit(attempt: Attempt, state: LogState) -> bool:

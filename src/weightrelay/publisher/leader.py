@@ -12,7 +12,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Draft
+from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import compaction_has_stalled
@@ -132,10 +132,10 @@ class Leader:
     ) -> tuple[Manifest, float]:
         """Returns the manifest, and about what share of the weights changed."""
         plan, stores = self._plan(base), self._session.stores
-        # Workers stage a draft only on a base that has the same layout.
-        draft_base = base.attempt if base and self._share.has_head_layout else None
+        # Workers pre-apply a pending version only on a base that has the same layout.
+        pending_base = base.attempt if base and self._share.has_head_layout else None
         ranges = len(plan_delta_pieces(plan.layout)) if base else 0
-        stores.announce(Draft(attempt, draft_base, ranges))
+        stores.announce(PendingVersion(attempt, pending_base, ranges))
         orders = [Upload(attempt) for _ in self._group.followers]
         uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
         pieces = _in_order([upload.pieces for upload in uploads])

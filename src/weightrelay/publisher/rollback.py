@@ -10,7 +10,7 @@ from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.announcements import Draft
+from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.packer import Packer
@@ -69,8 +69,8 @@ class _Undo:
             await packer.put_range(number, coded)
             stage.done_bytes += good.layout.span_bytes(runs[number])
 
-        draft_base = head.attempt if head.layout == good.layout else None
-        self.stores.announce(Draft(attempt, draft_base, len(runs)))
+        pending_base = head.attempt if head.layout == good.layout else None
+        self.stores.announce(PendingVersion(attempt, pending_base, len(runs)))
         with ThreadPoolExecutor(self.threads) as pool:
             await each(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}

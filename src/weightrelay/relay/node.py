@@ -14,7 +14,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Draft, PeerList
+from weightrelay.protocol.announcements import PeerList, PendingVersion
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
@@ -117,9 +117,13 @@ class Relay:
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
 
-    def _on_message(self, _source: str, message: Draft | PeerList) -> None:
+    def _on_message(self, _source: str, message: PendingVersion | PeerList) -> None:
         """Workers can apply only a delta ahead of its commit."""
-        if isinstance(message, Draft) and self._prefetcher.fetch_draft(message) and message.base:
+        if (
+            isinstance(message, PendingVersion)
+            and self._prefetcher.fetch_pending_version(message)
+            and message.base
+        ):
             self._seeder.pass_on(message)
 
     async def _goodbye(self, request: web.Request) -> web.Response:

@@ -12,7 +12,7 @@ from functools import partial
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
-from weightrelay.protocol.announcements import ALL, Draft, Series, locate, may_commit
+from weightrelay.protocol.announcements import ALL, PendingVersion, Series, locate, may_commit
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -41,7 +41,7 @@ class Prefetcher:
         self._depot = depot
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
-        self._drafts: list[Attempt] = []  # that are being fetched as the stores announce them
+        self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
         self._for_workers = SingleFlight[Series, None]()
         # The head when it last had all the deltas that it wants.
         self._caught_up: Entry | None = None
@@ -53,17 +53,17 @@ class Prefetcher:
             forever("collect garbage", lambda: self._on_change(self._depot.collect)),
         )
 
-    def fetch_draft(self, draft: Draft) -> bool:
-        """Returns whether it is new. Every store tells a subscriber of its last draft, and only
-        the log can show whether that was committed long ago."""
-        attempt, series = draft.attempt, Series(draft.attempt)
+    def fetch_pending_version(self, pending: PendingVersion) -> bool:
+        """Returns whether it is new. Every store tells a subscriber of its last pending version,
+        and only the log can show whether that was committed long ago."""
+        attempt, series = pending.attempt, Series(pending.attempt)
         is_pending = self._heads.has_read and may_commit(attempt, self._heads.state)
-        if attempt in self._drafts or not is_pending:
+        if attempt in self._pending_versions or not is_pending:
             return False
-        self._drafts.append(attempt)
+        self._pending_versions.append(attempt)
         self._link.fetcher.prefetch(series, ALL & ~self._depot.held[series])
-        self._link.place_standing_requests(series, draft.ranges)
-        self._end_drafts()
+        self._link.place_standing_requests(series, pending.ranges)
+        self._end_pending_versions()
         return True
 
     def fetch_for_worker(self, series: Series, needed: int) -> None:
@@ -90,7 +90,7 @@ class Prefetcher:
     async def _fetch_deltas(self, state: LogState) -> None:
         assert state.head is not None
         self._fetched = {series for series in self._fetched if series.version >= state.floor}
-        self._end_drafts()
+        self._end_pending_versions()
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
         new: list[Step] = []
         for step in filter(self._is_unfetched, map(Step, chain)):
@@ -107,7 +107,7 @@ class Prefetcher:
         await first_of(self._fetch(new, _WIDTH), self._heads.changes.until(is_overtaken))
         if not is_overtaken():
             self._caught_up = state.head
-            self._end_drafts()
+            self._end_pending_versions()
             self._heads.changes.announce()
 
     async def _chain_after(self, version: int, head: Entry) -> list[Manifest]:
@@ -123,15 +123,15 @@ class Prefetcher:
         await together(*(fetch_ahead(it) for it in attempts if it.version < head.version))
         return await manifests_after(self._depot, version, await named_manifest(self._depot, head))
 
-    def _end_drafts(self) -> None:
+    def _end_pending_versions(self) -> None:
         """Those that have arrived, that can no longer commit, or that workers will skip."""
         state = self._heads.state
         done = self._caught_up.version if self._caught_up else 0
         skipped = wanted_after(state, self._caught_up) - 1 if state.head else 0
-        for attempt in list(self._drafts):
+        for attempt in list(self._pending_versions):
             has_failed = attempt.version > state.version and not may_commit(attempt, state)
             if has_failed or attempt.version <= max(done, skipped):
-                self._drafts.remove(attempt)
+                self._pending_versions.remove(attempt)
                 self._link.fetcher.prefetch(Series(attempt), 0)
 
     # Keyframes.
@@ -200,7 +200,7 @@ class Prefetcher:
 
         def is_link_free() -> bool:
             state = self._heads.state
-            is_publishing = any(may_commit(attempt, state) for attempt in self._drafts)
+            is_publishing = any(may_commit(attempt, state) for attempt in self._pending_versions)
             return self._caught_up == state.head and not is_publishing
 
         await self._heads.changes.until(is_link_free, _LOOK_AGAIN_S)

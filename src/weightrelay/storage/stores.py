@@ -29,7 +29,7 @@ from weightrelay.errors import (
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Draft
+from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.messages import Progress, Secure
@@ -57,11 +57,11 @@ class Stores:
         self._recording: asyncio.Future[None] | None = None
         self.supply = Remote(self._sources)
 
-    def announce(self, draft: Draft) -> None:
+    def announce(self, pending: PendingVersion) -> None:
         """Only a hint, so nobody waits for it."""
         for address in addresses_of(self._client.cluster.stores):
             told = self._client.request(
-                address, "PUT", "/draft", messages.encode(draft), timeout_s=_READ_TIMEOUT_S
+                address, "PUT", "/pending", messages.encode(pending), timeout_s=_READ_TIMEOUT_S
             )
             self._let_straggle(asyncio.ensure_future(told), 0)
 

@@ -20,7 +20,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Draft, may_commit
+from weightrelay.protocol.announcements import PendingVersion, may_commit
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
@@ -101,7 +101,7 @@ class Store:
         read = self._errands.counted_blocks(depot.blocks)
         self._for_stores = Uploader(depot.held, read)
         self._for_relays = LinkUploader(depot.held, read)
-        self._draft: Draft | None = None
+        self._pending_version: PendingVersion | None = None
         self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
@@ -204,7 +204,7 @@ class Store:
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.post("/room", errand(self._make_room)),
-                web.put("/draft", self._put_draft),
+                web.put("/pending", self._put_pending_version),
                 web.put("/history", self._put_publication),
                 web.put("/pieces/{attempt}/{leaf}", errand(self._put_piece)),
                 web.put("/manifests/{attempt}", errand(self._put_manifest)),
@@ -239,12 +239,12 @@ class Store:
             except WeightRelayError:
                 raise error from None
 
-    async def _put_draft(self, request: web.Request) -> web.Response:
-        draft, last = messages.decode(await request.read(), Draft), self._draft
+    async def _put_pending_version(self, request: web.Request) -> web.Response:
+        pending, last = messages.decode(await request.read(), PendingVersion), self._pending_version
         is_live = last is not None and may_commit(last.attempt, self._witness.seen)
-        if not (last and is_live) or _seniority(draft.attempt) > _seniority(last.attempt):
-            self._draft = draft
-            self._for_relays.pass_on(draft)
+        if not (last and is_live) or _seniority(pending.attempt) > _seniority(last.attempt):
+            self._pending_version = pending
+            self._for_relays.pass_on(pending)
         return web.Response()
 
     async def _inventory(self, _: web.Request) -> web.Response:

@@ -16,12 +16,12 @@ from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
-    Draft,
     Due,
     FromSource,
     FromSubscriber,
     ItemSet,
     PeerList,
+    PendingVersion,
     Ping,
     Refusal,
     Request,
@@ -115,7 +115,7 @@ class Fetcher(Generic[T]):
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Changes()  # of what is available
-        self.on_message: Callable[[str, Draft | PeerList], None] = lambda *_: None
+        self.on_message: Callable[[str, PendingVersion | PeerList], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
 
     # Items.
@@ -349,7 +349,7 @@ class Fetcher(Generic[T]):
                         self._take_announcement(address, subscription, message)
                     case Block() | Refusal():
                         await self._take_reply(address, subscription, message)
-                    case Draft() | PeerList():
+                    case PendingVersion() | PeerList():
                         self.on_message(address, message)
             if address in self._presence:
                 self._presence[address] = Presence.UP

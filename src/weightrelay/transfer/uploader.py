@@ -15,11 +15,11 @@ from weightrelay.protocol.announcements import (
     ALL,
     Announcement,
     Block,
-    Draft,
     Due,
     FromSource,
     FromSubscriber,
     ItemSet,
+    PendingVersion,
     Ping,
     Refusal,
     Request,
@@ -95,7 +95,7 @@ class Uploader:
         self._subscribers: dict[Subscriber, None] = {}
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
         self._changes = Changes()
-        self._draft: Draft | None = None
+        self._pending_version: PendingVersion | None = None
         held.listeners.append(self.announce)
         self._crossing.listeners.append(self.announce)
 
@@ -107,10 +107,10 @@ class Uploader:
         """The subscribers that have stayed for a heartbeat, and so know that this node is up."""
         return sum(subscriber.has_pinged for subscriber in self._subscribers)
 
-    def pass_on(self, draft: Draft) -> None:
-        self._draft = draft
+    def pass_on(self, pending: PendingVersion) -> None:
+        self._pending_version = pending
         for subscriber in self._subscribers:
-            subscriber.send(draft)
+            subscriber.send(pending)
 
     async def send_announcements(self) -> None:
         """One batch. The first after a quiet spell goes at once."""
@@ -125,7 +125,8 @@ class Uploader:
             self._subscribers[subscriber] = None
             try:
                 self._announce_all_to(subscriber)
-                subscriber.send(self._draft or Ping())  # So even an empty node says something.
+                # So even an empty node says something.
+                subscriber.send(self._pending_version or Ping())
                 with contextlib.suppress(WeightRelayError, TimeoutError):
                     await together(
                         self._listen(connection, subscriber), self._answer(connection, subscriber)

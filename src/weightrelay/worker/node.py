@@ -151,7 +151,7 @@ class Worker:
             "head": read.version if read else None,
             "swap_pause_s": self._builder.swap_pause_s,
             "delay": self._builder.delay(),
-            "staging": self._builder.is_staging,
+            "staging": self._builder.is_pre_applying,
             "connected_s": 0 if heads.is_cut_off else heads.timeline.connected_s,
             "members_tag": self._client.cluster.members_tag,
         }

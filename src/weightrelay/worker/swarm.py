@@ -26,9 +26,9 @@ from weightrelay.errors import Corrupt, Missing
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.announcements import (
     ALL,
-    Draft,
     ItemSet,
     PeerList,
+    PendingVersion,
     Series,
     Stalled,
     locate,
@@ -95,7 +95,7 @@ class Swarm:
         self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
-        self._drafts: dict[str, list[Draft]] = {}  # by relay, as one may be inventing them
+        self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
 
@@ -156,7 +156,9 @@ class Swarm:
         ]
 
     def _pending_pieces(self, base: Attempt) -> list[list[PieceName]]:
-        attempts = [draft.attempt for draft in self._live_drafts() if draft.base == base]
+        attempts = [
+            pending.attempt for pending in self._live_pending_versions() if pending.base == base
+        ]
         pieces = (it.opened for it in self._untaken.values() if isinstance(it.opened, Piece))
         runs = (
             [PieceName(piece.name.attempt, index) for index in piece.slices]
@@ -168,7 +170,7 @@ class Swarm:
         return [names for names in runs if all(map(self._cached, names))]
 
     def is_receiving_delta_from(self, base: Attempt) -> bool:
-        return any(draft.base == base for draft in self._live_drafts())
+        return any(pending.base == base for pending in self._live_pending_versions())
 
     @contextlib.contextmanager
     def prefetching(self, steps: Iterable[Step]) -> Iterator[None]:
@@ -227,7 +229,7 @@ class Swarm:
                 self._held.discard(attempt)
         self._held.add(manifest.attempt)
         self._held[Series(manifest.attempt, compacted=True)] = (1 << len(manifest.spans)) - 1 << 1
-        self._end_drafts()
+        self._end_pending_versions()
 
     def clear_cache(self) -> None:
         self._evict([*self._taken, *self._untaken])
@@ -235,14 +237,16 @@ class Swarm:
     # Fetching.
 
     def _ask_relays_if_urgent(self, item: Item) -> None:
-        """Without a draft, an item spreads only through the workers that are building it, and its
-        seeds may be pinned. A compacted keyframe has no seeds at all. A stall would bring either,
-        but a worker that is already behind would have to refuse rollouts by then."""
+        """Without a pending version, an item spreads only through the workers that are building it,
+        and its seeds may be pinned. A compacted keyframe has no seeds at all. A stall would bring
+        either, but a worker that is already behind would have to refuse rollouts by then."""
         (series, position), version = locate(item), self._buffers.version
-        has_draft = any(Series(draft.attempt) == series for draft in self._live_drafts())
+        has_pending_version = any(
+            Series(pending.attempt) == series for pending in self._live_pending_versions()
+        )
         is_urgent = series.compacted or 1 < self._heads.version - version <= MAX_BEHIND
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
-        if version and is_urgent and not has_draft and occasion not in self._hurried:
+        if version and is_urgent and not has_pending_version and occasion not in self._hurried:
             self._hurried[occasion] = None
             self._on_stalled(series, 1 << position)
 
@@ -283,38 +287,44 @@ class Swarm:
     def _on_stalled(self, series: Series, needed: int) -> None:
         self._peers.report_stall(Stalled(series, pack(needed)))
 
-    def _on_message(self, source: str, message: Draft | PeerList) -> None:
+    def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
         if source not in self._relays.addresses:
             return
         if isinstance(message, PeerList):
             self._peers.take_list(source, message.addresses)
         elif message.base and message.attempt.version > self._buffers.version:
-            if not any(message.attempt == draft.attempt for draft in self._live_drafts()):
+            if not any(
+                message.attempt == pending.attempt for pending in self._live_pending_versions()
+            ):
                 series = Series(message.attempt)
                 self._fetcher.prefetch(series, ALL & ~self._held[series])
-            self._drafts.setdefault(source, []).append(message)
-            self._end_drafts()
+            self._pending_versions.setdefault(source, []).append(message)
+            self._end_pending_versions()
             self._arrivals.announce()
 
-    def _live_drafts(self) -> list[Draft]:
-        return [draft for drafts in self._drafts.values() for draft in drafts]
+    def _live_pending_versions(self) -> list[PendingVersion]:
+        return [
+            pending
+            for pending_versions in self._pending_versions.values()
+            for pending in pending_versions
+        ]
 
-    def _end_drafts(self) -> None:
-        state, before = self._heads.state, self._live_drafts()
+    def _end_pending_versions(self) -> None:
+        state, before = self._heads.state, self._live_pending_versions()
 
-        def is_live(draft: Draft) -> bool:
-            attempt = draft.attempt
+        def is_live(pending: PendingVersion) -> bool:
+            attempt = pending.attempt
             has_failed = (
                 state and attempt.version > state.version and not may_commit(attempt, state)
             )
             return attempt.version > self._buffers.version and not has_failed
 
-        for drafts in self._drafts.values():
-            drafts[:] = list(filter(is_live, drafts))[-MAX_BEHIND:]
-        live = [draft.attempt for draft in self._live_drafts()]
-        for draft in before:
-            if draft.attempt not in live:
-                self._fetcher.prefetch(Series(draft.attempt), 0)
+        for pending_versions in self._pending_versions.values():
+            pending_versions[:] = list(filter(is_live, pending_versions))[-MAX_BEHIND:]
+        live = [pending.attempt for pending in self._live_pending_versions()]
+        for pending in before:
+            if pending.attempt not in live:
+                self._fetcher.prefetch(Series(pending.attempt), 0)
 
     async def _abandon_the_deleted(self) -> None:
         """Nobody will announce what is older than the oldest keyframe, or a restore has dropped."""
@@ -324,7 +334,7 @@ class Swarm:
         assert state is not None
         is_restored = before is not None and state.epoch != before.epoch
         self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)
-        self._end_drafts()
+        self._end_pending_versions()
 
     # The cache.
 

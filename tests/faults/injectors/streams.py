@@ -15,7 +15,7 @@ from tests.faults.injectors.disks import flip_bits
 from tests.faults.injectors.processes import frozen, killed, stopped
 from tests.faults.rig import FLEET, Broken, Rig, confirm, within
 
-_STAGING_S = 0.3
+_PRE_APPLYING_S = 0.3
 
 
 @contextmanager
@@ -32,7 +32,7 @@ def _held(rig: Rig, pid: int, point: signal.Signals) -> Iterator[None]:
     try:
         confirm(within(20, lambda: rig.said(rig.trainer).count(holds.HELD) > earlier), "no hold")
         confirm(within(5, has_streamed), "no piece reached a relay before the commit")
-        time.sleep(_STAGING_S)
+        time.sleep(_PRE_APPLYING_S)
         yield
     finally:
         with suppress(ProcessLookupError):
@@ -56,7 +56,7 @@ def frozen_in_mid_stream(rig: Rig, point: signal.Signals) -> Iterator[None]:
 
 
 @contextmanager
-def staged_memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
+def pre_applied_memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None]:
     """The standby buffer alone, once the next version has been decoded into it and hashed."""
     with _held(rig, rig.pid("trainer"), holds.BEFORE_COMMIT):
         buffers = set(rig.local.cluster.shm_dir(worker).glob("*.safetensors"))

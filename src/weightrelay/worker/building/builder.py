@@ -1,8 +1,8 @@
 """Builds the head in the standby buffer and swaps to it.
 
-Most of that is done before the commit. A draft's pieces are decoded as they come, and each chunk's
-hash is noted. That is only a guess at the next version: the swap waits for a manifest that the log
-names, and whatever doesn't match its hashes is built again.
+Most of that is done before the commit. A pending version's pieces are decoded as they come, and
+each chunk's hash is noted. That is only a guess at the next version: the swap waits for a manifest
+that the log names, and whatever doesn't match its hashes is built again.
 """
 
 import asyncio
@@ -56,7 +56,7 @@ class Builder:
         self.swap_pause_s = 0.0
 
     async def work_once(self) -> None:
-        awaited = await first_of(self._stage_pending(), self._until_buildable())
+        awaited = await first_of(self._pre_apply_pending(), self._until_buildable())
         was_pinned = bool(self._buffers.standby_pins)
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
         if was_pinned:
@@ -71,7 +71,7 @@ class Builder:
             raise
 
     @property
-    def is_staging(self) -> bool:
+    def is_pre_applying(self) -> bool:
         active = self._buffers.manifest
         is_current = active is not None and active.version >= self._heads.version
         return bool(active and is_current and self._swarm.is_receiving_delta_from(active.attempt))
@@ -93,8 +93,8 @@ class Builder:
     # Before the commit.
 
     async def _until_buildable(self) -> LogState | None:
-        """The manifest is the last item to be announced, so staging goes on until it has arrived.
-        Returns the state whose head it describes."""
+        """The manifest is the last item to be announced, so pre-applying goes on until it has
+        arrived. Returns the state whose head it describes."""
         await self._heads.changes.until(self._is_needed)
         state = self._heads.state
         assert state and state.head
@@ -103,20 +103,21 @@ class Builder:
         await self._swarm.manifest(state.head.attempt)
         return state
 
-    async def _stage_pending(self) -> None:
-        """A draft may come to nothing, so it revokes no pin, and its failure is no trouble."""
+    async def _pre_apply_pending(self) -> None:
+        """A pending version may come to nothing, so it revokes no pin, and its failure is no
+        trouble."""
         active, base = self._buffers.active, self._buffers.manifest
         while active and base and not self._buffers.damaged:
             await self._swarm.until_pending_pieces(base.attempt)
             if (standby := await self._buffers.claim_idle_standby()) is None:
                 break
             pieces = self._swarm.take_pending_pieces(base.attempt, _WIDTH)
-            stage = partial(self._stage_piece, active=active, standby=standby)
+            pre_apply = partial(self._pre_apply_piece, active=active, standby=standby)
             with contextlib.suppress(Corrupt):
-                await each(pieces, stage, width=len(pieces))
+                await each(pieces, pre_apply, width=len(pieces))
         await asyncio.Event().wait()
 
-    async def _stage_piece(self, slices: list[Piece], active: Buffer, standby: Buffer) -> None:
+    async def _pre_apply_piece(self, slices: list[Piece], active: Buffer, standby: Buffer) -> None:
         piece = join_slices(slices)
         if not piece.span or piece.span.stop > standby.layout.chunk_count:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
@@ -151,7 +152,7 @@ class Builder:
         standby = await self._buffers.claim_standby(target.layout)
         ahead = sum(standby.has(target, span) for span in target.spans)
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
-            await self._stage_the_rest(route, standby)
+            await self._pre_apply_the_rest(route, standby)
             # Every chunk is hashed where it will be served, changed or not. These hashes are the
             # manifest's, and `named_manifest` has matched that with the log's.
             await self._build_all_but_fresh(standby, route, target)
@@ -190,9 +191,9 @@ class Builder:
         build = partial(self._build, standby, route, target)
         await each(spans, build, width=min(len(spans), _WIDTH))
 
-    async def _stage_the_rest(self, route: Route, standby: Buffer) -> None:
-        """One delta is taken piece by piece, as its draft was. By spans, few pieces would be on
-        their way at once."""
+    async def _pre_apply_the_rest(self, route: Route, standby: Buffer) -> None:
+        """One delta is taken piece by piece, as its pending version was. By spans, few pieces would
+        be on their way at once."""
         active, base = self._buffers.active, self._buffers.manifest
         if not (active and base and route.origin is base and len(route.steps) == 1):
             return
@@ -203,7 +204,7 @@ class Builder:
         async def take(chunks: range) -> None:
             if not any(buffer.has(step.manifest, chunks) for buffer in (standby, active)):
                 slices = await fetch_slices(self._swarm, step, step.pieces_of(chunks.start))
-                await self._stage_piece(slices, active, standby)
+                await self._pre_apply_piece(slices, active, standby)
 
         await each(dict.fromkeys(step.piece_chunks.values()), take, width=_WIDTH)
 
