@@ -28,7 +28,7 @@ from weightrelay.local.units import parse_size
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.layout import Chunk
 
-_CUTOFF_S = 3.0
+_LEASE_S = 3.0
 
 
 def main() -> None:
@@ -44,7 +44,7 @@ def main() -> None:
     shared[:] = synth.data
     with (
         tempfile.TemporaryDirectory() as folder,
-        LocalCluster(folder, 1, 1, Settings(cutoff_s=_CUTOFF_S)) as local,
+        LocalCluster(folder, 1, 1, Settings(cutoff_s=_LEASE_S)) as local,
     ):
         for name in ("us-worker-1", "us-relay-1", "us-relay-2"):
             local.stop(name)
@@ -58,7 +58,7 @@ def main() -> None:
             synth.step()
             alone_s, expected = _code_alone(synth, shared, cores)
             shared[:] = synth.data
-            time.sleep(_CUTOFF_S / 3)
+            time.sleep(_LEASE_S / 3)
             hashes, *times_s = zip(*_publish(ranks), strict=True)
             assert set(hashes) == {expected}
             rows.append((alone_s, *map(max, times_s)))

@@ -72,7 +72,7 @@ class Lab:
 
     def stop(self, name: str, number: signal.Signals | None) -> str:
         local, pid = self.local, self.local.pid(name)
-        time.sleep(SETTINGS.spacing_s + 0.2)
+        time.sleep(SETTINGS.min_publish_interval_s + 0.2)
         link_bytes, began_s = local.network.link_bytes("us").down, time.monotonic()
 
         def send_signal() -> float:

@@ -44,7 +44,7 @@ def measure(synth: Synth, tls: bool) -> dict[str, float]:
     ):
         for kind in ("keyframe", "delta"):
             synth.step()
-            time.sleep(2 * settings.spacing_s)
+            time.sleep(2 * settings.min_publish_interval_s)
             before_s, began_s = cpu_s(local), time.monotonic()
             version = publisher.publish(synth.tensors)
             local.wait_for_version(version.number)

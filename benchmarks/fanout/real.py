@@ -27,7 +27,7 @@ from weightrelay.local.topology import plan_hosts
 MODEL_BYTES, CHANGED = 28_000_000, 0.25  # a delta of about 2 MB
 NIC_BITS_PER_S, LINK_BITS_PER_S, ROUND_TRIP_S = 32e6, 1e9, 0.002
 WARM_UPS = 2  # the keyframe, before the NICs are shaped, and one delta after
-REST_S = Settings().spacing_s * 1.05
+REST_S = Settings().min_publish_interval_s * 1.05
 TIMEOUT_S = 120.0
 
 Figures = dict[str, Any]

@@ -159,7 +159,9 @@ class Run:
         if not last:
             self.load_next(number + 1)
         # A publish that came sooner after the last would only wait for its turn to commit.
-        turn_at = published.returned_at + self.profile.settings.spacing_s * DRIFT_MARGIN
+        turn_at = (
+            published.returned_at + self.profile.settings.min_publish_interval_s * DRIFT_MARGIN
+        )
         served_at = max(serving_since.values(), default=published.called_at)
         rested_at = served_at + (self.profile.rest_s if rest else 0)
         time.sleep(max(rested_at - time.monotonic(), turn_at - time.monotonic(), 0))

@@ -126,7 +126,7 @@ class Machine:
         threads = max(1, core_count() // job.ranks_each)
         with Publisher(self.config, ranks=ranks, threads=threads) as publisher:
             pipe.send("open")
-            for step in _spaced(pipe, load_cluster(self.config).settings.spacing_s):
+            for step in _spaced(pipe, load_cluster(self.config).settings.min_publish_interval_s):
                 offset, called_at, version, error = read_offset(self.clock), time.time(), None, None
                 try:
                     version = publisher.publish(shards, step=step)
@@ -144,10 +144,10 @@ def widened(layout: Layout) -> Layout:
     return Layout(Tensor(f"wide.{i}", DTYPES["BF16"], shape) for i, shape in enumerate(shapes))
 
 
-def _spaced(pipe: Connection, spacing_s: float) -> Iterator[int]:
+def _spaced(pipe: Connection, min_publish_interval_s: float) -> Iterator[int]:
     """The steps to publish, so far apart that no commit has to wait its turn."""
     while True:
-        time.sleep(spacing_s)
+        time.sleep(min_publish_interval_s)
         if (step := pipe.recv()) is None:
             return
         yield step

@@ -30,7 +30,8 @@ class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 class Settings(_Section, frozen=True):
     # A worker that has not heard the head for this long is cut off. Versions are committed at
     # least a third of it apart.
-    cutoff_s: Seconds = 15.0
+    # The key is `lease_s`, as is the property. Scripts still pass the argument by its old name.
+    cutoff_s: Seconds = msgspec.field(default=15.0, name="lease_s")
     # A pin on a replaced version lasts this long,
     pin_limit_s: Seconds = 60.0
     # or only this long once a still newer version is waiting for its buffer.
@@ -52,8 +53,12 @@ class Settings(_Section, frozen=True):
     shm_dir: Folder = "/dev/shm"
 
     @property
-    def spacing_s(self) -> float:
-        return self.cutoff_s / 3
+    def lease_s(self) -> float:
+        return self.cutoff_s
+
+    @property
+    def min_publish_interval_s(self) -> float:
+        return self.lease_s / 3
 
 
 class Security(_Section, frozen=True):

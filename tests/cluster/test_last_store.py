@@ -44,7 +44,7 @@ def vouched_version(local: LocalCluster) -> int | None:
 def last_store_asleep(local: LocalCluster) -> Iterator[None]:
     assert vouched_version(local) == 3
     local.pause("store-1")
-    time.sleep(local.cluster.settings.spacing_s)
+    time.sleep(local.cluster.settings.min_publish_interval_s)
     yield
     for store in ("store-2", "store-3"):
         local.kill(store)

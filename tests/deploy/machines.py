@@ -24,7 +24,7 @@ from weightrelay.local.processes import Processes
 
 # The environment of the release that an upgrade starts from. By default it is this one.
 OLD_RELEASE = os.environ.get("UPGRADE_FROM", sys.prefix)
-SETTINGS = {"cutoff_s": 6.0, "keyframe_every": 8, "shm_dir": "shm"}
+SETTINGS = {"lease_s": 6.0, "keyframe_every": 8, "shm_dir": "shm"}
 
 # The shell asks for what it can't do itself on descriptor 3, and waits for an answer on 4.
 _STAND_INS = r"""

@@ -227,7 +227,7 @@ def run(folder: Path, swaps: int, kills: int, seed: int, keep_cache: bool = Fals
 
 def _describe(local: LocalCluster) -> history.Run:
     relays = {relay.name: relay.region for relay in local.cluster.relays}
-    return history.Run({WORKER: "us"}, relays, SETTINGS.cutoff_s, drain_s=SETTINGS.drain_s)
+    return history.Run({WORKER: "us"}, relays, SETTINGS.lease_s, drain_s=SETTINGS.drain_s)
 
 
 def describe(outcome: Outcome, report: checker.Report) -> str:

@@ -149,11 +149,11 @@ BROKEN = {
         "admission had version",
         [Patch("protocol/freshness.py", "return last_change_s + max(", "return 0 * max(")],
     ),
-    "has no cutoff": Broken(
+    "has no lease": Broken(
         stage.cut_while_idle,
         promises.cut_off,
         "admission shows it serving",
-        [before("protocol/freshness.py", "    if age_s >= read.cutoff_s:", "age_s = 0")],
+        [before("protocol/freshness.py", "    if age_s >= read.lease_s:", "age_s = 0")],
     ),
     "refuses when one behind": Broken(
         stage.calm,
@@ -290,7 +290,7 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.engine_fails: ["faults", "cuts", "minimum_versions"],
 }
 STAGING: dict[Story, dict[str, Any]] = {
-    # A burst needs time to get four versions out before the cutoff, even on a busy machine.
+    # A burst needs time to get four versions out within the lease, even on a busy machine.
     stage.burst_while_cut: {"cutoff_s": 9.0},
     stage.crowd_under_one_relay: {"workers": 6},
     stage.base_rots: {"scrub_pause_s": 60.0},

@@ -195,7 +195,7 @@ class Fault(Record, frozen=True):
     # path to the log or one that can carry a version. Due back within 90 s of `healed`.
     unconnected: Sequence[str] = ()
     # Workers with certainly no path to the log from `struck` to `healing`. They count as
-    # unconnected, and must refuse once the cutoff has passed.
+    # unconnected, and must refuse once the lease has expired.
     cut_off: Sequence[str] = ()
     # Workers that are dead by `struck`, and not started again before `healing`. They count as
     # unconnected, and may serve nothing older than the head was then.

@@ -263,7 +263,7 @@ def _claims_to_serve(t: Timeline) -> Iterator[tuple[str, Rollout | Status, float
 
 
 def cut_off(t: Timeline) -> Verdicts:
-    """Nor does one that has been cut off for the cutoff."""
+    """Nor does one that has been cut off for as long as the lease."""
     claims = sorted(_claims_to_serve(t), key=lambda claim: claim[1].start)
     claim_starts = [record.start for _, record, _ in claims]
     refusals = sorted((r.start, r.worker) for r in t.history.of(Rollout) if r.outcome == "refused")

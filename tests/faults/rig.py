@@ -34,7 +34,7 @@ REGIONS, WORKERS_PER_REGION = (1, 14) if IS_CROWD else (2, 2)
 FLEET = Fleet(plan_hosts(REGIONS, WORKERS_PER_REGION))
 LINK_BITS_PER_S = 600e6
 ROUND_TRIPS_S = (0.040, 0.090)
-# The cutoff can't shrink much further: it must outlast an election in etcd, which takes up to 2 s.
+# The lease can't shrink much further: it must outlast an election in etcd, which takes up to 2 s.
 SETTINGS = Settings(
     cutoff_s=4.0,
     pin_limit_s=4.0,
@@ -310,7 +310,7 @@ def _describe_run() -> history.Run:
     return history.Run(
         workers={name: str(FLEET.hosts[name].region) for name in FLEET.having("worker")},
         relays={name: str(FLEET.hosts[name].region) for name in FLEET.having("relay")},
-        cutoff_s=SETTINGS.cutoff_s,
+        cutoff_s=SETTINGS.lease_s,
         pin_limit_s=SETTINGS.pin_limit_s,
         drain_s=SETTINGS.drain_s,
         publish_timeout_s=SETTINGS.publish_timeout_s,

@@ -46,7 +46,7 @@ def draw(name: str, rng: Random) -> Strike:
     moments = [kind.moment] if kind.moment else list(_DELAYS_S)
     moment = rng.choice(moments)
     # Half heal before anyone is cut off, and half after.
-    hold_s = rng.choice([rng.uniform(0.2, 2.5), SETTINGS.cutoff_s + rng.uniform(0.5, 5.0)])
+    hold_s = rng.choice([rng.uniform(0.2, 2.5), SETTINGS.lease_s + rng.uniform(0.5, 5.0)])
     return Strike(name, kind.draw(rng), moment, rng.uniform(0, _DELAYS_S[moment]), hold_s)
 
 

@@ -259,7 +259,7 @@ def test_a_worker_serves_up_to_3_behind_and_no_further(
 
 
 @pytest.mark.parametrize(("at", "broken"), [(125.2, set()), (125.4, {"cut_off"}), (150, set())])
-def test_a_worker_that_is_cut_off_stops_at_the_cutoff(at: float, broken: set[str]) -> None:
+def test_a_worker_that_is_cut_off_stops_when_the_lease_expires(at: float, broken: set[str]) -> None:
     story = Story()
     story.fault(110, 150, cut_off=["w"])
     story.answer(at, 1)

@@ -205,9 +205,9 @@ class Timeline:
     def _back(self, worker: str, healed: float) -> float:
         """A worker may answer for a while on what it knew before. It is back once it has news."""
         after = healed + self.slack_s
-        past_cutoff = self.first_answer(worker, after + self.run.cutoff_s * CLOCK_RATE)
+        past_lease = self.first_answer(worker, after + self.run.cutoff_s * CLOCK_RATE)
         with_new_version = self.served[worker].reaches(self.head_at_most(healed) + 1)
-        return min(past_cutoff, with_new_version)
+        return min(past_lease, with_new_version)
 
 
 def _outage(fault: Fault, steps: dict[tuple[str, str], float]) -> Outage:

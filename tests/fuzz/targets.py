@@ -97,7 +97,7 @@ def run(name: str, data: bytes) -> bool:
 ATTEMPT = Attempt(7, 2, 99)
 ENTRY, OLDER = Entry(ATTEMPT, "ab" * 32, bytes(32), 900), Entry(Attempt(3, 2, 5), "", b"", 400)
 KEYFRAME = Keyframe(OLDER, 400, compacted=True)
-STATE = LogState("test", 1, 9, 2, 5, ENTRY, (KEYFRAME,), ENTRY, cutoff_s=15.0)
+STATE = LogState("test", 1, 9, 2, 5, ENTRY, (KEYFRAME,), ENTRY, lease_s=15.0)
 LAYOUT = Layout(
     [
         Tensor("weight", DTYPES["BF16"], (30, 20)),
@@ -109,7 +109,7 @@ CONFIG = {
     "cluster": "test",
     "etcd": ["a.lab:2379", "[::1]:2379"],
     "root_dir": ".",
-    "settings": {"cutoff_s": 15.0, "keyframe_every": 20, "shm_dir": "/dev/shm"},
+    "settings": {"lease_s": 15.0, "keyframe_every": 20, "shm_dir": "/dev/shm"},
     "security": {"keys_dir": "keys", "allow_plaintext": False},
     "stores": [
         {"name": "s1", "address": "a.lab:1", "listen": "0.0.0.0:1", "data_dir": "disk"},

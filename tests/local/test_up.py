@@ -18,7 +18,7 @@ from weightrelay.local.probe import Probe
 
 
 def command(folder: Path) -> list[str]:
-    options = ["--dir", str(folder), "--regions", "1", "--workers", "2", "--cutoff", "3"]
+    options = ["--dir", str(folder), "--regions", "1", "--workers", "2", "--lease", "3"]
     return [sys.executable, "-m", "weightrelay", "up", *options]
 
 

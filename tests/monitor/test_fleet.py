@@ -91,5 +91,5 @@ def test_900_workers_in_trouble_fit_one_screen() -> None:
 
 
 def test_stages_that_overlap_add_up_to_the_last_end() -> None:
-    ended_s = {"code": 2.0, "spacing": 5.0, "cross": 3.0, "build": 5.5, "early": -1.0}
-    assert charged(ended_s) == {"early": 0, "code": 2, "cross": 1, "spacing": 2, "build": 0.5}
+    ended_s = {"code": 2.0, "interval": 5.0, "cross": 3.0, "build": 5.5, "early": -1.0}
+    assert charged(ended_s) == {"early": 0, "code": 2, "cross": 1, "interval": 2, "build": 0.5}

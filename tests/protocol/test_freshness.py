@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 from weightrelay.protocol.freshness import Read, Verdict, earliest_commit_s, judge
 from weightrelay.protocol.log import LogState, take_fence
 
-CUTOFF_S = 15.0
+LEASE_S = 15.0
 seconds = st.floats(0, 40)
 
 
@@ -15,28 +15,28 @@ def test_nothing_is_admitted_from_memory_more_than_3_behind_the_true_head(
     commits_s = [0.0]
     for delay_s in delays_s:
         commits_s.append(
-            earliest_commit_s(commits_s[-1], LogState("test", cutoff_s=CUTOFF_S)) + delay_s
+            earliest_commit_s(commits_s[-1], LogState("test", lease_s=LEASE_S)) + delay_s
         )
     now_s = asked_at_s + age_s
-    read = Read(sum(at_s <= asked_at_s for at_s in commits_s), asked_at_s, CUTOFF_S)
+    read = Read(sum(at_s <= asked_at_s for at_s in commits_s), asked_at_s, LEASE_S)
     active = read.version - behind
     if judge(read, active, now_s, now_s) is Verdict.ADMIT:
         assert sum(at_s <= now_s for at_s in commits_s) - active <= 3
 
 
 def test_a_worker_3_behind_is_admitted_only_on_a_read_after_the_request() -> None:
-    assert judge(Read(10, 99.9, CUTOFF_S), 7, 100.0, 100.1) is Verdict.ASK
-    assert judge(Read(10, 100.05, CUTOFF_S), 7, 100.0, 100.1) is Verdict.ADMIT
-    assert judge(Read(11, 100.05, CUTOFF_S), 7, 100.0, 100.1) is Verdict.BEHIND
+    assert judge(Read(10, 99.9, LEASE_S), 7, 100.0, 100.1) is Verdict.ASK
+    assert judge(Read(10, 100.05, LEASE_S), 7, 100.0, 100.1) is Verdict.ADMIT
+    assert judge(Read(11, 100.05, LEASE_S), 7, 100.0, 100.1) is Verdict.BEHIND
 
 
-def test_a_worker_at_the_head_serves_until_the_cutoff() -> None:
-    assert judge(Read(10, 0.0, CUTOFF_S), 10, 14.9, 14.9) is Verdict.ADMIT
-    assert judge(Read(10, 0.0, CUTOFF_S), 10, 15.0, 15.0) is Verdict.CUT_OFF
+def test_a_worker_at_the_head_serves_until_the_lease_expires() -> None:
+    assert judge(Read(10, 0.0, LEASE_S), 10, 14.9, 14.9) is Verdict.ADMIT
+    assert judge(Read(10, 0.0, LEASE_S), 10, 15.0, 15.0) is Verdict.CUT_OFF
 
 
-def test_a_publisher_with_a_shorter_cutoff_cannot_outrun_a_worker() -> None:
-    before = take_fence(LogState("test"), 1, CUTOFF_S)
+def test_a_publisher_with_a_shorter_lease_cannot_outrun_a_worker() -> None:
+    before = take_fence(LogState("test"), 1, LEASE_S)
     after = take_fence(take_fence(before, 2, 3.0), 3, 3.0)
-    assert earliest_commit_s(0.0, after) > Read.of(before, 0.0, CUTOFF_S).cutoff_s
-    assert Read.of(after, 0.0, CUTOFF_S).cutoff_s == 3.0
+    assert earliest_commit_s(0.0, after) > Read.of(before, 0.0, LEASE_S).lease_s
+    assert Read.of(after, 0.0, LEASE_S).lease_s == 3.0

@@ -24,26 +24,26 @@ OPERATOR = "operator"
 class Shape:
     regions: int
     workers: int
-    cutoff_s: float
-    second_cutoff_s: float  # the second trainer's, whose configuration may differ
+    lease_s: float
+    second_lease_s: float  # the second trainer's, whose configuration may differ
     keyframe_every: int
     step_s: float  # the most that a trainer takes between versions: with 0 it never rests
 
     @classmethod
     def draw(cls, rng: random.Random, workers: int | None) -> "Shape":
         workers = workers or rng.choice((1, 2, 2, 3, 4))
-        cutoff_s = rng.choice((6.0, 15.0))
+        lease_s = rng.choice((6.0, 15.0))
         return cls(
             regions=3 if workers > 8 else min(workers, rng.choice((1, 1, 1, 2))),
             workers=workers,
-            cutoff_s=cutoff_s,
-            second_cutoff_s=cutoff_s * rng.choice((0.25, 1, 1, 2)),
+            lease_s=lease_s,
+            second_lease_s=lease_s * rng.choice((0.25, 1, 1, 2)),
             keyframe_every=rng.choice((2, 3, 5, 20)),
-            step_s=rng.choice((0, 0, cutoff_s)),
+            step_s=rng.choice((0, 0, lease_s)),
         )
 
-    def cutoff_of(self, name: str) -> float:
-        return self.second_cutoff_s if name == TRAINERS[1] else self.cutoff_s
+    def lease_of(self, name: str) -> float:
+        return self.second_lease_s if name == TRAINERS[1] else self.lease_s
 
 
 class Fleet(ABC):
@@ -99,7 +99,7 @@ class Fleet(ABC):
         ):
             late = is_write and self.rng.random() < self.late_writes
             self.ledger.counts["late writes"] += late
-            delay_s = self.rng.uniform(2, 2 * self.shape.cutoff_s) if late else 0.002
+            delay_s = self.rng.uniform(2, 2 * self.shape.lease_s) if late else 0.002
             self.world.after(delay_s, self.world.outside, land)
 
     def write_log(self, values: dict[str, Any], state: LogState) -> None:
@@ -114,14 +114,14 @@ class Fleet(ABC):
     def lose_log(self, backup: dict[str, tuple[Any, int]]) -> None:
         self.log_history.append(backup)
         self.log_era += 1
-        self.ledger.log_lost(self.state_in(backup), self.shape.cutoff_s)
+        self.ledger.log_lost(self.state_in(backup), self.shape.lease_s)
 
     def _offer_everyone_a_rollout(self) -> None:
         current = self.world.current
         for worker in self.workers:
             self.world.current = self.processes[worker]
             if self.world.current.alive and (version := self.would_admit(worker)):
-                self.ledger.admitted(worker, version, self.ledger.true_head, self.shape.cutoff_s)
+                self.ledger.admitted(worker, version, self.ledger.true_head, self.shape.lease_s)
         self.world.current = current
 
     # Signatures: a keyed hash stands in for Ed25519, and tells the ledger a head's true age.

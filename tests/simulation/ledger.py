@@ -101,10 +101,10 @@ class Ledger:
             self._keyframe_recorded_s = self._world.now_s
             self._check_copies(self.chain()[:1], self._compaction_began_s)
 
-    def log_lost(self, backup: LogState, cutoff_s: float) -> None:
+    def log_lost(self, backup: LogState, lease_s: float) -> None:
         self.log_is_lost, self.head = True, backup.version
         self._erased.update(e for version, e in self._committed.items() if version > self.head)
-        if self._world.now_s - self._committed_s < cutoff_s / _MAX_BEHIND / _SLOWEST_CLOCK:
+        if self._world.now_s - self._committed_s < lease_s / _MAX_BEHIND / _SLOWEST_CLOCK:
             self.true_head = max(self.head, self.true_head - 1)
 
     def _advance(self, version: int) -> None:
@@ -208,12 +208,12 @@ class Ledger:
             f"2: {worker} has bits that are not those of version {version}",
         )
 
-    def admitted(self, worker: str, version: int, head_at_arrival: int, cutoff_s: float) -> None:
+    def admitted(self, worker: str, version: int, head_at_arrival: int, lease_s: float) -> None:
         self.counts["admissions"] += 1
         head = min(head_at_arrival, self.true_head)
         if head - version > _MAX_BEHIND:
             self._require(False, f"5: {worker} admits on {version}, with head {head}")
-        if self._world.now_s - self._proven_s[worker] > cutoff_s / _SLOWEST_CLOCK:
+        if self._world.now_s - self._proven_s[worker] > lease_s / _SLOWEST_CLOCK:
             self._require(False, f"5: {worker} admits though it is cut off")
 
 

@@ -165,11 +165,11 @@ class RealFleet(Fleet):
             return [RegionNode(name=n, address=f"{n}:1", region=sites[n]) for n in names]
 
         settings = Settings(
-            cutoff_s=self.shape.cutoff_of(trainer),
+            cutoff_s=self.shape.lease_of(trainer),
             keyframe_every=self.shape.keyframe_every,
             send_keyframe_every=3 * self.shape.keyframe_every,
-            pin_limit_s=self.shape.cutoff_s,
-            drain_s=self.shape.cutoff_s * 2 / 3,
+            pin_limit_s=self.shape.lease_s,
+            drain_s=self.shape.lease_s * 2 / 3,
             shm_dir="shm",
         )
         return Cluster(
@@ -371,7 +371,7 @@ class RealFleet(Fleet):
                     await self._publish(leader, {name: bits[name].copy() for name in names})
                     await asyncio.sleep(self.shape.step_s * self.rng.random())
             await leader.close()
-            await asyncio.sleep(self.shape.cutoff_s * self.rng.random())
+            await asyncio.sleep(self.shape.lease_s * self.rng.random())
 
     def _draw_rewritten(self, draws: np.random.Generator) -> str:
         """The tensors that become noise, which no codec can shrink: all, one or none."""
@@ -432,7 +432,7 @@ class RealFleet(Fleet):
         self._workers[name] = worker
         self._spawn(worker.run())
         while True:
-            await asyncio.sleep(self.rng.expovariate(5 / self.shape.cutoff_s))
+            await asyncio.sleep(self.rng.expovariate(5 / self.shape.lease_s))
             self._spawn(self._roll_out(name, worker))
 
     def _fresh_rot(self, buffer: Buffer) -> list[tuple[int, float]]:
@@ -450,10 +450,10 @@ class RealFleet(Fleet):
             self.refusals[name] = f"at {self.world.now_s:.3f} s: {refusal}"
             return
         with pin:
-            self.ledger.admitted(name, pin.version, head, self.shape.cutoff_s)
+            self.ledger.admitted(name, pin.version, head, self.shape.lease_s)
             for _ in range(self.rng.choice((1, 1, 1, 6))):
                 self._read_pinned(name, pin)
-                await asyncio.sleep(self.shape.cutoff_s * self.rng.random() ** 2)
+                await asyncio.sleep(self.shape.lease_s * self.rng.random() ** 2)
 
     def _read_pinned(self, name: str, pin: Pin) -> None:
         if not (pin.revoked.is_set() or pin.buffer in self._rotten):

@@ -46,8 +46,8 @@ def _roles(world: World, shape: Shape) -> Counter[str]:
 
 
 def _service(world: World, shape: Shape) -> Counter[str]:
-    """The promises of speed and thrift: under the default cutoff, with one failure or none."""
-    with RealFleet.running(world, replace(shape, cutoff_s=15.0)) as fleet:
+    """The promises of speed and thrift: under the default lease, with one failure or none."""
+    with RealFleet.running(world, replace(shape, lease_s=15.0)) as fleet:
         schedule = Schedule(fleet)
         schedule.settle()
         fleet.refusals.clear()
@@ -62,7 +62,7 @@ def _service(world: World, shape: Shape) -> Counter[str]:
 
 def _ambush(world: World, shape: Shape) -> Counter[str]:
     """A store or relay freezes in mid-transfer, which a random moment almost never is."""
-    with RealFleet.running(world, replace(shape, cutoff_s=15.0)) as fleet:
+    with RealFleet.running(world, replace(shape, lease_s=15.0)) as fleet:
         schedule = Schedule(fleet)
         schedule.settle()
         fleet.refusals.clear()
@@ -89,7 +89,7 @@ def _crowd(world: World, shape: Shape) -> Counter[str]:
 @contextlib.contextmanager
 def _calm_crowd(world: World, shape: Shape) -> Iterator[tuple[Crowd, float]]:
     """Yields the worst lag so far too. No pin and no wait to commit hides a delay, or adds one."""
-    with Crowd.running(world, replace(_crowded(world, shape), cutoff_s=15.0, step_s=15.0)) as fleet:
+    with Crowd.running(world, replace(_crowded(world, shape), lease_s=15.0, step_s=15.0)) as fleet:
         fleet.has_rollouts = False
         Schedule(fleet).settle()
         world.run(8)

@@ -28,11 +28,11 @@ class Schedule:
         kinds = self._choose_kinds()
         if self._lose_log in kinds and self._rng.random() < 0.8:
             self._doomed_store = None
-        cutoff_s = self._fleet.shape.cutoff_s
-        duration_s = cutoff_s * self._rng.uniform(2, 4)
+        lease_s = self._fleet.shape.lease_s
+        duration_s = lease_s * self._rng.uniform(2, 4)
         self._start()
         for _ in range(self._rng.randint(3, 14) + len(self._fleet.workers) // 10):
-            kind, lasts_s = self._rng.choice(kinds), 2.5 * cutoff_s * self._rng.random() ** 2
+            kind, lasts_s = self._rng.choice(kinds), 2.5 * lease_s * self._rng.random() ** 2
             self._at(self._rng.uniform(0, duration_s), self._inflict, kind, lasts_s)
         self._world.run(duration_s)
         self._heal()
@@ -48,7 +48,7 @@ class Schedule:
         name = self._pick(STORES, MEMBERS, self._fleet.relays, self._fleet.workers)
         self._ledger.counts["faults"] += 1
         fail = self._rng.choice((self._fleet.kill, self._freeze_one))
-        self._at(self._rng.uniform(0, self._fleet.shape.cutoff_s), fail, name)
+        self._at(self._rng.uniform(0, self._fleet.shape.lease_s), fail, name)
         return name
 
     def expect_service(self, workers: list[str]) -> None:

@@ -59,7 +59,7 @@ class Node:
     def __init__(self, fleet: "SketchedFleet", process: Process) -> None:
         self.fleet, self.process, self.name = fleet, process, process.name
         self.world, self.rng, self.ledger = fleet.world, fleet.rng, fleet.ledger
-        self.cutoff_s = fleet.shape.cutoff_of(self.name)
+        self.lease_s = fleet.shape.lease_of(self.name)
         self.disk = fleet.disks[self.name]
         self.supply = cast(Supply, self)
         self._members = list(MEMBERS)
@@ -72,7 +72,7 @@ class Node:
             try:
                 await work()
             except WeightRelayError:
-                await self.sleep(self.cutoff_s / 8)
+                await self.sleep(self.lease_s / 8)
 
     def sleep(self, duration_s: float) -> Awaitable[None]:
         delay_s = max(0.0, duration_s) / self.process.rate
@@ -179,7 +179,7 @@ class Member(Node):
 class Store(Node):
     def loops(self) -> list[Callable[[], Awaitable[object]]]:
         self._peers = [store for store in STORES if store != self.name]
-        self._vigil = freshness.Vigil(self.cutoff_s)
+        self._vigil = freshness.Vigil(self.lease_s)
         return [self._keep]
 
     async def read_log(self) -> LogState:
@@ -233,7 +233,7 @@ class Store(Node):
                 self.disk.held[key] = None
 
     async def _keep(self) -> None:
-        await self.sleep(self.cutoff_s * self.rng.uniform(0.1, 0.8))
+        await self.sleep(self.lease_s * self.rng.uniform(0.1, 0.8))
         state = await self.read_log()
         if state.head is None:
             return
@@ -317,16 +317,16 @@ class Worker(Node):
     async def _take_rollout(self) -> None:
         """Reads overlap, so that their answers can overtake each other."""
         _drive(self._admit(self.world.clock_s() - 1e-6, self.ledger.true_head))
-        await self.sleep(freshness.read_period_s(self.cutoff_s) * self.rng.uniform(0.2, 5))
+        await self.sleep(freshness.read_period_s(self.lease_s) * self.rng.uniform(0.2, 5))
 
     async def _admit(self, arrived_at_s: float, head: int) -> None:
         version = self.would_admit(arrived_at_s)
         if version:
-            self.ledger.admitted(self.name, version, head, self.cutoff_s)
+            self.ledger.admitted(self.name, version, head, self.lease_s)
         with contextlib.suppress(WeightRelayError):
             await self.any_of(self._relays, self._ask)
             if not version and (version := self.would_admit(arrived_at_s)):
-                self.ledger.admitted(self.name, version, head, self.cutoff_s)
+                self.ledger.admitted(self.name, version, head, self.lease_s)
             if not self._building and self.name not in self.fleet.starved:
                 await self._build()
 
@@ -335,7 +335,7 @@ class Worker(Node):
         head = self.ledger.true_head
         answer = await self.call(relay, lambda it: Relay.answer(it, nonce))
         state = heads.open_answer(answer, nonce, partial(self.fleet.verify, "store"))
-        read = Read.of(self.witness(state, before), asked_at_s, self.cutoff_s)
+        read = Read.of(self.witness(state, before), asked_at_s, self.lease_s)
         self._read = self._read.merged(read) if self._read else read
         self._head_when_asked = max(self._head_when_asked, min(head, self.ledger.true_head))
         self.ledger.believes(self.name, self._read.version, self._head_when_asked)
@@ -413,7 +413,7 @@ class Trainer(Node):
             await self._publish(hashes, self.ledger.offered(hashes))
         except Fenced:  # Its supervisor starts it again, as a new publisher.
             self._token, self._fence_is_spent = None, True
-            await self.sleep(self.cutoff_s * self.rng.random())
+            await self.sleep(self.lease_s * self.rng.random())
 
     async def _publish(self, hashes: bytes, draw: str) -> None:
         for witnessed in await self.on_two_stores(Store.read_log):
@@ -443,7 +443,7 @@ class Trainer(Node):
 
         def take(state: LogState) -> LogState:
             log.check_follows(state, self._seen)
-            return log.take_fence(state, token, self.cutoff_s, replacing=held)
+            return log.take_fence(state, token, self.lease_s, replacing=held)
 
         await self.change(take)
         self._token, self._next_token = token, self.rng.getrandbits(63)
@@ -469,9 +469,9 @@ class Operator(Node):
         token, disks = self.rng.getrandbits(63), await self._inventories()
         epoch = max(disk.seen.epoch for disk in disks)
         fence = max(max([disk.seen.fence, *(a.fence for a, _ in disk.held)]) for disk in disks)
-        cutoff_s = max(self.cutoff_s, *(disk.seen.cutoff_s for disk in disks))
-        state = await self.change(lambda s: log.begin_restore(s, token, epoch, fence, cutoff_s))
-        await self.sleep(cutoff_s * freshness.DRIFT_MARGIN)
+        lease_s = max(self.lease_s, *(disk.seen.lease_s for disk in disks))
+        state = await self.change(lambda s: log.begin_restore(s, token, epoch, fence, lease_s))
+        await self.sleep(lease_s * freshness.DRIFT_MARGIN)
         disks = await self._inventories()
         held = {key for disk in disks for key in disk.held}
         old, keyframe = self._newest_whole(held, [disk.seen for disk in disks])

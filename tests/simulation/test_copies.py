@@ -22,7 +22,7 @@ from weightrelay.storage.chain import Supply, find_route
 
 Scenario = Callable[[Crowd], None]
 
-_SHAPE = Shape(regions=1, workers=19, cutoff_s=15, second_cutoff_s=15, keyframe_every=5, step_s=0)
+_SHAPE = Shape(regions=1, workers=19, lease_s=15, second_lease_s=15, keyframe_every=5, step_s=0)
 
 
 def keyframe_pieces_from_relays(scenario: Scenario) -> int:
@@ -141,7 +141,7 @@ def _find_the_chain_broken(fleet: Crowd) -> None:
 
     _stop_trainer(fleet, past_compaction=0)
     with patch("weightrelay.worker.building.builder.find_route", from_a_keyframe):
-        fleet.world.run(_SHAPE.cutoff_s * 2 / 3 + 3)  # A pin may take all but the 3 s.
+        fleet.world.run(_SHAPE.lease_s * 2 / 3 + 3)  # A pin may take all but the 3 s.
     fleet.world.require(min(fleet.ledger.active.values()) == fleet.ledger.head, "a worker is late")
 
 

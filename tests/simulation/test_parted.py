@@ -10,7 +10,7 @@ from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.world import Trouble, World
 
-_SHAPE = Shape(1, workers=26, cutoff_s=4, second_cutoff_s=4, keyframe_every=6, step_s=0)
+_SHAPE = Shape(1, workers=26, lease_s=4, second_lease_s=4, keyframe_every=6, step_s=0)
 
 
 def _part(seed: int, reached: int) -> str | None:

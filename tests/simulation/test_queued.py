@@ -12,7 +12,7 @@ from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.swarm import Swarm
 
-_SHAPE = Shape(1, workers=2, cutoff_s=15, second_cutoff_s=15, keyframe_every=50, step_s=0)
+_SHAPE = Shape(1, workers=2, lease_s=15, second_lease_s=15, keyframe_every=50, step_s=0)
 
 
 def _served_versions() -> list[int]:

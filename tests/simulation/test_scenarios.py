@@ -24,7 +24,7 @@ from weightrelay.storage.stores import Stores, ask_head
 
 T = TypeVar("T")
 
-_SHAPE = Shape(regions=1, workers=2, cutoff_s=15, second_cutoff_s=15, keyframe_every=20, step_s=0)
+_SHAPE = Shape(regions=1, workers=2, lease_s=15, second_lease_s=15, keyframe_every=20, step_s=0)
 _RETURNS = 24
 
 
@@ -138,10 +138,10 @@ def _admitting_after_the_last_store_lagged(fleet: RealFleet, frozen: tuple[str, 
         fleet.kill(name)
     for name in frozen:
         nodes[name].freezes += 1
-    world.run(_SHAPE.cutoff_s / 2)
+    world.run(_SHAPE.lease_s / 2)
     for name in frozen:
         world.thaw(nodes[name])
-    world.run(2 * _SHAPE.cutoff_s)
+    world.run(2 * _SHAPE.lease_s)
     world.current = nodes[fleet.workers[0]]
     return fleet.would_admit(fleet.workers[0]) or 0
 
@@ -164,7 +164,8 @@ def test_a_lying_relay_cannot_get_a_head_that_no_store_vouches_for() -> None:
 
 
 def _versions_lost_by_a_worker_whose_store_blinked(fleet: RealFleet) -> int:
-    """The log goes back within a spacing of a commit, and the worker loses its disk as well."""
+    """The log goes back within one publish interval of a commit, and the worker loses its disk as
+    well."""
     world, ledger = fleet.world, fleet.ledger
     world.run(4)
     backup, head = fleet.log_history[-1], ledger.head
@@ -246,7 +247,7 @@ def _crossed_twice_as_relays_return(fleet: RealFleet) -> list[str]:
         head = ledger.head
         while ledger.head == head and not world.violation:
             world.run(0.01)
-        world.run(_SHAPE.cutoff_s / 3 + 0.6 * turn / _RETURNS)
+        world.run(_SHAPE.lease_s / 3 + 0.6 * turn / _RETURNS)
         before = set(fleet.crossings)
         fleet.start(relay)
         world.run(3)

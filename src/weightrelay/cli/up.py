@@ -27,9 +27,9 @@ def run(
         float | None,
         typer.Option(help="Slow each region's link to this many Mbit/s.", show_default="no limit"),
     ] = None,
-    cutoff: Annotated[
+    lease: Annotated[
         float, typer.Option(help="Seconds without news before a worker is stale.")
-    ] = DEFAULTS.cutoff_s,
+    ] = DEFAULTS.lease_s,
     shm_dir: Annotated[
         Path, typer.Option(help="Needs room for two copies of the model for each worker.")
     ] = Path(DEFAULTS.shm_dir),
@@ -45,9 +45,9 @@ def run(
     ] = None,
 ) -> None:
     """Run a whole cluster on this machine until stopped. The same DIR resumes it."""
-    if not 0 < cutoff <= 86_400:
-        raise BadConfig("give --cutoff in seconds, above zero and at most a day")
-    settings = Settings(cutoff_s=cutoff, shm_dir=str(shm_dir.absolute()))
+    if not 0 < lease <= 86_400:
+        raise BadConfig("give --lease in seconds, above zero and at most a day")
+    settings = Settings(cutoff_s=lease, shm_dir=str(shm_dir.absolute()))
     network = Loopback() if link_mbit is None else ShapedProxy(link_mbit * 1e6)
     local = LocalCluster(
         folder,

@@ -102,13 +102,13 @@ class _Demo:
         self._local.network.cut(region)
         self._display.say(f"Cut the link to {region}.")
         self._deliver(f"{region} cut off", absent=inside)
-        deadline = time.monotonic() + self._local.cluster.settings.cutoff_s + PATIENCE_S
+        deadline = time.monotonic() + self._local.cluster.settings.lease_s + PATIENCE_S
         while any(self._local.status(name)["state"] != "stale" for name in inside):
             if time.monotonic() > deadline:
                 raise Unavailable(f"the workers of {region} are cut off and do not say so")
             time.sleep(POLL_S)
         self._display.say("Its workers report themselves stale, and refuse new rollouts.")
-        time.sleep(self._local.cluster.settings.spacing_s)  # for the viewer to see it
+        time.sleep(self._local.cluster.settings.min_publish_interval_s)  # for the viewer to see it
         self._local.network.heal(region)
         self._display.say(f"Healed the link: they were back in {self._wait_for(inside):.1f} s.")
 
@@ -136,8 +136,8 @@ class _Demo:
     def _delivery(self, note: str, absent: Collection[str] = ()) -> Iterator[None]:
         """Publishes the next version, runs the block, and waits for all who are not absent."""
         changed = self._synth.step() if self._head else None
-        # `publish` would wait out the spacing itself, but that is not time spent on delivery.
-        due_at = self._published_at + 1.05 * self._local.cluster.settings.spacing_s
+        # `publish` would wait out the interval itself, but that is not time spent on delivery.
+        due_at = self._published_at + 1.05 * self._local.cluster.settings.min_publish_interval_s
         time.sleep(max(0, due_at - time.monotonic()))
         before, started_at = self._link_bytes(), time.monotonic()
         self._head = self._publisher.publish(self._synth.tensors, step=self._head).number

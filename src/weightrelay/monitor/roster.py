@@ -32,7 +32,7 @@ class Roster:
         return [*silent[-_MOST_SILENT_ASKED:], *sample]
 
     def report(
-        self, name: str, said: Condition | WeightRelayError | None, cutoff_s: float
+        self, name: str, said: Condition | WeightRelayError | None, lease_s: float
     ) -> WorkerReport:
         """`said` is the worker's own answer, or why it gave none, or None if it wasn't asked."""
         row = self.rows.get(name)
@@ -47,7 +47,7 @@ class Roster:
             report.state = "unknown"
         if row and row.condition.version == report.version:
             report.took_s, report.slowest = row.took_s, row.slowest
-        limit_s = SILENT_S if said else cutoff_s
+        limit_s = SILENT_S if said else lease_s
         if row and condition is row.condition and row.silent_s >= limit_s and not _has_left(row):
             report.state, report.staging = "unreachable", False
             report.reason = f"silent for {row.silent_s} s" + (f": {said}" if said else "")

@@ -159,7 +159,7 @@ class Surveyor:
         await each(list(roster.addresses) if is_small else roster.to_ask(has_relay), ask, width=256)
         reports = []
         for name, address in roster.addresses.items():
-            report = roster.report(name, said.get(name), cluster.settings.cutoff_s)
+            report = roster.report(name, said.get(name), cluster.settings.lease_s)
             report.name, report.region, report.url = name, region, self._client.url(address)
             if name in roster.listed or report.state != "stopped":
                 reports.append(report)

@@ -1,7 +1,7 @@
 """May a worker admit a rollout? It must never be more than 3 versions behind the true head.
 
-Commits are at least `spacing = cutoff / 3` apart. So in the `age` seconds since a worker *asked*
-for a read, at most `1 + floor(age / spacing)` versions can have been committed that the read
+Commits are at least `interval = lease / 3` apart. So in the `age` seconds since a worker *asked*
+for a read, at most `1 + floor(age / interval)` versions can have been committed that the read
 doesn't show. Only durations on one machine's clock are used, never the time of day.
 """
 
@@ -22,16 +22,16 @@ class Read:
 
     version: int
     asked_at_s: float
-    cutoff_s: float  # that which commits are spaced by, or less
+    lease_s: float  # that which commits are spaced by, or less
 
     @classmethod
-    def of(cls, state: LogState, asked_at_s: float, own_cutoff_s: float) -> "Read":
-        return cls(state.version, asked_at_s, min(own_cutoff_s, state.cutoff_s or own_cutoff_s))
+    def of(cls, state: LogState, asked_at_s: float, own_lease_s: float) -> "Read":
+        return cls(state.version, asked_at_s, min(own_lease_s, state.lease_s or own_lease_s))
 
     def merged(self, other: "Read") -> "Read":
         """Answers overtake each other. The higher head with the later time is still true."""
         later = max(self, other, key=lambda read: read.asked_at_s)
-        return Read(max(self.version, other.version), later.asked_at_s, later.cutoff_s)
+        return Read(max(self.version, other.version), later.asked_at_s, later.lease_s)
 
 
 class Verdict(Enum):
@@ -43,11 +43,11 @@ class Verdict(Enum):
 
 def judge(read: Read, active: int, arrived_at_s: float, now_s: float) -> Verdict:
     age_s, behind = now_s - read.asked_at_s, read.version - active
-    if age_s >= read.cutoff_s:
+    if age_s >= read.lease_s:
         return Verdict.CUT_OFF
     if behind > MAX_BEHIND:
         return Verdict.BEHIND
-    unseen = 1 + int(age_s / (read.cutoff_s / MAX_BEHIND))
+    unseen = 1 + int(age_s / (read.lease_s / MAX_BEHIND))
     if behind + unseen <= MAX_BEHIND or read.asked_at_s > arrived_at_s:
         return Verdict.ADMIT
     return Verdict.ASK
@@ -56,18 +56,18 @@ def judge(read: Read, active: int, arrived_at_s: float, now_s: float) -> Verdict
 class Vigil:
     """Whether a store has read the log so often that no fence and commit fit between two reads."""
 
-    def __init__(self, cutoff_s: float) -> None:
-        self._cutoff_s = cutoff_s
-        self._last = Read(0, -math.inf, cutoff_s)
+    def __init__(self, lease_s: float) -> None:
+        self._lease_s = lease_s
+        self._last = Read(0, -math.inf, lease_s)
         self._breaks = self._mended = 0
         self.broken_at_s = -math.inf  # when the first of the unmended breaks began
 
     def note(self, state: LogState, asked_at_s: float, answered_at_s: float) -> None:
-        if answered_at_s - self._last.asked_at_s >= self._last.cutoff_s / MAX_BEHIND:
+        if answered_at_s - self._last.asked_at_s >= self._last.lease_s / MAX_BEHIND:
             if self.unmended_breaks is None:
                 self.broken_at_s = self._last.asked_at_s
             self._breaks += 1
-        self._last = self._last.merged(Read.of(state, asked_at_s, self._cutoff_s))
+        self._last = self._last.merged(Read.of(state, asked_at_s, self._lease_s))
 
     @property
     def unmended_breaks(self) -> int | None:
@@ -82,9 +82,9 @@ def earliest_commit_s(last_change_s: float, state: LogState) -> float:
     """`last_change_s` is when the last commit, or the taking of the fence, was acknowledged."""
     if state.head is None and state.fence == 1:  # Nobody has served, or tried to commit, anything.
         return last_change_s
-    return last_change_s + max(state.cutoff_s / MAX_BEHIND, state.former_cutoff_s) * DRIFT_MARGIN
+    return last_change_s + max(state.lease_s / MAX_BEHIND, state.former_lease_s) * DRIFT_MARGIN
 
 
-def read_period_s(cutoff_s: float) -> float:
+def read_period_s(lease_s: float) -> float:
     """How often relays read the head. A failover later, a worker's read is still fresh."""
-    return cutoff_s / MAX_BEHIND / 4
+    return lease_s / MAX_BEHIND / 4

@@ -16,7 +16,7 @@ from weightrelay.protocol.manifest import Entry, Natural
 
 RESTORE_ADVICE = "run `weightrelay restore`"
 
-_Cutoff = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
+_Lease = Annotated[float, msgspec.Meta(ge=0, le=86_400)]
 
 
 class Keyframe(msgspec.Struct, frozen=True, array_like=True):
@@ -42,9 +42,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     compacting: Entry | None = None  # the version that the stores are making a keyframe of
     restoring: bool = False
     # The fence holder's. A worker takes the lesser of this and its own, so they needn't agree.
-    cutoff_s: _Cutoff = 0.0
+    lease_s: _Lease = 0.0
     # If that has been shortened, the longer one, by which workers may still be counting.
-    former_cutoff_s: _Cutoff = 0.0
+    former_lease_s: _Lease = 0.0
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -67,7 +67,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
 
 def take_fence(
-    state: LogState, token: int, cutoff_s: float, *, replacing: int | None = None
+    state: LogState, token: int, lease_s: float, *, replacing: int | None = None
 ) -> LogState:
     """Ends every attempt made so far. With `replacing`, only if that token still holds it."""
     if state.fence_holder == token:
@@ -76,13 +76,13 @@ def take_fence(
         raise BadLog(f"a restore of the log has not finished: wait for it, or {RESTORE_ADVICE}")
     if replacing is not None:
         check_fence(state, replacing)
-    former_s = max(state.former_cutoff_s, state.cutoff_s if state.cutoff_s > cutoff_s else 0.0)
+    former_s = max(state.former_lease_s, state.lease_s if state.lease_s > lease_s else 0.0)
     return _changed(
         state,
         fence=state.fence + 1,
         fence_holder=token,
-        cutoff_s=cutoff_s,
-        former_cutoff_s=former_s,
+        lease_s=lease_s,
+        former_lease_s=former_s,
     )
 
 
@@ -100,7 +100,7 @@ def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> Log
     if base is None:
         keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
         state = msgspec.structs.replace(state, keyframes=(keyframe,), compacting=None)
-    return _changed(state, head=entry, former_cutoff_s=0.0)
+    return _changed(state, head=entry, former_lease_s=0.0)
 
 
 def begin_compaction(state: LogState, every: int) -> LogState:
@@ -140,13 +140,13 @@ def supersede_compaction(state: LogState) -> LogState:
 
 
 def begin_restore(
-    state: LogState, token: int, seen_epoch: int, seen_fence: int, cutoff_s: float
+    state: LogState, token: int, seen_epoch: int, seen_fence: int, lease_s: float
 ) -> LogState:
     if state.fence_holder == token:
         return state
     epoch, fence = max(state.epoch, seen_epoch) + 1, max(state.fence, seen_fence) + 1
     return _changed(
-        state, epoch=epoch, fence=fence, fence_holder=token, restoring=True, cutoff_s=cutoff_s
+        state, epoch=epoch, fence=fence, fence_holder=token, restoring=True, lease_s=lease_s
     )
 
 

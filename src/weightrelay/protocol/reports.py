@@ -32,7 +32,7 @@ STAGES = {
     "prepare": "checking the fence, and recalling the base",
     "code": "coding, and writing to two stores",
     "secure": "two stores vouching for the chain",
-    "spacing": "waiting out the spacing between commits",
+    "interval": "waiting out the minimum interval between commits",
     "commit": "committing to the log",
     # a relay's
     "cross": "pieces crossing the link",

@@ -61,9 +61,9 @@ class Timing:
 TIMING = Timing()
 
 
-def worker_timing(spacing_s: float) -> Timing:
+def worker_timing(min_publish_interval_s: float) -> Timing:
     """A worker may be only three versions behind, so where they come fast it falls back sooner."""
-    return Timing(stall_s=min(max(spacing_s, TIMING.deadline_s), TIMING.stall_s))
+    return Timing(stall_s=min(max(min_publish_interval_s, TIMING.deadline_s), TIMING.stall_s))
 
 
 # A source is making progress as long as it is at most this many times slower than is usual.

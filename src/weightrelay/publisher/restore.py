@@ -47,17 +47,17 @@ async def restore(cluster: Cluster) -> Manifest:
         inventories = await _inventories(cluster, client)
         newest, _ = await _newest_whole(stores.supply, inventories)
         _, fence, epoch = _highest(inventories, newest)  # If either fails, nothing has changed.
-        cutoff_s = max(
-            cluster.settings.cutoff_s,
-            *(max(each.seen.cutoff_s, each.seen.former_cutoff_s) for each in inventories),
+        lease_s = max(
+            cluster.settings.lease_s,
+            *(max(each.seen.lease_s, each.seen.former_lease_s) for each in inventories),
         )
         state = await retry(
-            lambda: log.change(lambda state: begin_restore(state, token, epoch, fence, cutoff_s)),
+            lambda: log.change(lambda state: begin_restore(state, token, epoch, fence, lease_s)),
             timeout_s,
         )
         # Numbers are about to jump, so every read of the old log must have expired first.
-        progress.begin(f"waiting {cutoff_s:g} s for reads of the old log to expire")
-        await asyncio.sleep(cutoff_s * DRIFT_MARGIN)
+        progress.begin(f"waiting {lease_s:g} s for reads of the old log to expire")
+        await asyncio.sleep(lease_s * DRIFT_MARGIN)
 
         inventories = await _inventories(cluster, client)
         newest, keyframe = await _newest_whole(stores.supply, inventories)

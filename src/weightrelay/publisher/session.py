@@ -34,7 +34,7 @@ _BRIEFLY_S = 2.0
 class Session:
     def __init__(self, cluster: Cluster, client: Client) -> None:
         self.stores = Stores(cluster, client)
-        self._cutoff_s = cluster.settings.cutoff_s
+        self._lease_s = cluster.settings.lease_s
         self._timeout_s = cluster.settings.publish_timeout_s
         self._log = Log(cluster, client)
         self._seen = LogState(cluster.cluster)  # A log that doesn't follow from it has gone back.
@@ -88,7 +88,7 @@ class Session:
         """Commits the version, once enough time has passed since the last."""
         progress.begin("waiting to commit")
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
-        self.mark("spacing")
+        self.mark("interval")
         await self._commit(manifest)
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
@@ -104,9 +104,7 @@ class Session:
         def take(state: LogState) -> LogState:
             # In a log that has gone back, a new fence would make published versions garbage.
             changes.check_follows(state, self._seen)
-            return changes.take_fence(
-                state, self._next_token, self._cutoff_s, replacing=self._token
-            )
+            return changes.take_fence(state, self._next_token, self._lease_s, replacing=self._token)
 
         await retry(lambda: self._log.change(take), timeout_s)
         self._token, self._next_token = self._next_token, secrets.randbits(63)

@@ -45,8 +45,8 @@ class Heads:
         self._stores = Sources(
             client, lambda now: addresses_of(now.stores), first=cluster.relays.index(node)
         )
-        self._period_s = read_period_s(cluster.settings.cutoff_s)
-        self._timeout_s = max(3.0, cluster.settings.spacing_s)
+        self._period_s = read_period_s(cluster.settings.lease_s)
+        self._timeout_s = max(3.0, cluster.settings.min_publish_interval_s)
         self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
         self._hurried = False
         self._all_due_at_s = math.inf

@@ -60,7 +60,7 @@ class Relay:
         held, read = self._depot.held, self._errands.counted_blocks(self._depot.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._link.count_followers = self._for_siblings.count_settled
-        stall_s = worker_timing(settings.spacing_s).stall_s
+        stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._prefetcher.fetch_for_worker)
         self._link.fetcher.on_message = self._on_message
         self._heads.on_link_restored = self._link.redial_stores

@@ -27,14 +27,14 @@ _MEMBER_TIMEOUT_S = 1.2
 
 class Heads:
     def __init__(
-        self, name: str, log: Log, reader: Reader, witness: Witness, sign: Sign, cutoff_s: float
+        self, name: str, log: Log, reader: Reader, witness: Witness, sign: Sign, lease_s: float
     ) -> None:
         self._name = name
         self._log = log
         self._reader = reader
         self._witness = witness
         self._sign = sign
-        self._cutoff_s = cutoff_s
+        self._lease_s = lease_s
 
     async def post_head(self, request: web.Request) -> web.Response:
         root = await request.read()
@@ -50,7 +50,7 @@ class Heads:
         ages_s = self._reader.ages_s(1 + MAX_BEHIND)
         if request.query.get("known") == state_tag(head.state):
             # Recent ages are sent again, in case the first reply was held up on the link.
-            ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._cutoff_s}
+            ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._lease_s}
             head = replace(head, state=b"")
         head = replace(head, ages_s=ages_s, store=name)
         return web.Response(body=messages.encode(head))

@@ -72,7 +72,7 @@ class Store:
             cluster.settings, log, self._witness, Stores(cluster, client), self._tethers
         )
         self._heads = Heads(
-            node.name, log, reader, self._witness, client.keys.sign, self._settings.cutoff_s
+            node.name, log, reader, self._witness, client.keys.sign, self._settings.lease_s
         )
         self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
         self._scheduler = Scheduler()

@@ -35,8 +35,8 @@ class Reader:
         self._witness = witness
         self._stores = stores
         self._tethers = tethers
-        self._period_s = min(1.0, read_period_s(settings.cutoff_s))
-        self._vigil = Vigil(settings.cutoff_s)
+        self._period_s = min(1.0, read_period_s(settings.lease_s))
+        self._vigil = Vigil(settings.lease_s)
         self._mending = SingleFlight[int, LogState]()
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"

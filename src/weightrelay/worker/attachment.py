@@ -122,7 +122,7 @@ class Attachment:
     def __init__(self, cluster: Cluster, worker_name: str) -> None:
         self._name = worker_name
         self._folder = cluster.shm_dir(worker_name)
-        self._timeout_s = cluster.settings.cutoff_s + 5
+        self._timeout_s = cluster.settings.lease_s + 5
 
     @contextlib.contextmanager
     def pin(self) -> Iterator[Weights]:

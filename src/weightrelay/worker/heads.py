@@ -42,12 +42,12 @@ class Heads:
         self._condition = condition
         self._relays = relays
         self._witness = witness
-        self._cutoff_s = cluster.settings.cutoff_s
-        self._spacing_s = cluster.settings.spacing_s
-        self._period_s = read_period_s(cluster.settings.cutoff_s)
-        self._timeout_s = max(4.0, 1.5 * cluster.settings.spacing_s)
+        self._lease_s = cluster.settings.lease_s
+        self._min_publish_interval_s = cluster.settings.min_publish_interval_s
+        self._period_s = read_period_s(cluster.settings.lease_s)
+        self._timeout_s = max(4.0, 1.5 * cluster.settings.min_publish_interval_s)
         # A question that is not urgent waits for the relay's next read.
-        self._patience_s = max(self._period_s * 1.5 + 0.3, self._cutoff_s / 4)
+        self._patience_s = max(self._period_s * 1.5 + 0.3, self._lease_s / 4)
         self._wanted = False  # A rollout is waiting for a newer read.
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
@@ -62,7 +62,7 @@ class Heads:
 
     @property
     def is_cut_off(self) -> bool:
-        return self.read is not None and now_s() - self.read.asked_at_s >= self.read.cutoff_s
+        return self.read is not None and now_s() - self.read.asked_at_s >= self.read.lease_s
 
     async def read_in_turn(self) -> None:
         """The relay answers with its next read, or sooner with news. Even a worker that has just
@@ -111,7 +111,7 @@ class Heads:
         except WeightRelayError as error:
             self.trouble = str(error)
             raise
-        read = Read.of(state, asked_at_s, self._cutoff_s)
+        read = Read.of(state, asked_at_s, self._lease_s)
         if self.is_cut_off:
             self.timeline.mark_connected()
         self.timeline.mark(state.version, "hear")
@@ -142,7 +142,9 @@ class Heads:
 
     def _is_fresh(self) -> bool:
         """If not it wants a true read, or a relay could keep it busy with news and nothing else."""
-        return self.read is not None and now_s() - self.read.asked_at_s < self._spacing_s
+        return (
+            self.read is not None and now_s() - self.read.asked_at_s < self._min_publish_interval_s
+        )
 
     async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:
         reply = await self._relays.client.ask(

@@ -73,7 +73,7 @@ class Swarm:
         self._relays, self._heads, self._buffers = relays, heads, buffers
         self._remote = Remote(relays)
         self._pool = background_pool(_SNAPSHOT_THREADS)
-        self._scheduler = Scheduler(timing=worker_timing(settings.spacing_s))
+        self._scheduler = Scheduler(timing=worker_timing(settings.min_publish_interval_s))
         self._fetcher = Fetcher(
             relays.client, self._scheduler, self._accept, sources_show_all=False
         )

@@ -111,7 +111,10 @@ def burst(rig: Rig) -> Iterator[None]:
     starts_s = {record.attempt: record.at for record in rig.publishes.of(Publishing)}
     done = rig.publishes.returned(began_s)
     gaps_s = [starts_s[b.attempt] - a.at for a, b in pairwise(done)]
-    confirm(min(gaps_s) < min(TRAINER_PAUSE_S, SETTINGS.spacing_s), "the trainer kept its pace")
+    confirm(
+        min(gaps_s) < min(TRAINER_PAUSE_S, SETTINGS.min_publish_interval_s),
+        "the trainer kept its pace",
+    )
 
 
 @contextmanager

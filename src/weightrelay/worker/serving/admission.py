@@ -75,6 +75,6 @@ class Admission:
                 behind = read.version - version
                 raise Stale(f"{behind} versions behind the head: catching up{trouble}")
             case Verdict.ASK:
-                return read.cutoff_s - age_s
+                return read.lease_s - age_s
             case Verdict.ADMIT:
                 return None
