@@ -122,7 +122,7 @@ def failover() -> Figures:
         local = rig.local
         rig.await_version(rig.publisher.publish(synth.tensors).number)
         faults = {"frozen": (local.pause, local.resume), "killed": (local.kill, local.start)}
-        for victim, (how, (strike, mend)) in product(("store-1", "us-relay-2"), faults.items()):
+        for victim, (how, (strike, heal)) in product(("store-1", "us-relay-2"), faults.items()):
             synth.step()
             time.sleep(3.0)
             before, began_at = rig.network.link_bytes("us").down, time.time()
@@ -133,7 +133,7 @@ def failover() -> Figures:
             version = publishing.result().number
             figures[f"{victim} {how}, s"] = rig.await_version(version) - began_at
             rig.assert_exact(version)
-            mend(victim)
+            heal(victim)
             rig.await_version(version)
     return figures
 

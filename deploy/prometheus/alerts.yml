@@ -52,7 +52,7 @@ groups:
         expr: sum without (found_by) (increase(weightrelay_bad_chunks_total[1h])) > 0
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.node }} has found chunks with the wrong hash, and mended them."
+          summary: "{{ $labels.node }} has found chunks with the wrong hash, and repaired them."
           action: Distrust its samples from just before. Test its memory, and see what writes to it.
 
   - name: 3. Forward only

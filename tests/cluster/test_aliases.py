@@ -13,7 +13,7 @@ from weightrelay.errors import Unavailable
 from weightrelay.monitor.survey import survey
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.protocol.messages import Secure
+from weightrelay.protocol.messages import Replicate
 from weightrelay.publisher.restore import restore
 from weightrelay.storage.chain import named_manifest
 from weightrelay.storage.stores import Stores
@@ -46,7 +46,7 @@ def test_a_store_that_is_listed_twice_counts_once(
             local.kill(second.name)
             outcomes = await asyncio.gather(
                 stores.put(head.attempt, manifest.encoded),
-                stores.secure(Secure(head.attempt)),
+                stores.replicate(Replicate(head.attempt)),
                 stores.witness_log(2.0),
                 stores.agree_on_log(2.0),
                 return_exceptions=True,

@@ -327,7 +327,7 @@ def test_a_long_load_keeps_its_buffer_and_then_skips_versions(
 
 
 @pytest.mark.parametrize("kind", ["standin", FRAIL])
-def test_rot_in_the_engines_buffer_voids_its_rollouts_and_is_mended(
+def test_rot_in_the_engines_buffer_voids_its_rollouts_and_is_repaired(
     tmp_path_factory: pytest.TempPathFactory, kind: str
 ) -> None:
     with running(tmp_path_factory, EngineSettings(kind)) as lab:

@@ -168,7 +168,7 @@ def test_stores_repair_lost_and_rotten_copies_unasked(launch: Launch, train: Tra
     wait_until(lambda: contents("store-1") == contents("store-2") == good)
 
 
-def test_an_idle_store_mends_its_memory_of_the_log(launch: Launch, train: Train) -> None:
+def test_an_idle_store_repairs_its_memory_of_the_log(launch: Launch, train: Train) -> None:
     local = launch(settings=replace(QUICK, scrub_pause_s=0.2))
     train(local).publish()
     folder = local.data_dir("store-1")
@@ -181,7 +181,7 @@ def test_an_idle_store_mends_its_memory_of_the_log(launch: Launch, train: Train)
     wait_until(lambda: remembered() == 1)
 
 
-def test_an_idle_store_mends_its_history(launch: Launch, train: Train) -> None:
+def test_an_idle_store_repairs_its_history(launch: Launch, train: Train) -> None:
     local = launch(settings=replace(QUICK, scrub_pause_s=0.2))
     train(local).publish()
     wait_until(lambda: list(local.data_dir("store-1").parent.glob("store-*/history")))

@@ -109,7 +109,7 @@ def test_of_many_ranks_the_first_gives_the_files(launch: Launch) -> None:
     assert files_served(local, 2) == FILES
 
 
-def test_a_file_that_rots_in_memory_is_mended(launch: Launch) -> None:
+def test_a_file_that_rots_in_memory_is_repaired(launch: Launch) -> None:
     local = launch(settings=Settings(cutoff_s=3.0, scrub_pause_s=0.2))
     with weightrelay.Publisher(local.config_path) as publisher:
         publisher.publish(weights(1), files=FILES)

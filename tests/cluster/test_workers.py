@@ -148,7 +148,7 @@ def test_a_rotten_base_is_caught_and_only_its_chunk_fetched(launch: Launch, trai
 
 
 @pytest.mark.parametrize("offset", [20, 3_000_000], ids=["header", "data"])
-def test_an_active_buffer_that_rots_is_withdrawn_and_mended(
+def test_an_active_buffer_that_rots_is_withdrawn_and_repaired(
     launch: Launch, train: Train, offset: int
 ) -> None:
     local = launch(settings=Settings(cutoff_s=3.0, scrub_pause_s=0.1))

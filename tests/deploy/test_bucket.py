@@ -262,7 +262,7 @@ def test_one_store_that_uploads_to_the_wrong_place_stops_nothing(lab: Lab) -> No
     lab.assert_exported(head)
 
 
-def test_what_the_bucket_spoils_is_mended_from_a_cache_or_by_a_keyframe(lab: Lab) -> None:
+def test_what_the_bucket_spoils_is_repaired_from_a_cache_or_by_a_keyframe(lab: Lab) -> None:
     lab.trainer.publish(2)
     lost, rotten = lab.key(1, 1), lab.key(2, 0)
     good = {key: lab.bucket.get(key) for key in (lost, rotten)}

@@ -201,7 +201,7 @@ class Fault(Record, frozen=True):
     # unconnected, and may serve nothing older than the head was then.
     restarted: Sequence[str] = ()
     # Workers whose memory was damaged by `struck`. Until their scrub is due they may answer
-    # wrongly from a version that was already there, and then refuse while they mend.
+    # wrongly from a version that was already there, and then refuse while they repair.
     rotted: Sequence[str] = ()
     # The trainer is dead or frozen, or lacks two stores or a majority of etcd. Being fenced off by
     # another recorded trainer needs no excuse.

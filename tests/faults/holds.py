@@ -9,7 +9,7 @@ import signal
 import threading
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.protocol.messages import Secure
+from weightrelay.protocol.messages import Replicate
 from weightrelay.storage.stores import Stores
 
 # Every second piece and the manifest are held back; or all is sent, and only the commit is.
@@ -37,7 +37,7 @@ def _flags(*numbers: signal.Signals) -> list[threading.Event]:
 
 def install() -> None:
     half_way, before_commit, released = _flags(HALF_WAY, BEFORE_COMMIT, RELEASE)
-    put, secure = Stores.put, Stores.secure
+    put, replicate = Stores.put, Stores.replicate
     sent: list[Item] = []
 
     async def hold() -> None:
@@ -52,13 +52,13 @@ def install() -> None:
                 await hold()
         await put(stores, item, data)
 
-    async def held_secure(stores: Stores, wish: Secure) -> None:
+    async def held_replicate(stores: Stores, wish: Replicate) -> None:
         if before_commit.is_set():
             await hold()
         if released.is_set():
             for flag in (half_way, before_commit, released):
                 flag.clear()
-        await secure(stores, wish)
+        await replicate(stores, wish)
 
     Stores.put = held_put  # type: ignore[method-assign, assignment]
-    Stores.secure = held_secure  # type: ignore[method-assign, assignment]
+    Stores.replicate = held_replicate  # type: ignore[method-assign, assignment]

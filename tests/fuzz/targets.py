@@ -377,7 +377,7 @@ FROM_SUBSCRIBER: list[FromSubscriber] = [
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)
 REPORT = Report(CONDITION, {"hear": 0.5, "build": 0.25}, "a.lab:1")
 MESSAGES: list[object] = [
-    messages.Secure(ATTEMPT, KEYFRAME),
+    messages.Replicate(ATTEMPT, KEYFRAME),
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
     heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", report=REPORT),

@@ -47,7 +47,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.messages import Secure
+from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.grants import socket_path
@@ -128,7 +128,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         spare, real.base, real.layout, real.chunk_hashes, real.pieces.values(), {}
     )
     piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
-    wish = Secure(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
+    wish = Replicate(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
     calls += [
         ("GET", "/news/0", b""),
         *(("GET", path.format(real.attempt), b"") for path in ITEMS),
@@ -136,7 +136,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
         ("GET", "/inventory", b""),
         ("PUT", "/history", packed(fuzz, Publication.of(real, 0.5, 1.0, {"commit": 1.0}))),
         ("POST", "/head", fuzz.edit(bytes(32))),
-        ("POST", "/secure", packed(fuzz, wish)),
+        ("POST", "/replicate", packed(fuzz, wish)),
         ("PUT", f"/pieces/{spare}/p0", fleet.signed(piece)),
         ("PUT", f"/manifests/{spare}", fleet.signed(forged_manifest(fuzz, other))),
     ]

@@ -46,7 +46,7 @@ DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT 
 ROUTES = [
     *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
-    *("POST /head", "GET /news/0", "POST /secure", "POST /rollout"),
+    *("POST /head", "GET /news/0", "POST /replicate", "POST /rollout"),
 ]
 UPGRADE = {
     "Connection": "upgrade",
@@ -71,7 +71,7 @@ GRANTED = {
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant([SUBSCRIBE["store"]], "store")
     | grant([SUBSCRIBE["relay"]], "relay")
-    | grant(["POST /secure", "GET /room/1"], "trainer", "store")
+    | grant(["POST /replicate", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
     | grant([MANIFEST, CHUNK, "POST /head"], "relay", "worker")

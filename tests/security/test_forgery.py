@@ -169,7 +169,7 @@ def test_a_forged_keyframe_is_refused(scene: Scene) -> None:
     scene.assert_withstood("compacted", 0)
 
 
-def test_forged_chunks_that_would_mend_a_rotten_base_are_refused(scene: Scene) -> None:
+def test_forged_chunks_that_would_repair_a_rotten_base_are_refused(scene: Scene) -> None:
     before = scene.head
     scene.lie_about({"chunks"}, lambda exchange: altered(exchange, scene))
     for buffer in scene.local.cluster.shm_dir(WORKER).glob("*.safetensors"):

@@ -153,7 +153,7 @@ class RealFleet(Fleet):
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
             "weightrelay.storage.compaction.COMPACTION_THREADS": 2,
-            "weightrelay.store.keeper.COMPACTION_THREADS": 2,
+            "weightrelay.store.replicator.COMPACTION_THREADS": 2,
             "weightrelay.worker.building.builder._THREADS": 1,
             "weightrelay.worker.building.builder._WIDTH": 8,
             "weightrelay.worker.buffers.Pin.__hash__": serial,

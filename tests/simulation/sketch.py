@@ -143,7 +143,7 @@ class Node:
 
     async def upload(self, manifest: Manifest, keyframe: Keyframe | None = None) -> None:
         self.ledger.uploaded(manifest)
-        await self.on_two_stores(lambda store: store.secure(manifest, keyframe, is_new=True))
+        await self.on_two_stores(lambda store: store.replicate(manifest, keyframe, is_new=True))
 
 
 class Member(Node):
@@ -190,11 +190,11 @@ class Store(Node):
 
     async def head(self, root: bytes) -> SignedHead:
         state = await self.read_log()
-        if (breaks := self._vigil.unmended_breaks) is not None:
+        if (breaks := self._vigil.unrepaired_breaks) is not None:
             state, second = await self.on_two_stores(Store.read_log)
             if state != second:
                 raise Unavailable("the log changed")
-            self._vigil.mend(breaks)
+            self._vigil.repair(breaks)
         return heads.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:
@@ -211,7 +211,7 @@ class Store(Node):
     async def inventory(self) -> Disk:
         return Disk(self.disk.seen, dict(self.disk.held))
 
-    async def secure(self, target: Manifest, keyframe: Keyframe | None, *, is_new: bool) -> None:
+    async def replicate(self, target: Manifest, keyframe: Keyframe | None, *, is_new: bool) -> None:
         if self.name in self.fleet.full:
             raise Unavailable("no space")
         if is_new:
@@ -259,7 +259,7 @@ class Store(Node):
             await self._obtain(await find_route(self.supply, state.keyframes[-1], head))
             self.disk.held[state.compacting.attempt, True] = None
             keyframe = Keyframe(state.compacting, 1000, compacted=True)
-            await self.on_two_stores(lambda store: store.secure(head, keyframe, is_new=False))
+            await self.on_two_stores(lambda store: store.replicate(head, keyframe, is_new=False))
             await self.change(lambda latest: log.record_keyframe(latest, keyframe))
 
 

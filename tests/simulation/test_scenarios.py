@@ -261,7 +261,7 @@ def test_a_relay_that_comes_back_crosses_for_nothing_that_its_sibling_does() -> 
     assert play(_crossed_twice_as_relays_return) == []
 
 
-def _mend_beside_a_relay_that_holds_the_chunk(fleet: RealFleet, liar: str) -> list[str]:
+def _repair_beside_a_relay_that_holds_the_chunk(fleet: RealFleet, liar: str) -> list[str]:
     """The liar says that it is ready, and the other relay fails once. Returns who was asked."""
     world, servers, asked = fleet.world, dict(fleet._wire.servers), list[str]()
 
@@ -282,14 +282,14 @@ def _mend_beside_a_relay_that_holds_the_chunk(fleet: RealFleet, liar: str) -> li
         buffer.data[0] ^= 1
         fleet._rotten.add(buffer)
     world.require(world.run_until(lambda: asked, 30), "no chunk was asked for")
-    world.require(world.run_until(lambda: not buffers.damaged, 5), "6: the worker is not mended")
+    world.require(world.run_until(lambda: not buffers.damaged, 5), "6: the worker is not repaired")
     return asked
 
 
 def test_a_relay_that_failed_once_is_asked_again_while_the_other_holds_a_chunk() -> None:
     """Whichever of them is asked first."""
     one, other = relays = "relay-0", "relay-1"
-    scenarios = (partial(_mend_beside_a_relay_that_holds_the_chunk, liar=it) for it in relays)
+    scenarios = (partial(_repair_beside_a_relay_that_holds_the_chunk, liar=it) for it in relays)
     first, second = map(play, scenarios)
     assert first[0] == second[0]
     assert (first.count(other) >= 2, second.count(one) >= 2) == (True, True)

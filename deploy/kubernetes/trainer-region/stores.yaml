@@ -58,7 +58,7 @@ spec:
             periodSeconds: 2
             timeoutSeconds: 5
             failureThreshold: 150
-          livenessProbe:  # Only of the process: a restart mends nothing that is cut off.
+          livenessProbe:  # Only of the process: a restart fixes nothing that is cut off.
             exec: {command: [probe, store, "7400", /healthz]}
             timeoutSeconds: 10
             failureThreshold: 6

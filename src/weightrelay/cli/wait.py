@@ -42,6 +42,6 @@ async def _settle(cluster: Cluster, deadline_s: float, checks_members: bool) -> 
                 return version or 0
             if now_s() > deadline_s:
                 more = f"; and {len(reasons) - 3} more" if reasons[3:] else ""
-                raise Unavailable(f"mend this before the next step: {'; '.join(reasons[:3])}{more}")
+                raise Unavailable(f"fix this before the next step: {'; '.join(reasons[:3])}{more}")
             progress.begin(reasons[0])
             await asyncio.sleep(_LOOK_EVERY_S)

@@ -37,7 +37,7 @@ class Doctor:
         try:
             keys = Keyring(self._cluster, self._role)
         except BadConfig:
-            yield Finding("network", "warn", "not checked", "mend the keys, and run this again")
+            yield Finding("network", "warn", "not checked", "fix the keys, and run this again")
         else:
             async with Client(self._cluster, keys) as client:
                 async for finding in self._examine_network(client):

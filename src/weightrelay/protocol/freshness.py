@@ -59,23 +59,24 @@ class Vigil:
     def __init__(self, lease_s: float) -> None:
         self._lease_s = lease_s
         self._last = Read(0, -math.inf, lease_s)
-        self._breaks = self._mended = 0
-        self.broken_at_s = -math.inf  # when the first of the unmended breaks began
+        self._breaks = self._repaired = 0
+        self.broken_at_s = -math.inf  # when the first of the unrepaired breaks began
 
     def note(self, state: LogState, asked_at_s: float, answered_at_s: float) -> None:
         if answered_at_s - self._last.asked_at_s >= self._last.lease_s / MAX_BEHIND:
-            if self.unmended_breaks is None:
+            if self.unrepaired_breaks is None:
                 self.broken_at_s = self._last.asked_at_s
             self._breaks += 1
         self._last = self._last.merged(Read.of(state, asked_at_s, self._lease_s))
 
     @property
-    def unmended_breaks(self) -> int | None:
-        """Pass it to `mend` once nothing can have been missed. A break meanwhile stays unmended."""
-        return self._breaks if self._breaks > self._mended else None
+    def unrepaired_breaks(self) -> int | None:
+        """Pass it to `repair` once nothing can have been missed. A break meanwhile stays
+        unrepaired."""
+        return self._breaks if self._breaks > self._repaired else None
 
-    def mend(self, breaks: int) -> None:
-        self._mended = max(self._mended, breaks)
+    def repair(self, breaks: int) -> None:
+        self._repaired = max(self._repaired, breaks)
 
 
 def earliest_commit_s(last_change_s: float, state: LogState) -> float:

@@ -12,7 +12,7 @@ from weightrelay.protocol.log import Keyframe, LogState
 T = TypeVar("T")
 
 
-class Secure(msgspec.Struct, frozen=True, array_like=True):
+class Replicate(msgspec.Struct, frozen=True, array_like=True):
     """Asks a store to hold a version and its chain, fsynced, fetching what it lacks."""
 
     attempt: Attempt
@@ -20,7 +20,7 @@ class Secure(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):
-    """The answer to Secure."""
+    """The answer to Replicate."""
 
     missing_pieces: int
     store: str = ""  # the name of the one that answers

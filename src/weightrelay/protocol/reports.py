@@ -31,7 +31,7 @@ STAGES = {
     # the publisher's
     "prepare": "checking the fence, and recalling the base",
     "code": "coding, and writing to two stores",
-    "secure": "two stores vouching for the chain",
+    "replicate": "two stores vouching for the chain",
     "interval": "waiting out the minimum interval between commits",
     "commit": "committing to the log",
     # a relay's

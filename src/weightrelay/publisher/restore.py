@@ -22,7 +22,7 @@ from weightrelay.protocol.log import (
     finish_restore,
 )
 from weightrelay.protocol.manifest import Manifest, PieceInfo
-from weightrelay.protocol.messages import Inventory, Secure
+from weightrelay.protocol.messages import Inventory, Replicate
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.chain import Supply, named_manifest
@@ -64,7 +64,7 @@ async def restore(cluster: Cluster) -> Manifest:
         version = max(state.version, _highest(inventories, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         manifest = await _upload_again(stores, newest, attempt, client.keys.sign)
-        await stores.secure(Secure(attempt, keyframe))
+        await stores.replicate(Replicate(attempt, keyframe))
         entry = manifest.entry
         await retry(
             lambda: log.change(lambda state: finish_restore(state, token, entry, keyframe)),

@@ -20,7 +20,7 @@ from weightrelay.protocol import log as changes
 from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.messages import Secure
+from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
@@ -75,8 +75,8 @@ class Session:
         try:
             yield attempt
             self.mark("code")
-            await self.stores.secure(Secure(attempt))
-            self.mark("secure")
+            await self.stores.replicate(Replicate(attempt))
+            self.mark("replicate")
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
                 await self._take_fence(_BRIEFLY_S)

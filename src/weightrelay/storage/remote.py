@@ -22,7 +22,7 @@ _CHUNK_HEDGE_S = 2.0
 
 
 class Remote:
-    """What the publisher and `export` rebuild versions from, and workers mend them from."""
+    """What the publisher and `export` rebuild versions from, and workers repair them from."""
 
     def __init__(self, sources: Sources) -> None:
         self._sources = sources

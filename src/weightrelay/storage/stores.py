@@ -32,7 +32,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState, check_cluster
-from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
@@ -85,10 +85,10 @@ class Stores:
             lambda at: retry(lambda: write(at), self._timeout_s), len(data)
         )
 
-    async def secure(self, wish: Secure) -> None:
+    async def replicate(self, wish: Replicate) -> None:
         """Returns once two stores have the version and its whole chain in their vaults."""
         on_two = self._on_two if wish.keyframe else self._on_two_making_room
-        await on_two(lambda address: self._secure_on(address, wish))
+        await on_two(lambda address: self._replicate_on(address, wish))
 
     async def check_room(self, size_bytes: int) -> None:
         """Raises NoSpace unless two machines can take this much optional work."""
@@ -144,11 +144,13 @@ class Stores:
             await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
         await cancel(task for task, _ in self._stragglers)
 
-    async def _secure_on(self, address: str, wish: Secure) -> str:
+    async def _replicate_on(self, address: str, wish: Replicate) -> str:
         """Waits as long as the store is making progress, however much it has to fetch."""
 
         async def ask() -> Progress:
-            reply = await self._client.transfer(address, "POST", "/secure", messages.encode(wish))
+            reply = await self._client.transfer(
+                address, "POST", "/replicate", messages.encode(wish)
+            )
             return messages.decode(reply, Progress)
 
         fewest, deadline_s = math.inf, math.inf

@@ -43,8 +43,8 @@ from weightrelay.storage.tethers import Tethers
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.heads import Heads
 from weightrelay.store.inventory import take_stock
-from weightrelay.store.keeper import Keeper
 from weightrelay.store.reader import Reader
+from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
 from weightrelay.store.vault import BucketVault, DiskVault, Vault
 from weightrelay.transfer.fetcher import Fetcher
@@ -96,7 +96,7 @@ class Store:
             uploads = Uploads(bucket, depot, client, node.address)
             self._bucket = BucketVault(bucket, uploads, depot, reader, self._witness)
         vault = self._bucket or self._disk
-        self._keeper = Keeper(cluster, client, depot, log, reader, vault)
+        self._replicator = Replicator(cluster, client, depot, log, reader, vault)
         self._errands = Errands()
         read = self._errands.counted_blocks(depot.blocks)
         self._for_stores = Uploader(depot.held, read)
@@ -109,7 +109,7 @@ class Store:
         metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
 
     async def run(self) -> None:
-        disk, keeper = self._disk, self._keeper
+        disk, replicator = self._disk, self._replicator
         await together(
             forever("read the log", self._reader.poll),
             self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
@@ -117,9 +117,9 @@ class Store:
             forever("announce to stores", self._for_stores.send_announcements),
             forever("announce to relays", self._for_relays.send_announcements),
             forever("watch etcd's members", self._tethers.keep),
-            self._on_change("collect garbage", disk, keeper.collect),
-            self._on_change("repair", disk, keeper.repair),
-            self._on_change("compact a keyframe", disk, lambda _, state: keeper.compact(state)),
+            self._on_change("collect garbage", disk, replicator.collect),
+            self._on_change("repair", disk, replicator.repair),
+            self._on_change("compact a keyframe", disk, lambda _, state: replicator.compact(state)),
             forever("scrub", self._scrub),
             forever("save the history", self._chronicle.save_changes),
             *([self._keep_bucket(self._bucket)] if self._bucket else []),
@@ -128,8 +128,10 @@ class Store:
     async def _keep_bucket(self, bucket: BucketVault) -> None:
         rest_s = _BUCKET_PAUSES * self._settings.scrub_pause_s
         await together(
-            self._on_change("collect the bucket's garbage", bucket, self._keeper.collect, rest_s),
-            self._on_change("repair the bucket", bucket, self._keeper.repair, rest_s),
+            self._on_change(
+                "collect the bucket's garbage", bucket, self._replicator.collect, rest_s
+            ),
+            self._on_change("repair the bucket", bucket, self._replicator.repair, rest_s),
             forever("scrub the bucket", lambda: bucket.scrub(rest_s)),
             forever("use the bucket", bucket.end_trouble),
         )
@@ -173,7 +175,7 @@ class Store:
         }
 
     def _shortfall_bytes(self) -> int:
-        return self._keeper.shortfall_bytes(self._witness.seen)
+        return self._replicator.shortfall_bytes(self._witness.seen)
 
     async def check_ready(self) -> None:
         self._errands.check_staying()
@@ -193,7 +195,7 @@ class Store:
                 web.get(HISTORY_PATH, self._history),
             ],
             (Role.TRAINER, Role.STORE): [
-                web.post("/secure", errand(self._secure)),
+                web.post("/replicate", errand(self._replicate)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
             (Role.RELAY,): [web.get("/subscribe/relay", self._for_relays.handle)],
@@ -274,7 +276,7 @@ class Store:
             await in_thread(None, self._depot.archive.put, item, data)
 
     async def _collect_now(self) -> None:
-        await self._keeper.collect(self._disk, await self._reader.read())
+        await self._replicator.collect(self._disk, await self._reader.read())
 
     async def _get_room(self, request: web.Request) -> web.Response:
         await self._collect_now()
@@ -289,7 +291,7 @@ class Store:
         return web.Response(text=self._name)
 
     async def _make_room(self, _: web.Request) -> web.Response:
-        await self._keeper.make_room()
+        await self._replicator.make_room()
         await self._collect_now()
         return web.Response(text=self._name)
 
@@ -306,9 +308,9 @@ class Store:
         if self._bucket:
             self._bucket.uploads.note(item)
 
-    async def _secure(self, request: web.Request) -> web.Response:
-        wish = messages.decode(await request.read(), messages.Secure)
-        progress = replace(await self._keeper.secure(wish), store=self._name)
+    async def _replicate(self, request: web.Request) -> web.Response:
+        wish = messages.decode(await request.read(), messages.Replicate)
+        progress = replace(await self._replicator.replicate(wish), store=self._name)
         return web.Response(body=messages.encode(progress))
 
 

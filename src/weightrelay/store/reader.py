@@ -37,7 +37,7 @@ class Reader:
         self._tethers = tethers
         self._period_s = min(1.0, read_period_s(settings.lease_s))
         self._vigil = Vigil(settings.lease_s)
-        self._mending = SingleFlight[int, LogState]()
+        self._repairing = SingleFlight[int, LogState]()
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         # That is about when each was committed, as a publisher then has the stores read the log.
@@ -53,9 +53,9 @@ class Reader:
     async def vouch(self) -> LogState:
         """A read that workers may rely on. It doesn't wait for the disk."""
         state = await self._read()
-        if (breaks := self._vigil.unmended_breaks) is not None:
+        if (breaks := self._vigil.unrepaired_breaks) is not None:
             # Shared by all who ask, since a break often means that the store is short of CPU.
-            state = state.or_later(await self._mending.join(breaks, lambda: self._mend(breaks)))
+            state = state.or_later(await self._repairing.join(breaks, lambda: self._repair(breaks)))
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._witness.seen)
 
@@ -72,12 +72,12 @@ class Reader:
         if now_s() - self._read_at_s > _READY_S:
             raise Unavailable(self._trouble)
 
-    async def _mend(self, breaks: int) -> LogState:
+    async def _repair(self, breaks: int) -> LogState:
         """Shows, in whichever way is quicker, that the log did not go back during the breaks."""
         state = await first_of(
             self._stores.agree_on_log(_SECOND_TIMEOUT_S), self._read_across(self._vigil.broken_at_s)
         )
-        self._vigil.mend(breaks)
+        self._vigil.repair(breaks)
         return state
 
     async def _read_across(self, broken_at_s: float) -> LogState:

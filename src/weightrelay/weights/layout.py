@@ -4,7 +4,8 @@ Tensors have one order whatever order they came in: widest dtype first, then by 
 end in that order they form the *data*, in which every tensor is aligned to its elements.
 
 The model's small *files* come last, as byte tensors under a reserved prefix. So they are coded,
-signed, compacted and mended as the weights are. The hash and the safetensors header leave them out.
+signed, compacted and repaired as the weights are. The hash and the safetensors header leave them
+out.
 """
 
 import math

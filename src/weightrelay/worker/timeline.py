@@ -27,7 +27,7 @@ class Timeline:
         self._connected_at_s = now_s()
 
     def mark(self, version: int, stage: str) -> None:
-        """Only the first time counts: a version that is mended is built and loaded again."""
+        """Only the first time counts: a version that is repaired is built and loaded again."""
         self._of(version).setdefault(stage, now_s())
 
     def mark_received(self, version: int, feeder: str) -> None:

@@ -28,13 +28,13 @@ def objects_spoiled(rig: Rig, is_lost: bool, share: float, seed: int) -> Iterato
                 bucket.put(key, spoiled[key])
     confirm(spoiled, "no object was there to damage")
 
-    def is_mended(key: str) -> bool:
+    def is_repaired(key: str) -> bool:
         with suppress(Missing):
             return bucket.get(key) != spoiled[key]
         return True
 
     yield
-    rig.wait_for("the rotten objects to go", lambda: all(map(is_mended, spoiled)))
+    rig.wait_for("the rotten objects to go", lambda: all(map(is_repaired, spoiled)))
 
 
 @contextmanager

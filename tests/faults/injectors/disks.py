@@ -135,7 +135,7 @@ def _fill(ballast: Path) -> bool:
 
 @contextmanager
 def disk_rotted(rig: Rig, name: str, share: float, seed: int) -> Iterator[None]:
-    """One bit in each of a share of the node's files. A store must then mend them by itself."""
+    """One bit in each of a share of the node's files. A store must then repair them by itself."""
     rng, rotten = Random(seed), {}
     files = _files(rig.local.data_dir(name))
     for path in rng.sample(files, min(len(files), max(1, int(share * len(files))))):
@@ -143,7 +143,7 @@ def disk_rotted(rig: Rig, name: str, share: float, seed: int) -> Iterator[None]:
             rotten[path] = _flip(path, rng, 1)
     confirm(any(rotten.values()), "no file was there to damage")
 
-    def is_mended(path: Path) -> bool:
+    def is_repaired(path: Path) -> bool:
         try:
             return not _still_holds(path, rotten[path])
         except FileNotFoundError:
@@ -151,7 +151,7 @@ def disk_rotted(rig: Rig, name: str, share: float, seed: int) -> Iterator[None]:
 
     yield
     if FLEET.hosts[name].role == "store":
-        rig.wait_for(f"{name} to drop its rotten files", lambda: all(map(is_mended, rotten)))
+        rig.wait_for(f"{name} to drop its rotten files", lambda: all(map(is_repaired, rotten)))
 
 
 @contextmanager

@@ -212,14 +212,16 @@ class Builder:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
         began_s = now_s()
         standby.begin_write(span)
-        mended = await self._rebuilder.fill(route, target, slots)
-        # Mending can take long, and comes after the other chunks were hashed.
-        standby.end_write(span, list(map(target.chunk_hash, span)), began_s if mended else now_s())
-        if mended:
-            metrics.BAD_CHUNKS.labels("build").inc(len(mended))
+        repaired = await self._rebuilder.fill(route, target, slots)
+        # Repairing can take long, and comes after the other chunks were hashed.
+        standby.end_write(
+            span, list(map(target.chunk_hash, span)), began_s if repaired else now_s()
+        )
+        if repaired:
+            metrics.BAD_CHUNKS.labels("build").inc(len(repaired))
         # Their base may have rotted, and rollouts are reading it.
-        if mended and (active := self._buffers.active):
-            await self.scrubber.check(active, (slot.chunk.key for slot in mended))
+        if repaired and (active := self._buffers.active):
+            await self.scrubber.check(active, (slot.chunk.key for slot in repaired))
 
     async def _choose_route(
         self, state: LogState, held: Manifest | None, target: Manifest

@@ -66,7 +66,7 @@ class Admission:
             doing = f"fetching version {read.version}" if read.version else "nothing is published"
             raise Stale(f"starting: {doing}{trouble}")
         if self._buffers.damaged:
-            raise Stale(f"version {manifest.version} was damaged in memory: mending it{trouble}")
+            raise Stale(f"version {manifest.version} was damaged in memory: repairing it{trouble}")
         age_s, version = now - read.asked_at_s, version or manifest.version
         match judge(read, version, arrived_at_s, now):
             case Verdict.CUT_OFF:

@@ -53,7 +53,7 @@ class Preflight:
     async def _check(self, pin: Pin, serving: Pin) -> None:
         # An engine that is too far behind to serve has nothing to lose, and its check may be wrong.
         why = await self._ask(pin) if pin.version - serving.version <= MAX_BEHIND else None
-        if pin.unsound:  # It is checked again once it has been mended.
+        if pin.unsound:  # It is checked again once it has been repaired.
             return
         self._checked_version = pin.version
         # An engine that goes on mapping its buffer would leave no room to build a better version.

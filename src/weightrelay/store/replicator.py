@@ -16,7 +16,7 @@ from weightrelay.protocol.log import (
     release_older_chain,
     supersede_compaction,
 )
-from weightrelay.protocol.messages import Progress, Secure
+from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, each
@@ -29,10 +29,10 @@ from weightrelay.storage.stores import Stores
 from weightrelay.store.reader import Reader
 from weightrelay.store.vault import Vault
 
-_SECURE_HOLD_S = 1.0
+_REPLICATE_HOLD_S = 1.0
 
 
-class Keeper:
+class Replicator:
     def __init__(
         self,
         cluster: Cluster,
@@ -49,18 +49,18 @@ class Keeper:
         self._archive = depot.archive
         self._log = log
         self._reader = reader
-        self._securing = SingleFlight[Secure, None]()
+        self._replicating = SingleFlight[Replicate, None]()
         self._vault = vault
 
-    async def secure(self, wish: Secure) -> Progress:
+    async def replicate(self, wish: Replicate) -> Progress:
         """No missing pieces means that the version and its chain are in the vault.
 
         It answers within a moment all the same, so that the asker can see whether it is gaining.
         """
-        route = await self._route_to_secure(wish)
+        route = await self._route_to_replicate(wish)
         if missing := await self._vault.missing(route.steps):
-            filling = self._securing.start(wish, lambda: self._vault.fill(missing))
-            await asyncio.wait([filling], timeout=_SECURE_HOLD_S)
+            filling = self._replicating.start(wish, lambda: self._vault.fill(missing))
+            await asyncio.wait([filling], timeout=_REPLICATE_HOLD_S)
             if filling.done():
                 filling.result()
             lacking = set(map(attempt_of, missing))
@@ -70,7 +70,7 @@ class Keeper:
             await self._vault.sync(route.steps)
         return Progress(len(missing))
 
-    async def _route_to_secure(self, wish: Secure) -> Route:
+    async def _route_to_replicate(self, wish: Replicate) -> Route:
         target = await self._depot.manifest(wish.attempt)
         if wish.keyframe:
             return await find_route(self._depot, wish.keyframe, target)
@@ -127,7 +127,7 @@ class Keeper:
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state = await self._reader.read()
         if state.head is not None and state.compacting == keyframe.entry:
-            await self._stores.secure(Secure(state.head.attempt, keyframe))
+            await self._stores.replicate(Replicate(state.head.attempt, keyframe))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
@@ -163,6 +163,6 @@ class Keeper:
     async def _release_older_chain(self, state: LogState) -> None:
         if state.head and older_chain_bytes(state):
             newest = state.keyframes[-1]
-            await self._stores.secure(Secure(state.head.attempt, newest))
+            await self._stores.replicate(Replicate(state.head.attempt, newest))
             await self._log.change(lambda latest: release_older_chain(latest, newest))
             logger.warning("the disks are short of room, so versions before %d go", newest.version)
