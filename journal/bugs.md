@@ -322,7 +322,7 @@ treated like the rest (`tests/monitor/test_survey.py`).
   for itself whatever is still missing after another has answered for it (`tests/deploy/test_bucket.py`).
 - **Marks that were all damaged counted as no marks.** Had every store's disk and etcd been lost as well, the
   empty log would have been believed, and the next publisher would have made garbage of the only copy. The
-  epoch and revision in a mark's name now count if none is intact (`tests/deploy/test_archives.py`).
+  epoch and revision in a mark's name now count if none is intact (`tests/deploy/test_blob_stores.py`).
 
 ## Planned stops, at a relay
 
@@ -398,7 +398,7 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   Found in review. With etcd and the stores' disks put back by one commit, and 503 for every GET under `seen/`, a publisher's new
   fence made up the lost revision, a store overwrote the mark, and there were two versions 3. A log that has gone back can gain
   revisions but no commit, so a mark's name now has its version, and a store must have seen that too
-  (`tests/deploy/test_archives.py`). A mark of the release before has no version in its name, and is never replaced.
+  (`tests/deploy/test_blob_stores.py`). A mark of the release before has no version in its name, and is never replaced.
 
 ## By the campaign of seed 302528503
 

@@ -19,7 +19,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadLog
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.storage.bucket import Bucket, BucketArchive, Marks
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, Marks
 from weightrelay.storage.disk import key_of
 
 STORES = ("store-1", "store-2", "store-3")
@@ -35,10 +35,10 @@ class Lab:
         self.bucket = Bucket(local.cluster)
 
     def versions(self) -> list[int]:
-        return [attempt.version for attempt in BucketArchive(self.bucket).attempts()]
+        return [attempt.version for attempt in BucketBlobStore(self.bucket).attempts()]
 
     def key(self, version: int, index: int) -> str:
-        attempts = BucketArchive(self.bucket).attempts()
+        attempts = BucketBlobStore(self.bucket).attempts()
         [attempt] = (each for each in attempts if each.version == version)
         return f"attempts/{key_of(PieceName(attempt, index))}"
 
@@ -79,15 +79,15 @@ def lab(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Iterator[Lab]:
 
 def test_each_item_is_uploaded_once_and_garbage_goes(lab: Lab) -> None:
     lab.trainer.publish(3)
-    archive = BucketArchive(lab.bucket)
-    held = sum(archive.length(item) for each in archive.attempts() for item in archive.items(each))
+    blobs = BucketBlobStore(lab.bucket)
+    held = sum(blobs.length(item) for each in blobs.attempts() for item in blobs.items(each))
     uploaded = [metric(lab.local, name, "weightrelay_uploaded_bytes_total") for name in STORES]
     assert held <= sum(uploaded) < 1.5 * held  # A store that is short of CPU may be stood in for.
     assert all(uploaded)
 
     while lab.versions()[0] == 1:
         head = lab.trainer.publish()
-    archive.put(PieceName(Attempt(1, 1, 5), 0), envelope.seal([b"an upload that landed late"]))
+    blobs.put(PieceName(Attempt(1, 1, 5), 0), envelope.seal([b"an upload that landed late"]))
     wait_until(lambda: lab.versions()[0] > 1, "garbage to go")
     lab.lose(*STORES)
     lab.start(*STORES)
@@ -137,13 +137,13 @@ def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
 def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -> None:
     older = lab.trainer.publish(2)
     lab.trainer.assert_served(lab.trainer.publish().number)
-    marks, archive = Marks(lab.bucket), BucketArchive(lab.bucket)
+    marks, blobs = Marks(lab.bucket), BucketBlobStore(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == 3, "its mark")
     lab.lose(*STORES, *MEMBERS)
     for name in lab.bucket.sizes_in("seen"):
         if name.endswith(f"-{3:019}"):
             lab.bucket.put(f"seen/{name}", b"rot")
-    archive.remove(max(archive.attempts()))
+    blobs.remove(max(blobs.attempts()))
     lab.start(*MEMBERS, *STORES)
 
     lab.wait_for_stores("reason", "gone backwards")

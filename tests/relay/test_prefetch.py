@@ -29,7 +29,7 @@ HEAVY_BYTES, LIGHT_BYTES = 1000, 1  # a keyframe's, beside a chain of a few delt
 
 
 class Region:
-    """Stands in for the relay's view of the head, and for its depot."""
+    """Stands in for the relay's view of the head, and for its piece cache."""
 
     first_version = 1
     prefetcher: Prefetcher
@@ -39,7 +39,7 @@ class Region:
     def __init__(self) -> None:
         self.state = LogState("test")
         self.changes = Changes()
-        self.archive = self
+        self.blobs = self
         self.asked: list[tuple[int, int]] = []  # the version and index of each delta's piece
         self.pending: set[int] = set()  # the versions of which a piece is still awaited
         self.keyframe_asked = 0

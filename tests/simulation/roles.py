@@ -61,7 +61,7 @@ from weightrelay.publisher.tensors import Arrays
 from weightrelay.relay.node import Relay
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import write_file
-from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.high_water_mark import Witness
 from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
@@ -115,12 +115,12 @@ class RealFleet(Fleet):
         self.world.require(False, f"crash: {self.world.current.name}: {trace}")
 
     def _stand_ins(self) -> dict[str, object]:
-        remove, serials = DiskArchive.remove, itertools.count()
+        remove, serials = DiskBlobStore.remove, itertools.count()
 
-        def watched_remove(archive: DiskArchive, attempt: Attempt) -> None:
+        def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
             if self.world.current.name in STORES:
                 self.ledger.deleted(self.world.current.name, attempt)
-            remove(archive, attempt)
+            remove(blobs, attempt)
 
         def write_unless_full(path: Path, data: bytes, *, durable: bool) -> None:
             if self.world.current.name in self.full:
@@ -147,7 +147,7 @@ class RealFleet(Fleet):
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
-            "weightrelay.storage.disk.DiskArchive.remove": watched_remove,
+            "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
             "weightrelay.storage.disk.write_file": write_unless_full,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,

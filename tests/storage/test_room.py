@@ -8,7 +8,7 @@ from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.errors import NoSpace
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest, PieceInfo
-from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -23,61 +23,61 @@ OWN_DELTA, NEXT_DELTA = PieceName(ATTEMPT, 0), PieceName(Attempt(2, 1, 1), 0)
 
 
 @pytest.fixture
-def archive(tmp_path: Path) -> DiskArchive:
+def blobs(tmp_path: Path) -> DiskBlobStore:
     """With 900 bytes free, and 300 of those taken by the first half of a keyframe."""
-    archive = DiskArchive(tmp_path, 1000, durable=True)
-    archive.put(OWN_DELTA, bytes(100))
-    archive.reserve(STEP, 600)
-    archive.put_reserved(FIRST, bytes(300))
-    return archive
+    blobs = DiskBlobStore(tmp_path, 1000, durable=True)
+    blobs.put(OWN_DELTA, bytes(100))
+    blobs.reserve(STEP, 600)
+    blobs.put_reserved(FIRST, bytes(300))
+    return blobs
 
 
-def assert_only_the_keyframe_is_gone(archive: DiskArchive) -> None:
-    assert archive.items(ATTEMPT) == [OWN_DELTA]
+def assert_only_the_keyframe_is_gone(blobs: DiskBlobStore) -> None:
+    assert blobs.items(ATTEMPT) == [OWN_DELTA]
     with pytest.raises(NoSpace):
-        archive.reserve(STEP, 600)  # Or it would be made and deleted for ever.
+        blobs.reserve(STEP, 600)  # Or it would be made and deleted for ever.
 
 
-def test_an_unfinished_keyframe_gives_way_to_a_required_write(archive: DiskArchive) -> None:
-    archive.put(NEXT_DELTA, bytes(900))
-    assert (archive.used_bytes, archive.free_bytes()) == (1000, 0)
-    assert_only_the_keyframe_is_gone(archive)
+def test_an_unfinished_keyframe_gives_way_to_a_required_write(blobs: DiskBlobStore) -> None:
+    blobs.put(NEXT_DELTA, bytes(900))
+    assert (blobs.used_bytes, blobs.free_bytes()) == (1000, 0)
+    assert_only_the_keyframe_is_gone(blobs)
 
 
-def test_a_keyframe_is_deleted_once_the_rest_of_it_no_longer_fits(archive: DiskArchive) -> None:
-    archive.put(NEXT_DELTA, bytes(400))
+def test_a_keyframe_is_deleted_once_the_rest_of_it_no_longer_fits(blobs: DiskBlobStore) -> None:
+    blobs.put(NEXT_DELTA, bytes(400))
     with pytest.raises(NoSpace, match="compaction needs"):
-        archive.put_reserved(LAST, bytes(1))
-    assert_only_the_keyframe_is_gone(archive)
+        blobs.put_reserved(LAST, bytes(1))
+    assert_only_the_keyframe_is_gone(blobs)
 
 
-def test_a_keyframe_that_outgrows_the_disk_is_not_begun_again(archive: DiskArchive) -> None:
+def test_a_keyframe_that_outgrows_the_disk_is_not_begun_again(blobs: DiskBlobStore) -> None:
     with pytest.raises(NoSpace):
-        archive.put_reserved(LAST, bytes(590))
-    assert_only_the_keyframe_is_gone(archive)
+        blobs.put_reserved(LAST, bytes(590))
+    assert_only_the_keyframe_is_gone(blobs)
 
 
 def test_what_a_crash_left_of_a_keyframe_is_deleted_if_the_rest_does_not_fit(
-    archive: DiskArchive, tmp_path: Path
+    blobs: DiskBlobStore, tmp_path: Path
 ) -> None:
-    restarted = DiskArchive(tmp_path, 1000, durable=True)
+    restarted = DiskBlobStore(tmp_path, 1000, durable=True)
     restarted.reserve(STEP, 600)
     assert restarted.holds(FIRST)
-    restarted = DiskArchive(tmp_path, 600, durable=True)
+    restarted = DiskBlobStore(tmp_path, 600, durable=True)
     with pytest.raises(NoSpace):
         restarted.reserve(STEP, 600)
     assert_only_the_keyframe_is_gone(restarted)
 
 
 def test_a_finished_keyframe_stays_since_the_store_may_have_vouched_for_it(
-    archive: DiskArchive,
+    blobs: DiskBlobStore,
 ) -> None:
-    archive.put_reserved(LAST, bytes(300))
+    blobs.put_reserved(LAST, bytes(300))
     with pytest.raises(NoSpace, match="disk_limit_bytes"):
-        archive.put(NEXT_DELTA, bytes(400))
-    assert not archive.missing_pieces(STEP)
+        blobs.put(NEXT_DELTA, bytes(400))
+    assert not blobs.missing_pieces(STEP)
 
 
-def test_a_reservation_counts_against_other_optional_work(archive: DiskArchive) -> None:
-    assert archive.free_bytes() == 600
-    assert (archive.shortfall_bytes(250), archive.shortfall_bytes(260)) == (0, 10)
+def test_a_reservation_counts_against_other_optional_work(blobs: DiskBlobStore) -> None:
+    assert blobs.free_bytes() == 600
+    assert (blobs.shortfall_bytes(250), blobs.shortfall_bytes(260)) == (0, 10)

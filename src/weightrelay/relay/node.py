@@ -28,8 +28,8 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import Errands
 from weightrelay.runtime.tasks import together
-from weightrelay.storage.cache import Depot
-from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.cache import PieceCache
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, SURVEYORS
 from weightrelay.transfer.uploader import Uploader
 
@@ -45,8 +45,8 @@ class Relay:
         self._heads = Heads(cluster, node, client)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
         self._link = Link(cluster, node, client, self._keep)
-        self._depot = Depot(
-            DiskArchive(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
+        self._cache = PieceCache(
+            DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
             lambda item, _: self._link.fetcher.fetch(item),
             lambda: self._heads.state,
@@ -56,8 +56,8 @@ class Relay:
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
         self._roll = Roll(cluster.data_dir(node), self._heads, self._link.traffic)
-        self._prefetcher = Prefetcher(settings, self._heads, self._link, self._depot)
-        held, read = self._depot.held, self._errands.counted_blocks(self._depot.blocks)
+        self._prefetcher = Prefetcher(settings, self._heads, self._link, self._cache)
+        held, read = self._cache.held, self._errands.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
@@ -87,8 +87,8 @@ class Relay:
             "state": "up" if ready else "unready",
             "region": self._node.region,
             "version": self._heads.state.version,
-            "disk_bytes": self._depot.archive.used_bytes,
-            "disk_free_bytes": self._depot.archive.free_bytes(),
+            "disk_bytes": self._cache.blobs.used_bytes,
+            "disk_free_bytes": self._cache.blobs.free_bytes(),
             "members_tag": self._client.cluster.members_tag,
         }
 
@@ -100,7 +100,7 @@ class Relay:
 
     def routes(self) -> Routes:
         return {
-            (Role.RELAY, Role.WORKER): [*self._depot.routes(), web.post("/head", self._head)],
+            (Role.RELAY, Role.WORKER): [*self._cache.routes(), web.post("/head", self._head)],
             (Role.RELAY,): [web.get("/subscribe/relay", self._for_siblings.handle)],
             (Role.WORKER,): [
                 web.get("/subscribe/worker", self._seeder.handle),
@@ -113,7 +113,7 @@ class Relay:
         }
 
     async def _keep(self, item: Item, data: bytearray, has_crossed: bool) -> None:
-        await self._depot.accept(item, data)
+        await self._cache.accept(item, data)
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
 

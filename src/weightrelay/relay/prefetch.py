@@ -23,7 +23,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import SingleFlight, each, first_of, together
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.cache import Depot
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
 
 # Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
@@ -34,11 +34,11 @@ _LOOK_AGAIN_S = 5.0
 
 
 class Prefetcher:
-    def __init__(self, settings: Settings, heads: Heads, link: Link, depot: Depot) -> None:
+    def __init__(self, settings: Settings, heads: Heads, link: Link, cache: PieceCache) -> None:
         self._send_every = settings.send_keyframe_every
         self._heads = heads
         self._link = link
-        self._depot = depot
+        self._cache = cache
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
@@ -50,7 +50,7 @@ class Prefetcher:
         await together(
             forever("fetch deltas", lambda: self._on_change(self._fetch_deltas)),
             forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
-            forever("collect garbage", lambda: self._on_change(self._depot.collect)),
+            forever("collect garbage", lambda: self._on_change(self._cache.collect)),
         )
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
@@ -61,7 +61,7 @@ class Prefetcher:
         if attempt in self._pending_versions or not is_pending:
             return False
         self._pending_versions.append(attempt)
-        self._link.fetcher.prefetch(series, ALL & ~self._depot.held[series])
+        self._link.fetcher.prefetch(series, ALL & ~self._cache.held[series])
         self._link.place_standing_requests(series, pending.ranges)
         self._end_pending_versions()
         return True
@@ -116,12 +116,12 @@ class Prefetcher:
 
         async def fetch_ahead(attempt: Attempt) -> None:
             with contextlib.suppress(WeightRelayError):
-                await self._depot.obtain(attempt)
+                await self._cache.obtain(attempt)
 
         announced = self._link.scheduler.announced_series()
         attempts = [s.attempt for s in announced if not s.compacted and version < s.version]
         await together(*(fetch_ahead(it) for it in attempts if it.version < head.version))
-        return await manifests_after(self._depot, version, await named_manifest(self._depot, head))
+        return await manifests_after(self._cache, version, await named_manifest(self._cache, head))
 
     def _end_pending_versions(self) -> None:
         """Those that have arrived, that can no longer commit, or that workers will skip."""
@@ -138,12 +138,12 @@ class Prefetcher:
 
     async def _fetch_keyframe(self, state: LogState) -> None:
         keyframe = state.keyframes[-1]
-        step = Step(await named_manifest(self._depot, keyframe.entry), keyframe.compacted)
+        step = Step(await named_manifest(self._cache, keyframe.entry), keyframe.compacted)
         if not self._is_unfetched(step):
             return
         is_new = keyframe.version > self._heads.first_version
         with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
-            await self._depot.reserve(step)
+            await self._cache.reserve(step)
             if is_new and not keyframe.compacted:
                 await self._fetch([step], _WIDTH)
             elif is_new and is_sent(state, keyframe.version, self._send_every):
@@ -156,14 +156,14 @@ class Prefetcher:
         what the log vouches for is fetched."""
         state = self._heads.state
         keyframes = [keyframe.entry.attempt for keyframe in state.keyframes if keyframe.compacted]
-        kept = keyframes if series.compacted else await self._depot.chain(state) or ()
+        kept = keyframes if series.compacted else await self._cache.chain(state) or ()
         if series.attempt in kept:
-            step = Step(await self._depot.manifest(series.attempt), series.compacted)
+            step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
                 await self._fetch([step], _WIDTH)
             items: list[Item] = [series.attempt, *step.pieces()]
             named = set(series.items(needed))
-            await together(*(self._depot.obtain(item) for item in items if item in named))
+            await together(*(self._cache.obtain(item) for item in items if item in named))
 
     # Fetching.
 
@@ -174,11 +174,11 @@ class Prefetcher:
         self, steps: list[Step], width: int, obtain: Callable[[Item], Awaitable[None]] | None = None
     ) -> None:
         """As one queue, so that the link never runs dry between two of them."""
-        archive = self._depot.archive
-        missing = {step: await in_thread(None, archive.missing_pieces, step) for step in steps}
+        blobs = self._cache.blobs
+        missing = {step: await in_thread(None, blobs.missing_pieces, step) for step in steps}
         names = in_building_order(missing)
         with contextlib.suppress(_NotInRegion):
-            await each(names, obtain or self._depot.obtain, width=min(width, len(names)))
+            await each(names, obtain or self._cache.obtain, width=min(width, len(names)))
             for step in steps:
                 self._fetched.add(Series(step.manifest.attempt, step.compacted))
                 if obtain is None and not step.compacted:
@@ -191,7 +191,7 @@ class Prefetcher:
             await self._link.fetcher.fetch(item)
 
         try:
-            await self._depot.obtain(item, from_sibling)
+            await self._cache.obtain(item, from_sibling)
         except (Missing, Unavailable):
             raise _NotInRegion from None
 
@@ -204,7 +204,7 @@ class Prefetcher:
             return self._caught_up == state.head and not is_publishing
 
         await self._heads.changes.until(is_link_free, _LOOK_AGAIN_S)
-        await self._depot.obtain(item)
+        await self._cache.obtain(item)
 
 
 class _NotInRegion(Missing):

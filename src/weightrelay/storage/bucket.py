@@ -24,7 +24,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
-from weightrelay.storage.disk import MANIFEST, Archive, key_of
+from weightrelay.storage.disk import MANIFEST, BlobStore, key_of
 
 # A request that hangs must leave `publish` the time to try it again.
 _TIMEOUT_SHARE = 1 / 3
@@ -118,7 +118,7 @@ def _reason(text: str, details: str) -> str:
     return f"{reason}, on a {method[1]}" if method else reason
 
 
-class BucketArchive(Archive):
+class BucketBlobStore(BlobStore):
     """A damaged object is never deleted: the fault may be the read's, and this the last copy.
 
     This store just takes it for missing, until it has been read intact or put again.

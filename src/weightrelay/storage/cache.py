@@ -31,11 +31,11 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
-from weightrelay.storage.disk import BLOCK_BYTES, Archive, DiskArchive
+from weightrelay.storage.disk import BLOCK_BYTES, BlobStore, DiskBlobStore
 
 T = TypeVar("T")
 
-# Given an item and about its size, it has the item fetched and handed to `Depot.accept`.
+# Given an item and about its size, it has the item fetched and handed to `PieceCache.accept`.
 Upstream = Callable[[Item, int], Awaitable[None]]
 
 _SPILL_BYTES = 64 << 20
@@ -43,11 +43,11 @@ _SCRUB_DUTY = 0.05
 
 
 async def scrub(
-    archive: Archive, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
+    blobs: BlobStore, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
 ) -> None:
     """Reads everything once, slowly."""
-    for attempt in await in_thread(pool, archive.attempts):
-        for item in await in_thread(pool, archive.items, attempt):
+    for attempt in await in_thread(pool, blobs.attempts):
+        for item in await in_thread(pool, blobs.items, attempt):
             began_s = now_s()
             with contextlib.suppress(Missing):
                 await read(item)
@@ -71,10 +71,10 @@ class _Spill:
             self._items[item] = bytes(data)
 
 
-class Depot:
+class PieceCache:
     def __init__(
         self,
-        archive: DiskArchive,
+        blobs: DiskBlobStore,
         keys: Keyring,
         upstream: Upstream,
         state: Callable[[], LogState],
@@ -86,22 +86,20 @@ class Depot:
 
         `repair_upstream`, if given, fetches the pieces from which a requested chunk is made.
         """
-        self.archive = archive
+        self.blobs = blobs
         self._open_manifest = partial(open_manifest, keys)
         self._open_signed_piece = partial(open_signed_piece, keys)
         self._upstream, self._repair_upstream = upstream, repair_upstream
         self._state = state
         self._may_compact = may_compact
-        self._spill = None if archive.durable else _Spill()
+        self._spill = None if blobs.durable else _Spill()
         self._manifests: dict[Attempt, Manifest] = {}
         self._removing = asyncio.Lock()
         self._openings = SingleFlight[Attempt, Manifest]()  # Every piece asked for wants it.
         self._flights = SingleFlight[Item, bool]()
         self._compactor = Compactor(self)
         # What it announces. Files may go without notice, which `_prune` makes up for.
-        self.held = ItemSet(
-            item for attempt in archive.attempts() for item in archive.items(attempt)
-        )
+        self.held = ItemSet(item for attempt in blobs.attempts() for item in blobs.items(attempt))
 
     def routes(self) -> list[web.RouteDef]:
         return [
@@ -174,7 +172,7 @@ class Depot:
             if spilled := self._spilled(item):
                 blocks, left_bytes = _in_blocks(spilled), len(spilled)
             else:
-                blocks, left_bytes = self.archive.blocks(item), self.archive.length(item)
+                blocks, left_bytes = self.blobs.blocks(item), self.blobs.length(item)
             with contextlib.closing(blocks):
                 while left_bytes > 0:
                     if not (block := await in_thread(None, next, blocks, b"")):
@@ -192,7 +190,7 @@ class Depot:
         """Sets room aside for a step, if it is optional here. Raises NoSpace."""
         if step.compacted and self._is_optional(step.piece(0)):
             size_bytes = compaction_bytes(self._state(), step.manifest)
-            await in_thread(None, self.archive.reserve, step, size_bytes)
+            await in_thread(None, self.blobs.reserve, step, size_bytes)
 
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
@@ -211,16 +209,16 @@ class Depot:
 
     async def scrub(self, pause_s: float) -> None:
         def read_through(item: Item) -> None:
-            for _ in self.archive.blocks(item):  # This drops the file, if it has rotted.
+            for _ in self.blobs.blocks(item):  # This drops the file, if it has rotted.
                 pass
 
-        await scrub(self.archive, None, partial(in_thread, None, read_through))
+        await scrub(self.blobs, None, partial(in_thread, None, read_through))
         await asyncio.sleep(pause_s)
 
     async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
         async with self._removing:
-            for attempt in filter(is_doomed, await in_thread(None, self.archive.attempts)):
-                await in_thread(None, self.archive.remove, attempt)
+            for attempt in filter(is_doomed, await in_thread(None, self.blobs.attempts)):
+                await in_thread(None, self.blobs.remove, attempt)
         for attempt in list(filter(is_doomed, self._manifests)):
             del self._manifests[attempt]
         self._prune()
@@ -233,30 +231,30 @@ class Depot:
                     self.held.discard(item)
 
     def _remove_superseded(self, state: LogState) -> None:
-        archive = self.archive
-        for attempt in archive.attempts():
+        blobs = self.blobs
+        for attempt in blobs.attempts():
             if is_superseded(attempt, state) and (
-                archive.is_reserved(attempt) or archive.holds(PieceName(attempt, 0, compacted=True))
+                blobs.is_reserved(attempt) or blobs.holds(PieceName(attempt, 0, compacted=True))
             ):
-                archive.remove_compacted(attempt)
+                blobs.remove_compacted(attempt)
 
     def _is_optional(self, name: PieceName) -> bool:
         """A relay needs no compacted keyframe. A store needs one once the log has recorded it."""
         keyframes = self._state().keyframes
         is_recorded = not keyframes or name.attempt.version <= keyframes[-1].version
-        return name.compacted and not (self.archive.durable and is_recorded)
+        return name.compacted and not (self.blobs.durable and is_recorded)
 
     # Getting what is missing.
 
     def _holds(self, item: Item) -> bool:
-        return self._spilled(item) is not None or self.archive.holds(item)
+        return self._spilled(item) is not None or self.blobs.holds(item)
 
     def _keep(self, item: Item, data: bytes | bytearray) -> None:
         try:
             if isinstance(item, PieceName) and self._is_optional(item):
-                self.archive.put_reserved(item, data)
+                self.blobs.put_reserved(item, data)
             else:
-                self.archive.put(item, data)
+                self.blobs.put(item, data)
         except (NoSpace, OSError):
             if self._spill is None:
                 raise
@@ -269,7 +267,7 @@ class Depot:
         async def read() -> T:
             await self.obtain(item)
             spilled = self._spilled(item)
-            return await in_thread(None, lambda: opened(spilled or self.archive.read(item)))
+            return await in_thread(None, lambda: opened(spilled or self.blobs.read(item)))
 
         was_held = self._holds(item)
         try:
@@ -277,7 +275,7 @@ class Depot:
         except Corrupt:  # Intact in itself, but not the file that belongs under this name.
             if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
                 raise
-            await in_thread(None, self.archive.discard, item)
+            await in_thread(None, self.blobs.discard, item)
         except Missing:  # If it was held, the read has just dropped it as damaged.
             if not was_held:
                 raise
@@ -285,7 +283,7 @@ class Depot:
 
     async def _compact(self, step: Step, name: PieceName) -> bool:
         """Returns whether the piece could be made here. Either way, room is set aside for it."""
-        if not self.archive.is_reserved(name.attempt):
+        if not self.blobs.is_reserved(name.attempt):
             # A relay that has no room passes the piece on, and keeps none.
             with contextlib.suppress(*([NoSpace] if self._spill else [])):
                 await self.reserve(step)

@@ -33,7 +33,7 @@ _HEADROOM = 0.05
 _SMALL_FILES_BYTES = 256 << 10
 
 
-class Archive(ABC):
+class BlobStore(ABC):
     """An item appears whole, and the place itself is the only record of what is held."""
 
     @abstractmethod
@@ -105,7 +105,7 @@ class _Reservation:
         return max(self.size_bytes - self.held_bytes, 0) if self.missing else 0
 
 
-class DiskArchive(Archive):
+class DiskBlobStore(BlobStore):
     """One node's own. A file appears by rename.
 
     A compacted keyframe is as large as sixty deltas, and nobody waits for it, so it must not take
@@ -113,7 +113,7 @@ class DiskArchive(Archive):
     Required writes ignore reservations, and if they find no room, unfinished keyframes are deleted.
     A finished one is not, because the store may have vouched for it: only the log releases that.
 
-    An archive that is not `durable` is a cache, and goes on to evict its oldest versions.
+    A blob store that is not `durable` is a cache, and goes on to evict its oldest versions.
     """
 
     def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:

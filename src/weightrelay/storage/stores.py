@@ -86,7 +86,7 @@ class Stores:
         )
 
     async def replicate(self, wish: Replicate) -> None:
-        """Returns once two stores have the version and its whole chain in their vaults."""
+        """Returns once two stores have the version and its whole chain in their durable stores."""
         on_two = self._on_two if wish.keyframe else self._on_two_making_room
         await on_two(lambda address: self._replicate_on(address, wish))
 

@@ -12,8 +12,8 @@ from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Changes
-from weightrelay.storage.bucket import Bucket, BucketArchive, Marks
-from weightrelay.storage.cache import Depot
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, Marks
+from weightrelay.storage.cache import PieceCache
 
 T = TypeVar("T")
 
@@ -25,7 +25,7 @@ _PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and
 class AsyncBucket:
     def __init__(self, cluster: Cluster) -> None:
         self._bucket = bucket = Bucket(cluster)
-        self.archive, self.marks = BucketArchive(bucket), Marks(bucket)
+        self.blobs, self.marks = BucketBlobStore(bucket), Marks(bucket)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveBudget(bucket.timeout_s)
         self.reading = _AdaptiveBudget(bucket.timeout_s)
@@ -33,7 +33,7 @@ class AsyncBucket:
         self._changes = Changes()
 
     async def ask(self, work: Callable[..., T], *args: object) -> T:
-        """`work` uses `archive` or `marks`."""
+        """`work` uses `blobs` or `marks`."""
         try:
             return await in_thread(self.pool, work, *args)
         except (Unavailable, Forbidden) as error:
@@ -49,12 +49,14 @@ class AsyncBucket:
         self.trouble = None
 
 
-async def fetch_from_bucket(bucket: AsyncBucket, depot: Depot, item: Item, size_bytes: int) -> None:
+async def fetch_from_bucket(
+    bucket: AsyncBucket, cache: PieceCache, item: Item, size_bytes: int
+) -> None:
     try:
         async with bucket.reading.claim(size_bytes):
-            await depot.accept(item, await bucket.ask(bucket.archive.read, item))
+            await cache.accept(item, await bucket.ask(bucket.blobs.read, item))
     except Corrupt as error:  # Intact in itself, but not what belongs under this name.
-        bucket.archive.discard(item)
+        bucket.blobs.discard(item)
         raise Missing(f"the bucket has no good {item}: {error}") from None
 
 

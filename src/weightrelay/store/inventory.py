@@ -11,23 +11,24 @@ from weightrelay.protocol.messages import Inventory
 from weightrelay.runtime.tasks import each
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.checks import open_manifest
-from weightrelay.store.vault import Vault
+from weightrelay.store.durable import DurableStore
 
 
-async def take_stock(vault: Vault, keys: Keyring, inventory: Inventory) -> None:
-    """Adds what the vault holds. One that doesn't answer raises, and isn't taken to hold less."""
-    archive = vault.archive
+async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory) -> None:
+    """Adds what the durable store holds. One that doesn't answer raises, and isn't taken to hold
+    less."""
+    blobs = durable.blobs
 
     def add(attempt: Attempt) -> None:
         with contextlib.suppress(Missing, Corrupt):
-            manifest = open_manifest(keys, attempt, archive.read(attempt))
-            if not archive.missing_pieces(Step(manifest)):
+            manifest = open_manifest(keys, attempt, blobs.read(attempt))
+            if not blobs.missing_pieces(Step(manifest)):
                 inventory.whole.append(attempt)
             step = Step(manifest, compacted=manifest.base is not None)
-            if not archive.missing_pieces(step):
-                size_bytes = archive.size_bytes(step)
+            if not blobs.missing_pieces(step):
+                size_bytes = blobs.size_bytes(step)
                 inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.compacted))
 
-    attempts = await in_thread(vault.pool, archive.attempts)
+    attempts = await in_thread(durable.pool, blobs.attempts)
     inventory.attempts.extend(attempts)
-    await each(attempts, lambda attempt: in_thread(vault.pool, add, attempt), width=vault.width)
+    await each(attempts, lambda attempt: in_thread(durable.pool, add, attempt), width=durable.width)

@@ -1,7 +1,7 @@
 """A store's routes and loops.
 
-It vouches for a version only while its vault holds the whole chain back to a keyframe, so one
-that comes back old or empty has to catch up before it counts.
+It vouches for a version only while its durable store holds the whole chain back to a keyframe, so
+one that comes back old or empty has to catch up before it counts.
 """
 
 import contextlib
@@ -31,9 +31,9 @@ from weightrelay.runtime.stopping import Errands
 from weightrelay.runtime.tasks import together
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Budget
-from weightrelay.storage.cache import Depot
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
-from weightrelay.storage.disk import DiskArchive
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import Witness
 from weightrelay.storage.history import HISTORY_PATH, SURVEYORS, Chronicle, packed
@@ -41,12 +41,12 @@ from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
+from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore
 from weightrelay.store.heads import Heads
 from weightrelay.store.inventory import take_stock
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
-from weightrelay.store.vault import BucketVault, DiskVault, Vault
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import LinkUploader, Uploader
 
@@ -79,33 +79,33 @@ class Store:
         self._fetcher = Fetcher(
             client,
             self._scheduler,
-            lambda _, item, data: self._depot.accept(item, data),
+            lambda _, item, data: self._cache.accept(item, data),
             sources_show_all=True,
         )
-        self._depot = depot = Depot(
-            DiskArchive(folder, cluster.settings.disk_limit_bytes, durable=True),
+        self._cache = cache = PieceCache(
+            DiskBlobStore(folder, cluster.settings.disk_limit_bytes, durable=True),
             client.keys,
             self._fetch,
             lambda: self._witness.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than compacting.
             may_compact=lambda state, version: version > state.keyframes[-1].version,
         )
-        self._disk = DiskVault(depot, reader)
-        self._bucket: BucketVault | None = None
+        self._disk = DurableDisk(cache, reader)
+        self._bucket: DurableBucket | None = None
         if bucket:
-            uploads = Uploads(bucket, depot, client, node.address)
-            self._bucket = BucketVault(bucket, uploads, depot, reader, self._witness)
-        vault = self._bucket or self._disk
-        self._replicator = Replicator(cluster, client, depot, log, reader, vault)
+            uploads = Uploads(bucket, cache, client, node.address)
+            self._bucket = DurableBucket(bucket, uploads, cache, reader, self._witness)
+        durable = self._bucket or self._disk
+        self._replicator = Replicator(cluster, client, cache, log, reader, durable)
         self._errands = Errands()
-        read = self._errands.counted_blocks(depot.blocks)
-        self._for_stores = Uploader(depot.held, read)
-        self._for_relays = LinkUploader(depot.held, read)
+        read = self._errands.counted_blocks(cache.blocks)
+        self._for_stores = Uploader(cache.held, read)
+        self._for_relays = LinkUploader(cache.held, read)
         self._pending_version: PendingVersion | None = None
         self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
-        metrics.WHOLE_VERSION.set_function(lambda: vault.whole_version)
+        metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
         metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
 
     async def run(self) -> None:
@@ -125,7 +125,7 @@ class Store:
             *([self._keep_bucket(self._bucket)] if self._bucket else []),
         )
 
-    async def _keep_bucket(self, bucket: BucketVault) -> None:
+    async def _keep_bucket(self, bucket: DurableBucket) -> None:
         rest_s = _BUCKET_PAUSES * self._settings.scrub_pause_s
         await together(
             self._on_change(
@@ -143,20 +143,20 @@ class Store:
     async def _scrub(self) -> None:
         await self._witness.scrub()
         await self._chronicle.scrub()
-        await self._depot.scrub(self._settings.scrub_pause_s)
+        await self._cache.scrub(self._settings.scrub_pause_s)
 
     async def _on_change(
         self,
         what: str,
-        vault: Vault,
-        work: Callable[[Vault, LogState], Awaitable[None]],
+        durable: DurableStore,
+        work: Callable[[DurableStore, LogState], Awaitable[None]],
         rest_s: float = _LOOK_AGAIN_S,
     ) -> NoReturn:
         """Works from a fresh read, then rests until the log changes or it is time to look again."""
 
         async def once() -> None:
-            state = await vault.read_log()
-            await work(vault, state)
+            state = await durable.read_log()
+            await work(durable, state)
             await self._witness.changes.until(lambda: self._witness.seen.is_after(state), rest_s)
 
         await forever(what, once)
@@ -167,8 +167,8 @@ class Store:
             "head": self._witness.seen.version,
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
-            "disk_bytes": self._depot.archive.used_bytes,
-            "disk_free_bytes": self._depot.archive.free_bytes(),
+            "disk_bytes": self._cache.blobs.used_bytes,
+            "disk_free_bytes": self._cache.blobs.free_bytes(),
             "compaction_shortfall_bytes": self._shortfall_bytes(),
             "members_tag": self._client.cluster.members_tag,
             **(self._bucket.status() if self._bucket else {}),
@@ -185,7 +185,7 @@ class Store:
         errand = self._errands.counted
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
-                *self._depot.routes(),
+                *self._cache.routes(),
                 web.get("/pieces/{attempt}/{leaf}", errand(self._get_piece)),
                 web.post("/head", self._heads.post_head),
                 web.get(r"/news/{version:[0-9]{1,19}}", self._heads.get_news),
@@ -223,8 +223,8 @@ class Store:
     async def _get_piece(self, request: web.Request) -> web.StreamResponse:
         """For the trainer and the command line, which keep no subscription."""
         item = item_of(request)
-        await self._depot.obtain(item)
-        return await send_blocks(request, self._depot.blocks(item))
+        await self._cache.obtain(item)
+        return await send_blocks(request, self._cache.blocks(item))
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
         """The other stores come before the bucket, as they are nearer and cost nothing."""
@@ -234,7 +234,7 @@ class Store:
             with contextlib.suppress(WeightRelayError):
                 return await self._fetcher.fetch(item)
         try:
-            await fetch_from_bucket(self._async_bucket, self._depot, item, size_bytes)
+            await fetch_from_bucket(self._async_bucket, self._cache, item, size_bytes)
         except WeightRelayError as error:
             try:  # It may have been so new that neither had it yet.
                 await self._fetcher.fetch(item)
@@ -270,10 +270,10 @@ class Store:
 
     async def _keep(self, item: Item, data: bytes) -> None:
         try:
-            await in_thread(None, self._depot.archive.put, item, data)
+            await in_thread(None, self._cache.blobs.put, item, data)
         except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
             await self._collect_now()
-            await in_thread(None, self._depot.archive.put, item, data)
+            await in_thread(None, self._cache.blobs.put, item, data)
 
     async def _collect_now(self) -> None:
         await self._replicator.collect(self._disk, await self._reader.read())
@@ -284,7 +284,7 @@ class Store:
             int(request.match_info["size_bytes"]),
             self._witness.seen.compacting,
         )
-        if self._depot.archive.shortfall_bytes(
+        if self._cache.blobs.shortfall_bytes(
             size_bytes, compacting.attempt if compacting else None
         ):
             raise NoSpace(f"there is no room to spare for {size_bytes} bytes")
@@ -304,7 +304,7 @@ class Store:
         return web.Response(text=self._name)
 
     def _note(self, item: Item) -> None:
-        self._depot.held.add(item)
+        self._cache.held.add(item)
         if self._bucket:
             self._bucket.uploads.note(item)
 

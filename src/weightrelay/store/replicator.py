@@ -21,13 +21,13 @@ from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, each
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.cache import Depot
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import COMPACTION_THREADS
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.stores import Stores
+from weightrelay.store.durable import DurableStore
 from weightrelay.store.reader import Reader
-from weightrelay.store.vault import Vault
 
 _REPLICATE_HOLD_S = 1.0
 
@@ -37,75 +37,75 @@ class Replicator:
         self,
         cluster: Cluster,
         client: Client,
-        depot: Depot,
+        cache: PieceCache,
         log: Log,
         reader: Reader,
-        vault: Vault,
+        durable: DurableStore,
     ) -> None:
-        """`vault` is the one that a version must be in, for this store to count."""
+        """`durable` is the one that a version must be in, for this store to count."""
         self._settings = cluster.settings
         self._stores = Stores(cluster, client)
-        self._depot = depot
-        self._archive = depot.archive
+        self._cache = cache
+        self._blobs = cache.blobs
         self._log = log
         self._reader = reader
         self._replicating = SingleFlight[Replicate, None]()
-        self._vault = vault
+        self._durable = durable
 
     async def replicate(self, wish: Replicate) -> Progress:
-        """No missing pieces means that the version and its chain are in the vault.
+        """No missing pieces means that the version and its chain are in the durable store.
 
         It answers within a moment all the same, so that the asker can see whether it is gaining.
         """
         route = await self._route_to_replicate(wish)
-        if missing := await self._vault.missing(route.steps):
-            filling = self._replicating.start(wish, lambda: self._vault.fill(missing))
+        if missing := await self._durable.missing(route.steps):
+            filling = self._replicating.start(wish, lambda: self._durable.fill(missing))
             await asyncio.wait([filling], timeout=_REPLICATE_HOLD_S)
             if filling.done():
                 filling.result()
             lacking = set(map(attempt_of, missing))
             steps = [step for step in route.steps if step.manifest.attempt in lacking]
-            missing = await self._vault.missing(steps)
+            missing = await self._durable.missing(steps)
         if not missing:
-            await self._vault.sync(route.steps)
+            await self._durable.sync(route.steps)
         return Progress(len(missing))
 
     async def _route_to_replicate(self, wish: Replicate) -> Route:
-        target = await self._depot.manifest(wish.attempt)
+        target = await self._cache.manifest(wish.attempt)
         if wish.keyframe:
-            return await find_route(self._depot, wish.keyframe, target)
+            return await find_route(self._cache, wish.keyframe, target)
         # Read for a keyframe too: that refuses a log that has gone back, and marks the bucket.
-        state = await self._vault.read_log()
+        state = await self._durable.read_log()
         if target.base is None:
             return Route(None, (Step(target),))
         if not state.keyframes:
             raise Missing("the log names no keyframe for this delta")
-        return await find_route(self._depot, state.keyframes[-1], target)
+        return await find_route(self._cache, state.keyframes[-1], target)
 
-    async def collect(self, vault: Vault, state: LogState) -> None:
+    async def collect(self, durable: DurableStore, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
         await self._stores.witness_log(self._settings.publish_timeout_s)
-        await vault.collect(state)
+        await durable.collect(state)
 
-    async def repair(self, vault: Vault, state: LogState) -> None:
+    async def repair(self, durable: DurableStore, state: LogState) -> None:
         """Supplies what it lacks: first what the head needs, then the older chain."""
         if state.head is None:
             return
-        head = await named_manifest(self._depot, state.head)
-        route = await find_route(self._depot, state.keyframes[-1], head)
-        if missing := await vault.missing(route.steps):
-            vault.whole_version, vault.oldest_version = 0, state.keyframes[-1].version
-            await vault.fill(missing)
-        await vault.sync(route.steps)
-        vault.whole_version = head.version
+        head = await named_manifest(self._cache, state.head)
+        route = await find_route(self._cache, state.keyframes[-1], head)
+        if missing := await durable.missing(route.steps):
+            durable.whole_version, durable.oldest_version = 0, state.keyframes[-1].version
+            await durable.fill(missing)
+        await durable.sync(route.steps)
+        durable.whole_version = head.version
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
-            older = await find_route(self._depot, state.keyframes[0], head)
-            if missing := await vault.missing([s for s in older.steps if s not in route.steps]):
-                vault.oldest_version = state.keyframes[-1].version
-                if vault.archive is self._archive:
+            older = await find_route(self._cache, state.keyframes[0], head)
+            if missing := await durable.missing([s for s in older.steps if s not in route.steps]):
+                durable.oldest_version = state.keyframes[-1].version
+                if durable.blobs is self._blobs:
                     self._check_room_for_older(state, older, missing)
-                await vault.fill(missing)
-            vault.oldest_version = state.floor
+                await durable.fill(missing)
+            durable.oldest_version = state.floor
 
     async def compact(self, state: LogState) -> None:
         """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
@@ -115,15 +115,15 @@ class Replicator:
             state = await self._reader.read()
         if state.compacting is None:
             return
-        step = Step(await named_manifest(self._depot, state.compacting), compacted=True)
+        step = Step(await named_manifest(self._cache, state.compacting), compacted=True)
         try:
-            await self._depot.reserve(step)
+            await self._cache.reserve(step)
         except NoSpace:
             await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
             raise
-        missing = await in_thread(None, self._archive.missing_pieces, step)
-        await each(missing, self._depot.obtain, width=COMPACTION_THREADS)
-        size_bytes = await in_thread(None, self._archive.size_bytes, step)
+        missing = await in_thread(None, self._blobs.missing_pieces, step)
+        await each(missing, self._cache.obtain, width=COMPACTION_THREADS)
+        size_bytes = await in_thread(None, self._blobs.size_bytes, step)
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state = await self._reader.read()
         if state.head is not None and state.compacting == keyframe.entry:
@@ -141,7 +141,7 @@ class Replicator:
         if not state.keyframes:
             return 0
         attempt = state.compacting.attempt if state.compacting else None
-        short_bytes = self._archive.shortfall_bytes(state.keyframes[-1].size_bytes, attempt)
+        short_bytes = self._blobs.shortfall_bytes(state.keyframes[-1].size_bytes, attempt)
         return max(short_bytes - older_chain_bytes(state), 0)
 
     async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
@@ -157,7 +157,7 @@ class Replicator:
         steps = {step.manifest.attempt: step for step in route.steps}
         names = (item for item in missing if isinstance(item, PieceName))
         size_bytes = sum(steps[name.attempt].size_bytes(name.index) for name in names)
-        if self._archive.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
+        if self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _release_older_chain(self, state: LogState) -> None:

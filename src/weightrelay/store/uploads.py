@@ -17,15 +17,17 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
 from weightrelay.runtime.tasks import SingleFlight
-from weightrelay.storage.cache import Depot
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.paths import ITEM_PATHS, item_of, path_of
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 
 
 class Uploads:
-    def __init__(self, bucket: AsyncBucket, depot: Depot, client: Client, own_address: str) -> None:
+    def __init__(
+        self, bucket: AsyncBucket, cache: PieceCache, client: Client, own_address: str
+    ) -> None:
         self._bucket = bucket
-        self._depot = depot
+        self._cache = cache
         self._client = client
         self._own_address = own_address
         self._flights = SingleFlight[Item, None]()
@@ -43,7 +45,7 @@ class Uploads:
     async def have_uploaded(self, item: Item) -> None:
         # To the others, an object that this store has found damaged still looks whole. And one
         # that is missing after another has answered for it may have gone to another bucket.
-        is_ours = item in self._bucket.archive.damaged or item in self._left_to_others
+        is_ours = item in self._bucket.blobs.damaged or item in self._left_to_others
         others = [] if is_ours else self._uploaders(item)
         for address in others:
             if address == self._own_address:
@@ -57,13 +59,13 @@ class Uploads:
 
     async def put(self, item: Item) -> None:
         """Over whatever the bucket has under that name."""
-        await self._depot.obtain(item)
-        bucket, disk = self._bucket, self._depot.archive
+        await self._cache.obtain(item)
+        bucket, disk = self._bucket, self._cache.blobs
         async with bucket.writing.claim(disk.length(item)):
-            await bucket.ask(lambda: bucket.archive.put(item, disk.read(item)))
+            await bucket.ask(lambda: bucket.blobs.put(item, disk.read(item)))
 
     def forget(self, is_doomed: Callable[[Attempt], bool]) -> None:
-        for items in (self._left_to_others, self._bucket.archive.damaged):
+        for items in (self._left_to_others, self._bucket.blobs.damaged):
             items -= {item for item in items.copy() if is_doomed(attempt_of(item))}
 
     def _uploaders(self, item: Item) -> list[str]:
@@ -79,5 +81,5 @@ class Uploads:
 
     async def _put_if_missing(self, item: Item) -> None:
         async with self._room:
-            if not await self._bucket.ask(self._bucket.archive.holds, item):
+            if not await self._bucket.ask(self._bucket.blobs.holds, item):
                 await self.put(item)

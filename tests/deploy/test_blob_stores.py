@@ -1,4 +1,4 @@
-"""One contract for every archive: a disk, and a bucket on a real S3 server."""
+"""One contract for every blob store: a disk, and a bucket on a real S3 server."""
 
 import secrets
 import socket
@@ -25,8 +25,8 @@ from weightrelay.local.network import loopback_ip
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
-from weightrelay.storage.bucket import Bucket, BucketArchive, Marks, try_bucket
-from weightrelay.storage.disk import Archive, DiskArchive, key_of
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, Marks, try_bucket
+from weightrelay.storage.disk import BlobStore, DiskBlobStore, key_of
 from weightrelay.storage.high_water_mark import Witness
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -36,8 +36,8 @@ PIECE = PieceName(FIRST, 0)
 
 
 class Place(NamedTuple):
-    open: Callable[[], Archive]  # as a node that has just started would
-    plant: Callable[[str, bytes], object]  # writes behind the archive's back
+    open: Callable[[], BlobStore]  # as a node that has just started would
+    plant: Callable[[str, bytes], object]  # writes behind the blob store's back
 
 
 def sealed(size_bytes: int = 1000) -> bytes:
@@ -76,31 +76,31 @@ def place(request: pytest.FixtureRequest, tmp_path: Path) -> Place:
     if request.param == "bucket":
         bucket = Bucket(request.getfixturevalue("cluster"))
         return Place(
-            lambda: BucketArchive(bucket), lambda key, data: bucket.put(f"attempts/{key}", data)
+            lambda: BucketBlobStore(bucket), lambda key, data: bucket.put(f"attempts/{key}", data)
         )
 
     def plant(key: str, data: bytes) -> None:
         (path := tmp_path / "attempts" / key).parent.mkdir(parents=True, exist_ok=True)
         path.write_bytes(data)
 
-    return Place(lambda: DiskArchive(tmp_path, 1 << 30, durable=True), plant)
+    return Place(lambda: DiskBlobStore(tmp_path, 1 << 30, durable=True), plant)
 
 
 def test_an_empty_one_holds_nothing(place: Place) -> None:
-    archive = place.open()
-    assert (archive.attempts(), archive.items(FIRST), archive.holds(PIECE)) == ([], [], False)
-    for ask in (archive.read, archive.length):
+    blobs = place.open()
+    assert (blobs.attempts(), blobs.items(FIRST), blobs.holds(PIECE)) == ([], [], False)
+    for ask in (blobs.read, blobs.length):
         with pytest.raises(Missing):
             ask(PIECE)
-    archive.remove(FIRST)
+    blobs.remove(FIRST)
 
 
 @pytest.mark.parametrize("item", [FIRST, PIECE, PieceName(FIRST, 0, compacted=True)], ids=str)
 def test_what_is_put_is_there_at_once_and_after_a_restart(place: Place, item: Item) -> None:
-    archive, data = place.open(), sealed(9 << 20)
-    assert not archive.holds(item)
-    archive.put(item, bytearray(data))
-    for each in (archive, place.open()):
+    blobs, data = place.open(), sealed(9 << 20)
+    assert not blobs.holds(item)
+    blobs.put(item, bytearray(data))
+    for each in (blobs, place.open()):
         assert (each.attempts(), each.items(FIRST), each.holds(item)) == ([FIRST], [item], True)
         assert each.length(item) == len(data)
         assert each.read(item) == data
@@ -110,35 +110,35 @@ def test_it_says_what_a_version_lacks(place: Place) -> None:
     layout = Layout([Tensor("w", DTYPES["U8"], (3 * CHUNK_BYTES,))])
     pieces = [PieceInfo(index, 1, 1096, bytes(32)) for index in (0, 16, 17)]
     step = Step(Manifest.make(FIRST, None, layout, bytes(96), pieces, {}, envelope.unsigned))
-    archive, names = place.open(), step.pieces()
-    archive.put(names[1], sealed())
-    archive.put(PieceName(FIRST, 0, compacted=True), sealed())
-    assert archive.missing_items(step) == [FIRST, names[0], names[2]]
-    assert archive.missing_pieces(step) == [names[0], names[2]]
-    for item in archive.missing_items(step):
-        archive.put(item, sealed())
-    assert (archive.missing_items(step), archive.size_bytes(step)) == ([], 3 * 1096)
+    blobs, names = place.open(), step.pieces()
+    blobs.put(names[1], sealed())
+    blobs.put(PieceName(FIRST, 0, compacted=True), sealed())
+    assert blobs.missing_items(step) == [FIRST, names[0], names[2]]
+    assert blobs.missing_pieces(step) == [names[0], names[2]]
+    for item in blobs.missing_items(step):
+        blobs.put(item, sealed())
+    assert (blobs.missing_items(step), blobs.size_bytes(step)) == ([], 3 * 1096)
 
 
 def test_more_pieces_than_fit_a_page_are_listed_and_removed(place: Place) -> None:
-    archive, names = place.open(), {PieceName(FIRST, index) for index in range(1100)}
+    blobs, names = place.open(), {PieceName(FIRST, index) for index in range(1100)}
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda name: place.plant(key_of(name), b"x"), names))
-    assert set(archive.items(FIRST)) == names
-    archive.remove(FIRST)
-    assert (archive.attempts(), archive.items(FIRST)) == ([], [])
+    assert set(blobs.items(FIRST)) == names
+    blobs.remove(FIRST)
+    assert (blobs.attempts(), blobs.items(FIRST)) == ([], [])
 
 
 def test_removing_an_attempt_touches_nothing_else(place: Place) -> None:
-    archive, alike = place.open(), Attempt(1, 1, 8)
+    blobs, alike = place.open(), Attempt(1, 1, 8)
     for item in (TENTH, alike, FIRST, PIECE):
-        archive.put(item, sealed())
+        blobs.put(item, sealed())
     place.plant("notes/p0", b"not ours")
     place.plant(f"{TENTH}/notes", b"not ours")
-    archive.remove(FIRST)
-    assert (archive.attempts(), archive.items(TENTH)) == ([alike, TENTH], [TENTH])
-    archive.put(PIECE, sealed())  # It came late, and must be seen to be collected.
-    assert archive.attempts() == [FIRST, alike, TENTH]
+    blobs.remove(FIRST)
+    assert (blobs.attempts(), blobs.items(TENTH)) == ([alike, TENTH], [TENTH])
+    blobs.put(PIECE, sealed())  # It came late, and must be seen to be collected.
+    assert blobs.attempts() == [FIRST, alike, TENTH]
 
 
 @pytest.mark.parametrize(
@@ -149,28 +149,28 @@ def test_removing_an_attempt_touches_nothing_else(place: Place) -> None:
 def test_damage_is_never_returned_and_is_put_right(
     place: Place, spoil: Callable[[bytes], bytes]
 ) -> None:
-    archive, data = place.open(), sealed()
+    blobs, data = place.open(), sealed()
     place.plant(key_of(PIECE), spoil(data))
     with pytest.raises(Missing, match="damaged"):
-        archive.read(PIECE)
-    assert (archive.holds(PIECE), archive.items(FIRST)) == (False, [])
-    archive.put(PIECE, data)
-    assert (archive.holds(PIECE), archive.read(PIECE)) == (True, data)
+        blobs.read(PIECE)
+    assert (blobs.holds(PIECE), blobs.items(FIRST)) == (False, [])
+    blobs.put(PIECE, data)
+    assert (blobs.holds(PIECE), blobs.read(PIECE)) == (True, data)
 
 
 def test_what_is_discarded_is_not_held(place: Place) -> None:
-    archive = place.open()
-    archive.put(PIECE, sealed())
-    archive.discard(PIECE)
-    assert (archive.holds(PIECE), archive.items(FIRST)) == (False, [])
+    blobs = place.open()
+    blobs.put(PIECE, sealed())
+    blobs.discard(PIECE)
+    assert (blobs.holds(PIECE), blobs.items(FIRST)) == (False, [])
 
 
 def test_a_reader_gets_one_writers_bytes_whole(place: Place) -> None:
-    archive, rivals = place.open(), [sealed(5 << 20) for _ in range(4)]
+    blobs, rivals = place.open(), [sealed(5 << 20) for _ in range(4)]
 
     def put_and_read(data: bytes) -> bool:
-        archive.put(PIECE, data)
-        return archive.read(PIECE) in rivals
+        blobs.put(PIECE, data)
+        return blobs.read(PIECE) in rivals
 
     with ThreadPoolExecutor(4) as pool:
         assert all(pool.map(put_and_read, rivals * 2))
@@ -180,16 +180,16 @@ def test_a_reader_gets_one_writers_bytes_whole(place: Place) -> None:
 
 
 def test_a_bad_read_deletes_nothing_from_a_bucket(cluster: Cluster) -> None:
-    archive, data = BucketArchive(Bucket(cluster)), sealed()
-    archive.put(PIECE, data)
-    archive.discard(PIECE)
-    assert archive.read(PIECE) == data
-    assert archive.holds(PIECE)
+    blobs, data = BucketBlobStore(Bucket(cluster)), sealed()
+    blobs.put(PIECE, data)
+    blobs.discard(PIECE)
+    assert blobs.read(PIECE) == data
+    assert blobs.holds(PIECE)
 
 
 def test_clusters_that_share_a_bucket_see_only_their_own(cluster: Cluster) -> None:
-    ours = BucketArchive(Bucket(cluster))
-    theirs = BucketArchive(Bucket(replace(cluster, cluster=f"{cluster.cluster}-2")))
+    ours = BucketBlobStore(Bucket(cluster))
+    theirs = BucketBlobStore(Bucket(replace(cluster, cluster=f"{cluster.cluster}-2")))
     theirs.put(PIECE, sealed())
     assert ours.attempts() == []
     ours.remove(FIRST)
@@ -282,7 +282,7 @@ def test_a_trial_tells_a_good_bucket_from_wrong_keys_and_a_dead_server(
     try_bucket(cluster)
     dead = replace(cluster, bucket=s3.Server(server.ip, 9).bucket, settings=Settings())
     with pytest.raises(Unavailable, match=r"^the bucket s3://\S+ fails: .{1,80}$"):
-        BucketArchive(Bucket(dead)).holds(PIECE)
+        BucketBlobStore(Bucket(dead)).holds(PIECE)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "wrong")
     with pytest.raises(Forbidden, match="SignatureDoesNotMatch"):
         try_bucket(cluster)

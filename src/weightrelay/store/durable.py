@@ -1,7 +1,8 @@
 """What a store's word for a version rests on: its own disk, or the bucket that all stores share.
 
-With a bucket a store has both vaults, and its disk is a cache. Pieces still come to that from the
-trainer and go from it to the relays, so only the commit waits for the bucket. See docs/bucket.md.
+With a bucket a store has both durable stores, and its disk is a cache. Pieces still come to that
+from the trainer and go from it to the relays, so only the commit waits for the bucket. See
+docs/bucket.md.
 """
 
 import asyncio
@@ -20,8 +21,8 @@ from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.retention import is_garbage
 from weightrelay.runtime.tasks import each
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.cache import Depot, scrub
-from weightrelay.storage.disk import Archive
+from weightrelay.storage.cache import PieceCache, scrub
+from weightrelay.storage.disk import BlobStore
 from weightrelay.storage.high_water_mark import Witness
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
@@ -30,9 +31,9 @@ from weightrelay.store.uploads import Uploads
 _DISK_WIDTH = 8
 
 
-class Vault(ABC):
-    def __init__(self, archive: Archive, pool: Executor | None, width: int) -> None:
-        self.archive = archive
+class DurableStore(ABC):
+    def __init__(self, blobs: BlobStore, pool: Executor | None, width: int) -> None:
+        self.blobs = blobs
         self.pool = pool  # the threads that may wait for it
         self.width = width  # items that one job works on at once
         # It holds every version from the one to the other, as far as the last repair could tell.
@@ -40,7 +41,8 @@ class Vault(ABC):
 
     @abstractmethod
     async def read_log(self) -> LogState:
-        """Refuses a log that has gone backwards. On return, the vault remembers what was read."""
+        """Refuses a log that has gone backwards. On return, the durable store remembers what was
+        read."""
 
     @abstractmethod
     async def missing(self, steps: Sequence[Step]) -> list[Item]: ...
@@ -57,37 +59,42 @@ class Vault(ABC):
         """Deletes what `state` shows to be garbage."""
 
 
-class DiskVault(Vault):
-    def __init__(self, depot: Depot, reader: Reader) -> None:
-        super().__init__(depot.archive, None, _DISK_WIDTH)
-        self._depot = depot
+class DurableDisk(DurableStore):
+    def __init__(self, cache: PieceCache, reader: Reader) -> None:
+        super().__init__(cache.blobs, None, _DISK_WIDTH)
+        self._cache = cache
         self._reader = reader
 
     async def read_log(self) -> LogState:
         return await self._reader.read()
 
     async def missing(self, steps: Sequence[Step]) -> list[Item]:
-        missing_items = self.archive.missing_items
+        missing_items = self.blobs.missing_items
         return await in_thread(None, lambda: [it for step in steps for it in missing_items(step)])
 
     async def fill(self, items: list[Item]) -> None:
-        await each(items, self._depot.obtain, width=self.width)
+        await each(items, self._cache.obtain, width=self.width)
 
     async def sync(self, steps: Sequence[Step]) -> None:
-        await in_thread(None, self._depot.archive.sync, [step.manifest.attempt for step in steps])
+        await in_thread(None, self._cache.blobs.sync, [step.manifest.attempt for step in steps])
 
     async def collect(self, state: LogState) -> None:
-        await self._depot.collect(state)
+        await self._cache.collect(state)
 
 
-class BucketVault(Vault):
+class DurableBucket(DurableStore):
     def __init__(
-        self, bucket: AsyncBucket, uploads: Uploads, depot: Depot, reader: Reader, witness: Witness
+        self,
+        bucket: AsyncBucket,
+        uploads: Uploads,
+        cache: PieceCache,
+        reader: Reader,
+        witness: Witness,
     ) -> None:
-        super().__init__(bucket.archive, bucket.pool, BUCKET_WIDTH)
+        super().__init__(bucket.blobs, bucket.pool, BUCKET_WIDTH)
         self.uploads = uploads
         self._bucket = bucket
-        self._depot = depot
+        self._cache = cache
         self._reader = reader
         self._witness = witness
 
@@ -118,7 +125,7 @@ class BucketVault(Vault):
         lacking: dict[Step, list[Item]] = {}
 
         async def look(step: Step) -> None:
-            lacking[step] = await self._bucket.ask(self.archive.missing_items, step)
+            lacking[step] = await self._bucket.ask(self.blobs.missing_items, step)
 
         await each(steps, look, width=self.width)
         return [item for step in steps for item in lacking[step]]
@@ -131,21 +138,21 @@ class BucketVault(Vault):
 
     async def collect(self, state: LogState) -> None:
         """By a listing, so that an upload which lands late goes the next time."""
-        is_doomed = partial(is_garbage, state=state, chain=await self._depot.chain(state))
-        for attempt in filter(is_doomed, await self._bucket.ask(self.archive.attempts)):
+        is_doomed = partial(is_garbage, state=state, chain=await self._cache.chain(state))
+        for attempt in filter(is_doomed, await self._bucket.ask(self.blobs.attempts)):
             # What is garbage stays so within an epoch, but a restore may build on any of it.
             if (await self._reader.read()).epoch != state.epoch:
                 return
-            await self._bucket.ask(self.archive.remove, attempt)
+            await self._bucket.ask(self.blobs.remove, attempt)
         self.uploads.forget(is_doomed)
         await self._bucket.ask(self._bucket.marks.prune)
 
     async def scrub(self, pause_s: float) -> None:
         async def check(item: Item) -> None:
             try:
-                await self._bucket.ask(self.archive.read, item)
+                await self._bucket.ask(self.blobs.read, item)
             except Unavailable:  # Some servers answer so for an object that they find damaged.
                 await self.uploads.put(item)
 
-        await scrub(self.archive, self.pool, check)
+        await scrub(self.blobs, self.pool, check)
         await asyncio.sleep(pause_s)
