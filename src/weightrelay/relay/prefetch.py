@@ -118,10 +118,12 @@ class Prefetcher:
             with contextlib.suppress(WeightRelayError):
                 await self._cache.obtain(attempt)
 
+        # After an outage the log is read before the stores have announced anything.
+        newest = await named_manifest(self._cache, head)
         announced = self._link.scheduler.announced_series()
         attempts = [s.attempt for s in announced if not s.compacted and version < s.version]
         await together(*(fetch_ahead(it) for it in attempts if it.version < head.version))
-        return await manifests_after(self._cache, version, await named_manifest(self._cache, head))
+        return await manifests_after(self._cache, version, newest)
 
     def _end_pending_versions(self) -> None:
         """Those that have arrived, that can no longer commit, or that workers will skip."""

@@ -56,16 +56,14 @@ class Subscriber:
         self.standing = ItemSet()  # what is to be sent as soon as it is held
 
     def send(self, message: FromSource) -> None:
-        self.outbox[message.series if isinstance(message, Announcement) else type(message)] = (
-            message
-        )
+        topic = message.series if isinstance(message, Announcement) else type(message)
+        self.outbox[topic] = message
         self.has_work.set()
 
     def enqueue(self, items: Iterable[Item]) -> None:
         for item in items:
-            if isinstance(
-                item, Attempt
-            ):  # It comes last, but a keyframe can't be built without it.
+            # A manifest comes last, but a keyframe can't be built without it.
+            if isinstance(item, Attempt):
                 self.deltas.appendleft(item)
             else:
                 (self.snapshots if is_compacted(item) else self.deltas).append(item)
