@@ -301,7 +301,56 @@ def test_the_word_of_a_sibling_that_is_overdue_does_not_count() -> None:
     assert node.requests() == [("store", 1), ("store", 2)]
 
 
-# 5. A series of which nothing arrives has stalled, and the node falls back.
+# 5. A standing request is owed from the moment that any store announces the item.
+
+
+def with_standing_request(owned: int = ALL) -> Node:
+    """It stands at store "a", and neither store has anything yet."""
+    node = Node(owned)
+    node.connect("a", ACROSS_LINK, held=0)
+    node.connect("b", ACROSS_LINK, held=0)
+    node.want(ALL, is_awaited=False)
+    assert [name for name, _ in node.scheduler.place_standing_requests(V1, 1, ["a", "b"])] == ["a"]
+    return node
+
+
+def test_a_standing_request_is_for_the_relays_own_share_and_others_are_told_of_it() -> None:
+    node = with_standing_request(owned=bits(0, 2))
+    assert node.scheduler.crossing[V1] == bits(0, 2)
+    assert node.scheduler.is_reply("a", V1.item_at(2), node.now_s)
+    assert not node.scheduler.is_reply("a", V1.item_at(1), node.now_s)
+    assert not node.scheduler.is_reply("b", V1.item_at(0), node.now_s)
+
+
+def test_a_store_owes_nothing_while_the_trainer_is_slow() -> None:
+    node = with_standing_request()
+    node.wait(10 * TIMING.link_deadline_s)
+    assert node.scheduler.fall_due(node.now_s) == []
+    assert not node.to_disconnect
+
+
+def test_a_frozen_store_is_found_out_by_what_another_announces() -> None:
+    node = with_standing_request()
+    node.scheduler.announced("b", V1, bits(1))
+    assert node.scheduler.fall_due(node.now_s) == [("a", V1, bits(1))]
+    assert node.requests() == []
+    node.wait(TIMING.link_deadline_s + TIMING.tick_s)
+    assert node.to_disconnect == {"a"}
+    node.scheduler.disconnected("a", node.now_s)
+    assert node.scheduler.crossing[V1] == 0
+    assert node.requests() == [("b", 1)]
+
+
+def test_a_relay_that_is_fetching_older_deltas_places_no_standing_request() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.want(bits(1))
+    node.requests()
+    node.want(ALL, V3, is_awaited=False)
+    assert node.scheduler.place_standing_requests(V3, 1, ["store"]) == []
+
+
+# 6. A series of which nothing arrives has stalled, and the node falls back.
 
 
 @pytest.mark.parametrize("is_awaited", [True, False])

@@ -1,14 +1,18 @@
 """From `init` through a whole rotation, with the trainer publishing and rollouts running."""
 
+import asyncio
 import http.client
 import json
 import shutil
+import ssl
 import threading
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from functools import partial
 from itertools import islice
 from pathlib import Path
 
+import aiohttp
 import numpy as np
 import numpy.typing as npt
 import pytest
@@ -22,7 +26,9 @@ from weightrelay.config import Settings, load_cluster
 from weightrelay.errors import Corrupt
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
-from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.keyring import Keyring, Role, tls_context
+from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import Ping
 from weightrelay.worker.standin import generate
 
 
@@ -68,6 +74,33 @@ def status_on(connection: http.client.HTTPConnection, headers: dict[str, str]) -
         return reply.status
 
 
+@contextmanager
+def subscribed(address: str, tls: ssl.SSLContext) -> Iterator[threading.Event]:
+    """A subscription that never falls silent. The event is set when the source ends it."""
+    began, ended, stop = threading.Event(), threading.Event(), threading.Event()
+
+    async def keep_pinging() -> None:
+        url = f"wss://{address}/subscribe/worker"
+        async with aiohttp.ClientSession() as session, session.ws_connect(url, ssl=tls) as socket:
+            with suppress(aiohttp.ClientError, OSError):
+                while (await socket.receive()).type is aiohttp.WSMsgType.BINARY:
+                    began.set()
+                    if stop.is_set():
+                        return
+                    await asyncio.sleep(0.1)
+                    await socket.send_bytes(messages.encode([Ping()]))
+            ended.set()
+
+    thread = threading.Thread(target=asyncio.run, args=[keep_pinging()])
+    thread.start()
+    try:
+        wait_until(began.is_set, "the subscription")
+        yield ended
+    finally:
+        stop.set()
+        thread.join()
+
+
 def test_every_key_is_replaced_without_one_refusal_and_the_old_ones_then_open_nothing(
     tmp_path: Path,
 ) -> None:
@@ -87,8 +120,13 @@ def test_every_key_is_replaced_without_one_refusal_and_the_old_ones_then_open_no
         kept_open.append((worker.connect(30), old_api_key))
         assert {status_on(*each) for each in kept_open} == {200}
 
-        with repeating(traffic.publish, traffic.roll_out):
-            rotate(lab, traffic)
+        as_worker = tls_context(
+            ssl.PROTOCOL_TLS_CLIENT, old / "worker/tls.pem", old / "trust/ca.pem"
+        )
+        with subscribed(lab.cluster.relays[0].address, as_worker) as ended:
+            with repeating(traffic.publish, traffic.roll_out):
+                rotate(lab, traffic)
+            wait_until(ended.is_set, "the end of the subscription with the old keys")
         traffic.assert_all_were_served()
 
         for connection, headers in kept_open:
