@@ -37,6 +37,7 @@ is true now.
 - [transport](transport.md): uvloop and plain `ssl`, in place of patches to other projects and a congestion window
 - [folding](folding.md): making keyframes in the region, or sending them
 - [fanout](fanout.md): how a version spreads among workers
+- [mesh](mesh.md): one way to get a piece, in place of the striped trees
 - [mesh-simulation](mesh-simulation.md): the mesh with joiners, catch-up, faults and the link, simulated
 - [seats](seats.md): a worker that both relays have seated
 - [copies](copies.md): four ways in which a relay came to send more than its share

@@ -508,6 +508,20 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   A store's refusal of what only others had announced no longer counts against it ([pieces](pieces.md)).
 - **Of several dense deltas in a row, the first arrived with the second.** A relay had 16 s of the link in requests, and the slowest connection kept
   its share of them. A store now owes only what it can soon send. And a worker builds the version whose manifest it waited for, not the next.
+- **After an outage a relay waited for TCP's own backoff**, on subscriptions that were silent or still opening. It now dials the stores again as
+  soon as it can read the log.
+- **A stalled worker waited for a second stall** if the relay had to fetch what it asked for. It is now helped as soon as the first of that arrives.
+- **After an outage a relay fetched the missed manifests one round trip at a time.** It looked at what the stores had announced before they had announced anything.
+- **A subscription outlived its certificate.** Roles were checked only as a request began. They are now checked at every message.
+
+These are left. Each costs only time or copies, and none has broken the 30 s.
+
+- If a region has missed so much that a compacted keyframe is smaller than the deltas, both relays may compact it anyway. Each then waits for pieces that the other owns and
+  doesn't want yet, until it stalls. And a relay that reads the log later than its workers ignores their first request for that keyframe. Each cost one stall of 5 s in one of 30
+  simulated outages (`_long_cut` in `tests/simulation/test_heal.py`, seeds 21 and 23).
+- Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
+- By reading: five lying workers that read slowly could still make a relay choke the rest.
+- By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.
 
 ## The two that the trees left open
 

@@ -1,0 +1,67 @@
+# One way to get a piece
+
+## The problem
+
+At 334e68c a worker asked a fixed feeder for a piece that the feeder might not have yet, and the feeder fetched it on the worker's behalf.
+So silence proved nothing. A slow trainer, a dead peer and a liar looked alike, and waits could form a ring. Each time that this went wrong
+we added a timer that guessed what a silence meant, until there were seven mechanisms and 54 durations in 23 files.
+
+We knew it from three things. Of the 103 entries in [bugs](bugs.md), 40 were about whom to ask and when, the two open ones among them. The slow tail of
+every large run came from this code: 48 s after an outage, 18 copies from a relay, 164 s for 290 new workers. And a delta whose changes sat in a few
+tensors crossed the link twice with no fault at all, since one long transfer looked like a dead one.
+
+## The design
+
+A node requests only what a source has announced, as in BitTorrent and Kraken. A source answers at once or refuses, so silence means failure.
+One pure class, the `Scheduler`, decides for workers, relays, stores and the simulator. [The architecture](../docs/architecture.md) has its rules.
+
+We meant to simulate the design before building it. In fact the class was written first, and [the simulation](mesh-simulation.md) ran beside
+the rest of the building. It found flaws that the first sketch had, such as joiners that all wanted the same span, and those changed the design.
+
+## The choices within it
+
+**Announcements and pieces share one WebSocket.** With long polls and a request for each piece, a worker would hold two connections to each peer, and
+the failure of one would say nothing about the other. On one connection, its end cancels all that the source had announced or owed. The price is
+framing in Python: [a relay takes in half of what it did](transport.md) at 10 Gbit/s. An announcement is the whole bitmap of a version, not a change to it,
+so a later one replaces an earlier one in the queue, and the queue is bounded.
+
+**A relay seeds each piece to two workers if it brought it over the link, and to one otherwise.** With the copy for the other relay, each of two relays sends
+two copies, where the trees sent 3.2.
+
+**A stalled worker tells its relay, which decides.** The sketch let any stalled worker download from a relay. But workers usually stall together, for one
+reason, and then all 300 would. So the relay unchokes two, introduces the rest to them, and doubles the number only for those that stall again.
+
+**Relays announce what they have requested over the link**, and not only what they hold. Ownership alone made a relay that had just come back cross for
+pieces that its sibling had already taken on.
+
+**A relay uses one store at a time.** We first asked the least busy store, as among peers. Three connections then shared the link, every piece arrived
+late, and the region could pass on nothing meanwhile.
+
+**Standing requests on the link.** We guessed that announcing and then requesting would do there too, and it didn't. It adds a round trip to every
+version, and on a link of 2 Mbit/s three stores' announcements to two relays were several percent of a delta. A relay now requests its share of a pending
+version in advance. To keep silence meaningful, a piece is owed from the moment that *any* store announces it, so stores can announce only twice a second.
+
+| `fleet900` while it was being built; one run each | Median; worst | Link bytes over a delta's | A relay's copies |
+|---|---|---|---|
+| The first mesh, 900 workers on 32 cores | 7.16; 7.42 s | 1.10 to 1.15 | 2.2 |
+| 225 workers on 8 cores: the trees | 7.07; 7.85 s | 1.089 to 1.127 | 3.2 |
+| The same machine: standing requests, and less CPU | 5.22; 5.45 s | 1.086 to 1.118 | 2.1 |
+
+The simulator had promised much more than the first mesh gave. The reason is that the workers of `fleet900` share their cores, and a profile showed that
+about half of their time was not spent on versions at all. Each process started two threads a second to look at its keys and its configuration. Those went,
+peers now send a heartbeat every 30 s and not every 5, and a worker no longer announces to a peer what that peer has announced itself. So part of the gain in this table
+is not the mesh's, and the trees would have had it too.
+
+## What it costs
+
+- **A frozen store or relay is noticed later**: a version took 5.2 and 8.8 s where it had taken 4.0 and 7.2 ([transport](transport.md)).
+- **A relay's four copies hold for the faults that we promise to survive, and not for all.** [The simulation](mesh-simulation.md) has the cases: many workers with no
+  peer at all, half the workers withholding, and a cold region whose relays are empty too.
+- **It is not as small as we hoped.** The aim was 1,300 lines and 12 durations. The durations are ten, in one record, and one more in the relay's prefetcher. The pure
+  decisions take about 860 lines. But with the connections, the worker's cache and bootstrapping it is about 2,700, against 2,838 for the trees. Small
+  questions still use hedged requests, which have 200 lines and six durations of their own.
+- **Three exceptions have crept in**, and each marks a place where "both relays want every piece, and every piece has a seed" is false: a relay owns the pieces that it needs for
+  a repair, a worker that is behind asks at once for a piece that nobody seeds, and a relay owns nothing until its siblings have heard of it. If a fourth is needed, relays
+  should announce what they *want* as well, and ownership should be divided among those that do.
+
+The trees can still be run, by their commit: `python -m benchmarks.alternatives.striped_trees`.
