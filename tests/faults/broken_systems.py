@@ -174,7 +174,7 @@ BROKEN = {
         stage.calm,
         promises.once,
         "link carried",
-        [Patch("protocol/scheduler.py", "(self._owned(series) & ~in_region)", "ALL")],
+        [Patch("protocol/scheduler.py", "self._owned(series) & ~_union(taken)", "ALL")],
     ),
     "stops without draining": Broken(
         stage.worker_stopped,

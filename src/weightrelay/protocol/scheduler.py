@@ -277,7 +277,7 @@ class Scheduler:
         sources = [store for store in sources if store.is_reliable]
         if not sources or any(not it.compacted for s in sources for it in s.requested.series):
             return []
-        bits = self._unrequested(series) & self._owned(series) & ~self._in_region(series)
+        bits = self._unrequested(series) & self._own_share(series)
         sources.sort(key=lambda store: store.owed)  # One may be busy with a keyframe.
         for store, turn in zip(cycle(sources), _in_turns(ranges, 2 * sources[0].kind.depth)):
             store.standing[series] |= bits & turn
@@ -370,13 +370,13 @@ class Scheduler:
         witnesses = stores if source.owed and source.is_reliable else [source]
         announced = _union([store.announced[series] for store in witnesses])
         announced &= source.announced[series] | ~source.lacking[series]
-        own = self._owned(series) & ~self._in_region(series)
-        return announced & (own | self._wants[series].stalled)
+        return announced & (self._own_share(series) | self._wants[series].stalled)
 
-    def _in_region(self, series: Series) -> int:
-        """What other relays hold or are fetching."""
+    def _own_share(self, series: Series) -> int:
+        """What this relay owns, and no other relay holds or is fetching."""
         near = (it for it in self._sources.values() if not it.kind.is_across_link)
-        return _union([it.announced[series] | it.crossing[series] for it in near if it.is_reliable])
+        taken = [it.announced[series] | it.crossing[series] for it in near if it.is_reliable]
+        return self._owned(series) & ~_union(taken)
 
     def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
         """Deltas come before snapshots, and versions that are still being published come last.
