@@ -2,9 +2,10 @@
 
 import asyncio
 import multiprocessing
-from collections.abc import Callable
+from collections import Counter
+from collections.abc import Callable, Iterable
 from functools import partial
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -12,13 +13,15 @@ from tests.simulation.crowd import Crowd
 from tests.simulation.fleet import TRAINERS, Shape
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
+from tests.simulation.wire import Socket
 from tests.simulation.world import World
 from weightrelay.errors import WrongBase
-from weightrelay.protocol.announcements import Request, Series, Stalled
+from weightrelay.protocol.announcements import Block, Request, Series, Stalled
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.storage.chain import Supply, find_route
+from weightrelay.worker.buffers import Buffers
 
 Scenario = Callable[[Crowd], None]
 
@@ -39,12 +42,14 @@ def _play(scenario: Scenario, seed: int) -> tuple[str | None, int]:
         return fleet.world.violation, sum(fleet.keyframe_pieces[relay] for relay in fleet.relays)
 
 
-def _stop_trainer(fleet: Crowd, past_compaction: int) -> None:
+def _stop_trainer(
+    fleet: Crowd, past_compaction: int, when: Callable[[], bool] = lambda: True
+) -> None:
     """At that many versions after a compacted keyframe. Pieces are counted from then."""
 
     def is_there() -> bool:
         newest = fleet.ledger.state.keyframes[-1]
-        return newest.compacted and fleet.ledger.head == newest.version + past_compaction
+        return newest.compacted and fleet.ledger.head == newest.version + past_compaction and when()
 
     fleet.world.require(fleet.world.run_until(is_there, 300), "no keyframe was compacted")
     fleet.processes[TRAINERS[0]].freezes += 1
@@ -131,7 +136,9 @@ def test_a_joiner_that_loses_half_of_its_donors_finds_the_others(how: str) -> No
     assert keyframe_pieces_from_relays(partial(_join_as_donors_leave, how=how)) == 0
 
 
-def _find_the_chain_broken(fleet: Crowd) -> None:
+def _find_the_chain_broken(
+    fleet: Crowd, pin_s: float = _SHAPE.lease_s * 2 / 3, needy: int = 10
+) -> None:
     """As after a restore, workers that seem to be one delta away need the keyframe after all."""
 
     async def from_a_keyframe(supply: Supply, start: Keyframe | Manifest, to: Manifest) -> Route:
@@ -139,11 +146,62 @@ def _find_the_chain_broken(fleet: Crowd) -> None:
             raise WrongBase("it does not descend from that")
         return await find_route(supply, start, to)
 
-    _stop_trainer(fleet, past_compaction=0)
+    def enough_need_it() -> bool:
+        """A version may change nothing, and then no worker needs any of its pieces."""
+        head = fleet.ledger.state.head
+        held = (worker._buffers.manifest for worker in fleet._workers.values())
+        return sum(bool(it and head and it.entry.hash != head.hash) for it in held) >= needy
+
+    _stop_trainer(fleet, past_compaction=0, when=enough_need_it)
     with patch("weightrelay.worker.building.builder.find_route", from_a_keyframe):
-        fleet.world.run(_SHAPE.lease_s * 2 / 3 + 3)  # A pin may take all but the 3 s.
+        fleet.world.run(pin_s + 3)  # A pin may take all but the 3 s.
     fleet.world.require(min(fleet.ledger.active.values()) == fleet.ledger.head, "a worker is late")
+    fleet.world.require(fleet.keyframe_pieces.total() >= needy, "too few needed the keyframe")
 
 
 def test_a_donor_that_needs_the_keyframe_itself_does_not_wait_to_have_built_it() -> None:
-    assert keyframe_pieces_from_relays(_find_the_chain_broken) > 0
+    """Some have built it from the delta, so its pieces may come from them or from a relay."""
+    keyframe_pieces_from_relays(_find_the_chain_broken)
+
+
+def _find_the_chain_broken_everywhere(fleet: Crowd) -> None:
+    """Every standby buffer is pinned until the version has been compacted."""
+    fleet.has_rollouts, pin_s, drain = False, 4.0, Buffers.drain_standby
+
+    async def drain_slowly(buffers: Buffers) -> None:
+        await asyncio.sleep(pin_s)
+        await drain(buffers)
+
+    never_idle = AsyncMock(return_value=None)
+    with patch.multiple(Buffers, claim_idle_standby=never_idle, drain_standby=drain_slowly):
+        fleet.world.run(30)  # until the real pins have ended
+        _find_the_chain_broken(fleet, pin_s, needy=len(fleet.workers))
+
+
+def test_workers_that_all_need_the_keyframe_do_not_wait_for_each_other() -> None:
+    assert keyframe_pieces_from_relays(_find_the_chain_broken_everywhere) > 0
+
+
+def _join_among_peers_that_refuse_every_other_piece(fleet: Crowd, after_s: float) -> None:
+    """Each delivery restores a peer's credit, and each refusal comes only after a wait."""
+    joiner, tamper, asked = fleet.workers[0], fleet._tamper, Counter[str]()
+
+    def refuse_by_turns(end: Socket, message: object) -> Iterable[object]:
+        is_for_joiner = end.name in fleet.workers and end.other.name == joiner
+        if is_for_joiner and isinstance(message, Block) and message.series.compacted:
+            asked[end.name] += 1
+            if asked[end.name] % 2:
+                fleet.world.after(after_s, end.process, fleet._forger.refuse, end, message)
+                return []
+        return tamper(end, message)
+
+    fleet.world.run(15)
+    with patch.object(fleet, "_tamper", refuse_by_turns):
+        _join(fleet, [joiner])
+    fleet.world.require(asked, "no peer was asked for a snapshot")
+
+
+@pytest.mark.parametrize("after_s", [0.9, 14])  # just before it is overdue, or disconnected
+def test_a_joiner_is_in_time_though_its_peers_refuse_every_other_piece(after_s: float) -> None:
+    scenario = partial(_join_among_peers_that_refuse_every_other_piece, after_s=after_s)
+    keyframe_pieces_from_relays(scenario)
