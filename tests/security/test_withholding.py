@@ -78,6 +78,7 @@ def test_one_honest_relay_is_enough_to_keep_the_30_seconds(trainer: Trainer, lie
         print(f"{lie.__name__}: served after {time.monotonic() - published_s:.1f} s")
         trainer.assert_served(version)
         assert impostor.was_asked_for_pieces
+        assert impostor.asked["pieces"] or lie in (trickle, withhold)  # Those sit on a manifest.
     for path in files_of(local, "us-relay-2", version, "p*"):
         assert any(decode_piece(path.read_bytes()).coded)
 
