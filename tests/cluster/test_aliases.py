@@ -40,14 +40,14 @@ def test_a_store_that_is_listed_twice_counts_once(
     async def count_two() -> None:
         async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
             stores = Stores(cluster, client)
-            head = (await stores.witness_log(60)).head  # The first and the second are enough.
+            head = (await stores.quorum_read(60)).head  # The first and the second are enough.
             assert head
             manifest = await named_manifest(stores.supply, head)
             local.kill(second.name)
             outcomes = await asyncio.gather(
                 stores.put(head.attempt, manifest.encoded),
                 stores.replicate(Replicate(head.attempt)),
-                stores.witness_log(2.0),
+                stores.quorum_read(2.0),
                 stores.agree_on_log(2.0),
                 return_exceptions=True,
             )

@@ -28,7 +28,7 @@ from weightrelay.config import split_address
 from weightrelay.errors import BadLog, BadWeights, NoSpace
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 
 STORES = ["store-1", "store-2", "store-3"]
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]
@@ -174,7 +174,7 @@ def test_an_idle_store_repairs_its_memory_of_the_log(launch: Launch, train: Trai
     folder = local.data_dir("store-1")
 
     def remembered() -> int:
-        return Witness(local.cluster.cluster, folder).seen.version
+        return HighWaterMark(local.cluster.cluster, folder).seen.version
 
     wait_until(lambda: remembered() == 1)
     flip_byte(folder / "seen", 5)

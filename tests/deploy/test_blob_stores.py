@@ -25,9 +25,9 @@ from weightrelay.local.network import loopback_ip
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, Marks, try_bucket
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
 from weightrelay.storage.disk import BlobStore, DiskBlobStore, key_of
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 
@@ -197,7 +197,7 @@ def test_clusters_that_share_a_bucket_see_only_their_own(cluster: Cluster) -> No
 
 
 def test_the_newest_intact_mark_counts_whatever_came_last(cluster: Cluster) -> None:
-    marks = Marks(bucket := Bucket(cluster))
+    marks = BucketHighWaterMarks(bucket := Bucket(cluster))
     assert marks.newest() is None
     for revision in range(12, 0, -1):
         marks.add(LogState("c", 0, revision))
@@ -210,7 +210,10 @@ def test_the_newest_intact_mark_counts_whatever_came_last(cluster: Cluster) -> N
 
 
 def test_marks_that_are_all_damaged_still_refuse_a_lost_log(cluster: Cluster) -> None:
-    marks, seen = Marks(bucket := Bucket(cluster)), LogState(cluster.cluster, 1, 12, fence=3)
+    marks, seen = (
+        BucketHighWaterMarks(bucket := Bucket(cluster)),
+        LogState(cluster.cluster, 1, 12, fence=3),
+    )
     marks.add(seen)
     bucket.put(f"seen/{max(bucket.sizes_in('seen'))}", b"rot")
     mark = marks.newest()
@@ -226,7 +229,7 @@ def test_a_mark_that_gets_no_answer_is_replaced_only_by_one_who_has_seen_as_much
     def hang(key: str) -> bytes:
         raise Unavailable("no answer in time")
 
-    marks, seen = Marks(bucket := Bucket(cluster)), LogState(cluster.cluster, 1, 12)
+    marks, seen = BucketHighWaterMarks(bucket := Bucket(cluster)), LogState(cluster.cluster, 1, 12)
     marks.add(seen)
     with monkeypatch.context() as patch:
         patch.setattr(bucket, "get", hang)
@@ -248,24 +251,24 @@ def log_of(cluster: Cluster, revision: int, version: int) -> LogState:
 def test_a_damaged_mark_still_refuses_a_log_that_lost_its_commit(
     cluster: Cluster, tmp_path: Path, damaged: int
 ) -> None:
-    marks, log = Marks(bucket := Bucket(cluster)), partial(log_of, cluster)
+    marks, log = BucketHighWaterMarks(bucket := Bucket(cluster)), partial(log_of, cluster)
     marks.add(log(11, version=2))
     marks.add(log(12, version=3))
     for name in sorted(bucket.sizes_in("seen"))[-damaged:]:
         bucket.put(f"seen/{name}", b"rot")
-    witness, mark = Witness(cluster.cluster, tmp_path, has_bucket=True), marks.newest()
+    high_water, mark = HighWaterMark(cluster.cluster, tmp_path, has_bucket=True), marks.newest()
     assert mark
-    witness.note_mark(mark, marks.highest_version)
+    high_water.note_bucket_mark(mark, marks.highest_version)
     with pytest.raises(BadLog, match="backwards"):
-        witness.expect()(log(13, version=2))
-    witness.expect()(log(12, version=3))
+        high_water.expect()(log(13, version=2))
+    high_water.expect()(log(12, version=3))
 
 
 def test_a_log_that_lost_a_commit_and_made_up_its_revisions_replaces_no_mark(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     log = partial(log_of, cluster)
-    marks = Marks(bucket := Bucket(cluster))
+    marks = BucketHighWaterMarks(bucket := Bucket(cluster))
     marks.add(lost := log(12, version=3))
     with monkeypatch.context() as patch:
         patch.setattr(bucket, "get", Mock(side_effect=Unavailable("no answer in time")))

@@ -19,7 +19,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadLog
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, Marks
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
 from weightrelay.storage.disk import key_of
 
 STORES = ("store-1", "store-2", "store-3")
@@ -117,7 +117,7 @@ def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
         shutil.copytree(local.data_dir(name), local.dir / name)
         local.resume(name)
     head = lab.trainer.publish()
-    marks = Marks(lab.bucket)
+    marks = BucketHighWaterMarks(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == head.number, "its mark")
     lab.lose(*STORES, *MEMBERS)
     for name in backups:
@@ -137,7 +137,7 @@ def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
 def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -> None:
     older = lab.trainer.publish(2)
     lab.trainer.assert_served(lab.trainer.publish().number)
-    marks, blobs = Marks(lab.bucket), BucketBlobStore(lab.bucket)
+    marks, blobs = BucketHighWaterMarks(lab.bucket), BucketBlobStore(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == 3, "its mark")
     lab.lose(*STORES, *MEMBERS)
     for name in lab.bucket.sizes_in("seen"):
@@ -177,7 +177,7 @@ def test_a_false_mark_cannot_make_a_restore_use_up_the_numbers(lab: Lab, version
 def test_a_restore_follows_an_earlier_one_whose_only_mark_is_damaged(lab: Lab) -> None:
     lab.trainer.publish(3)
     assert not cli("restore", "--config", lab.local.config_path).returncode
-    marks = Marks(lab.bucket)
+    marks = BucketHighWaterMarks(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == 4, "its mark")
     wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
     lab.lose(*STORES, *MEMBERS)
@@ -232,7 +232,7 @@ def test_a_bucket_that_answers_reads_but_takes_no_upload_is_not_called_well(lab:
 
 
 def test_a_mark_that_rots_on_the_servers_own_disk_does_not_stop_publishing(lab: Lab) -> None:
-    local, head, marks = lab.local, lab.trainer.publish(2), Marks(lab.bucket)
+    local, head, marks = lab.local, lab.trainer.publish(2), BucketHighWaterMarks(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == head.number, "its mark")
     good = lab.bucket.get(f"seen/{max(lab.bucket.sizes_in('seen'))}")
     local.kill("bucket")

@@ -56,7 +56,7 @@ from weightrelay.protocol.scheduler import PEER, Scheduler
 from weightrelay.protocol.tracker import owned_by
 from weightrelay.storage import deltafile
 from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES, DType
@@ -434,7 +434,7 @@ def from_subscriber(fuzz: Mutator) -> None:
 def seen_file(fuzz: Mutator) -> None:
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "seen").write_bytes(fuzz.maybe_edit(envelope.seal([packed(fuzz, STATE)])))
-        use_state(Witness("test", Path(folder)).seen)
+        use_state(HighWaterMark("test", Path(folder)).seen)
 
 
 class _Etcd:

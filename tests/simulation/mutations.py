@@ -89,7 +89,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("an overtaken answer lowers the head", "protocol", "protocol/freshness.py",
      "Read(max(self.version, other.version),", "Read(other.version,"),
     ("a store vouches alone after a break", "protocol", "protocol/freshness.py",
-     "self._breaks += 1", "pass"),
+     "self._gaps_seen += 1", "pass"),
     ("pre-applied chunks are trusted without comparing hashes", "roles", "worker/buffers.py",
      "return self.has(manifest, span) and min(", "return min("),
     ("what was pre-applied long ago is not hashed again", "roles", "worker/buffers.py",

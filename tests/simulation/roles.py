@@ -62,7 +62,7 @@ from weightrelay.relay.node import Relay
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.disk import DiskBlobStore
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
 from weightrelay.worker.node import Worker
@@ -482,7 +482,7 @@ class RealFleet(Fleet):
         return len(list(self._folder(store).glob("attempts/*")))
 
     def seen_by(self, store: str) -> LogState:
-        return Witness("sim", self._folder(store)).seen
+        return HighWaterMark("sim", self._folder(store)).seen
 
     def state_in(self, log: dict[str, tuple[Any, int]]) -> LogState:
         return gateway.state_in(log)

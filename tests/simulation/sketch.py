@@ -135,7 +135,7 @@ class Node:
             if new == old or await self.ask_log(partial(Member.swap, revision=revision, new=new)):
                 return new
 
-    def witness(self, state: LogState, before: LogState) -> LogState:
+    def remember(self, state: LogState, before: LogState) -> LogState:
         log.check_follows(state, before)
         if state.is_after(self.disk.seen):
             self.disk.seen = state
@@ -179,22 +179,22 @@ class Member(Node):
 class Store(Node):
     def loops(self) -> list[Callable[[], Awaitable[object]]]:
         self._peers = [store for store in STORES if store != self.name]
-        self._vigil = freshness.Vigil(self.lease_s)
+        self._gaps = freshness.GapDetector(self.lease_s)
         return [self._keep]
 
     async def read_log(self) -> LogState:
         before, asked_at_s = self.disk.seen, self.world.clock_s()
-        state = self.witness((await self.ask_log(Member.read))[0], before)
-        self._vigil.note(state, asked_at_s, self.world.clock_s())
+        state = self.remember((await self.ask_log(Member.read))[0], before)
+        self._gaps.note(state, asked_at_s, self.world.clock_s())
         return state
 
     async def head(self, root: bytes) -> SignedHead:
         state = await self.read_log()
-        if (breaks := self._vigil.unrepaired_breaks) is not None:
+        if (gaps := self._gaps.open_gaps) is not None:
             state, second = await self.on_two_stores(Store.read_log)
             if state != second:
                 raise Unavailable("the log changed")
-            self._vigil.repair(breaks)
+            self._gaps.close(gaps)
         return heads.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:
@@ -335,7 +335,7 @@ class Worker(Node):
         head = self.ledger.true_head
         answer = await self.call(relay, lambda it: Relay.answer(it, nonce))
         state = heads.open_answer(answer, nonce, partial(self.fleet.verify, "store"))
-        read = Read.of(self.witness(state, before), asked_at_s, self.lease_s)
+        read = Read.of(self.remember(state, before), asked_at_s, self.lease_s)
         self._read = self._read.merged(read) if self._read else read
         self._head_when_asked = max(self._head_when_asked, min(head, self.ledger.true_head))
         self.ledger.believes(self.name, self._read.version, self._head_when_asked)
@@ -416,8 +416,8 @@ class Trainer(Node):
             await self.sleep(self.lease_s * self.rng.random())
 
     async def _publish(self, hashes: bytes, draw: str) -> None:
-        for witnessed in await self.on_two_stores(Store.read_log):
-            self._seen = self._seen.or_later(witnessed)
+        for remembered in await self.on_two_stores(Store.read_log):
+            self._seen = self._seen.or_later(remembered)
         if self._fence_is_spent:
             await self._take_fence()
         token, (state, _) = cast(int, self._token), await self.ask_log(Member.read)

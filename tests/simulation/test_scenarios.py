@@ -68,11 +68,11 @@ def test_what_a_store_has_repaired_would_survive_a_power_cut() -> None:
 
 
 def _writes_to_a_log_that_went_back(fleet: RealFleet) -> int:
-    history, witness_log = fleet.log_history, Stores.witness_log
+    history, quorum_read = fleet.log_history, Stores.quorum_read
     rolled_back_at: list[int] = []
 
     async def roll_back_afterwards(stores: Stores, timeout_s: float) -> object:
-        state = await witness_log(stores, timeout_s)
+        state = await quorum_read(stores, timeout_s)
         if not rolled_back_at:
             fleet.lose_log(history[-2])
             rolled_back_at.append(len(history))
@@ -80,7 +80,7 @@ def _writes_to_a_log_that_went_back(fleet: RealFleet) -> int:
 
     fleet.kill(TRAINERS[0])
     fleet.start(TRAINERS[0])
-    with patch.object(Stores, "witness_log", roll_back_afterwards):
+    with patch.object(Stores, "quorum_read", roll_back_afterwards):
         fleet.world.run(60)
     return len(history) - rolled_back_at[0]
 
@@ -191,12 +191,12 @@ def test_a_store_that_missed_one_commit_of_a_lost_log_costs_at_most_one_version(
 
 def _restore_beside_a_rival_of_the_head(fleet: RealFleet) -> int:
     """A publisher that had slept takes a fence in the old log, and uploads under a used number."""
-    world, ledger, witness_log = fleet.world, fleet.ledger, Stores.witness_log
+    world, ledger, quorum_read = fleet.world, fleet.ledger, Stores.quorum_read
     backup, head, stale = fleet.log_history[-1], ledger.head, ledger.state
 
     async def slept_through_a_commit(stores: Stores, timeout_s: float) -> object:
         is_rival = world.current.name == TRAINERS[1]
-        return stale if is_rival else await witness_log(stores, timeout_s)
+        return stale if is_rival else await quorum_read(stores, timeout_s)
 
     async def upload_a_keyframe(leader: Leader, weights: Any, options: Options) -> object:
         return await publish(leader, weights, dataclasses.replace(options, keyframe=True))
@@ -206,7 +206,7 @@ def _restore_beside_a_rival_of_the_head(fleet: RealFleet) -> int:
     fleet.kill(TRAINERS[0])
     fleet.lose_log(backup)
     with (
-        patch.object(Stores, "witness_log", slept_through_a_commit),
+        patch.object(Stores, "quorum_read", slept_through_a_commit),
         patch.object(Leader, "publish", upload_a_keyframe),
     ):
         fleet.publishing = True

@@ -53,30 +53,29 @@ def judge(read: Read, active: int, arrived_at_s: float, now_s: float) -> Verdict
     return Verdict.ASK
 
 
-class Vigil:
+class GapDetector:
     """Whether a store has read the log so often that no fence and commit fit between two reads."""
 
     def __init__(self, lease_s: float) -> None:
         self._lease_s = lease_s
         self._last = Read(0, -math.inf, lease_s)
-        self._breaks = self._repaired = 0
-        self.broken_at_s = -math.inf  # when the first of the unrepaired breaks began
+        self._gaps_seen = self._gaps_closed = 0
+        self.gap_began_s = -math.inf  # when the first of the open gaps began
 
     def note(self, state: LogState, asked_at_s: float, answered_at_s: float) -> None:
         if answered_at_s - self._last.asked_at_s >= self._last.lease_s / MAX_BEHIND:
-            if self.unrepaired_breaks is None:
-                self.broken_at_s = self._last.asked_at_s
-            self._breaks += 1
+            if self.open_gaps is None:
+                self.gap_began_s = self._last.asked_at_s
+            self._gaps_seen += 1
         self._last = self._last.merged(Read.of(state, asked_at_s, self._lease_s))
 
     @property
-    def unrepaired_breaks(self) -> int | None:
-        """Pass it to `repair` once nothing can have been missed. A break meanwhile stays
-        unrepaired."""
-        return self._breaks if self._breaks > self._repaired else None
+    def open_gaps(self) -> int | None:
+        """Pass it to `close` once nothing can have been missed. A gap meanwhile stays open."""
+        return self._gaps_seen if self._gaps_seen > self._gaps_closed else None
 
-    def repair(self, breaks: int) -> None:
-        self._repaired = max(self._repaired, breaks)
+    def close(self, gaps: int) -> None:
+        self._gaps_closed = max(self._gaps_closed, gaps)
 
 
 def earliest_commit_s(last_change_s: float, state: LogState) -> float:

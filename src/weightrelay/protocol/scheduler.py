@@ -367,8 +367,8 @@ class Scheduler:
         if not source.owed and any(store.owed and self._has_room(store) for store in stores):
             return 0
         # The trainer writes to all stores, and a busy one's own word queues behind its pieces.
-        witnesses = stores if source.owed and source.is_reliable else [source]
-        announced = _union([store.announced[series] for store in witnesses])
+        announcers = stores if source.owed and source.is_reliable else [source]
+        announced = _union([store.announced[series] for store in announcers])
         announced &= source.announced[series] | ~source.lacking[series]
         return announced & (self._own_share(series) | self._wants[series].stalled)
 

@@ -119,7 +119,7 @@ async def check_without_fencing(cluster: Cluster, layout: Layout) -> None:
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
         stores = Stores(cluster, client)
         try:
-            state = await stores.witness_log(timeout_s)
+            state = await stores.quorum_read(timeout_s)
             await Previous(stores.supply, timeout_s).check(state.head, layout, new_layout=False)
         finally:
             await stores.close()

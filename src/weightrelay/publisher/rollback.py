@@ -33,7 +33,7 @@ async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
         stack.push_async_callback(session.close)
         stores = session.stores
         # Looked for first, so that a mistyped number fences nobody.
-        await find_kept(stores.supply, await stores.witness_log(timeout_s), version)
+        await find_kept(stores.supply, await stores.quorum_read(timeout_s), version)
         await session.open()
         state = await session.begin()
         good, to_good = await find_kept(stores.supply, state, version)

@@ -46,7 +46,7 @@ class Session:
         self._ended_s: dict[str, float] = {}  # each stage of this publish
 
     async def open(self) -> None:
-        await self._witness_log()
+        await self._quorum_read()
         await self._take_fence(self._timeout_s)
 
     async def close(self) -> None:
@@ -62,7 +62,7 @@ class Session:
     async def begin(self) -> LogState:
         """The log, under a fence that this session holds and has not spent."""
         # Asked first, because failing later spoils the base, which then has to be fetched again.
-        await self._witness_log()
+        await self._quorum_read()
         if self._fence_is_spent:
             await self._take_fence(self._timeout_s)
         return await self._check_fence()
@@ -95,8 +95,8 @@ class Session:
         await self._confirm(manifest)
         self.stores.record(Publication.of(manifest, changed, time.time(), self._ended_s))
 
-    async def _witness_log(self) -> None:
-        self._seen = self._seen.or_later(await self.stores.witness_log(self._timeout_s))
+    async def _quorum_read(self) -> None:
+        self._seen = self._seen.or_later(await self.stores.quorum_read(self._timeout_s))
 
     async def _take_fence(self, timeout_s: float) -> None:
         """`_next_token` changes only on success, so a try that timed out is known if it landed."""
@@ -139,7 +139,7 @@ class Session:
     async def _confirm(self, manifest: Manifest) -> None:
         """Until two stores have seen the commit, a log that went back could lose it unnoticed."""
         try:
-            await self._witness_log()
+            await self._quorum_read()
         except WeightRelayError as error:
             raise _uncertain(manifest, error) from None
 

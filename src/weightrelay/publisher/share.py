@@ -162,7 +162,7 @@ class Share:
         if not (groups := self._drop_all_but(head)):
             return
         logger.info("fetching version %d from the stores, to code against", head.version)
-        state = await self._stores.witness_log(self._timeout_s)
+        state = await self._stores.quorum_read(self._timeout_s)
         route = await find_route(supply, newest_keyframe(state, head.version), head)
         rebuilder = Rebuilder(supply, self._pool)
         stage = progress.begin("fetching the base", sum(c.size_bytes for g in groups for c in g))

@@ -177,10 +177,10 @@ class BucketBlobStore(BlobStore):
         return [leaf for leaf in leaves if f"{attempt}/{leaf}" not in damaged]
 
 
-class Marks:
+class BucketHighWaterMarks:
     """How far the log has been seen to go. Each state has its own object, so none undoes another.
 
-    Marks can only make a store refuse a log, and `restore` skip numbers, so they need no signature.
+    They can only make a store refuse a log, and `restore` skip numbers, so they need no signature.
     """
 
     def __init__(self, bucket: Bucket) -> None:

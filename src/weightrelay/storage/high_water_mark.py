@@ -16,7 +16,7 @@ from weightrelay.runtime.writing import replace_file
 _MARK_WAIT_S = 2.0
 
 
-class Witness:
+class HighWaterMark:
     def __init__(self, cluster_name: str, folder: Path, *, has_bucket: bool = False) -> None:
         self._path = folder / "seen"
         self._trouble = Trouble("save the log's state")
@@ -26,20 +26,24 @@ class Witness:
         self._saved: LogState | None = self.seen
         # How far the bucket says that the log went. A store with an empty disk has only that to
         # go by, so until it has been read this is None, and no read of the log is believed.
-        self._mark = None if has_bucket and not self.seen.revision else LogState(cluster_name)
+        self._bucket_mark = (
+            None if has_bucket and not self.seen.revision else LogState(cluster_name)
+        )
         self._marked_version = 0
         if self.seen.cluster != cluster_name:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
             )
 
-    def note_mark(self, mark: LogState, version: int) -> None:
+    def note_bucket_mark(self, mark: LogState, version: int) -> None:
         """`version` is above the mark's own if a later mark is damaged."""
-        self._mark, self._marked_version = mark, version
+        self._bucket_mark, self._marked_version = mark, version
         self.changes.announce()
 
-    async def until_mark_is_known(self) -> None:
-        if self._mark is None and not await self.changes.until(lambda: self._mark, _MARK_WAIT_S):
+    async def until_bucket_mark_is_known(self) -> None:
+        if self._bucket_mark is None and not await self.changes.until(
+            lambda: self._bucket_mark, _MARK_WAIT_S
+        ):
             raise Unavailable("this store is new, and the bucket hasn't said how far the log went")
 
     def expect(self) -> Callable[[LogState], LogState]:
@@ -47,7 +51,7 @@ class Witness:
 
         Reads overtake each other, so each must follow only from what had been seen by its start.
         """
-        before, mark, marked_version = self.seen, self._mark, self._marked_version
+        before, mark, marked_version = self.seen, self._bucket_mark, self._marked_version
 
         def accept(state: LogState) -> LogState:
             check_follows(state, before)

@@ -101,7 +101,7 @@ class Stores:
 
         await self._on_two(ask)
 
-    async def witness_log(self, timeout_s: float) -> LogState:
+    async def quorum_read(self, timeout_s: float) -> LogState:
         """Has two machines read the log. They remember it, and refuse one that has gone back."""
         return reduce(LogState.or_later, await self._read_on_two(timeout_s))
 

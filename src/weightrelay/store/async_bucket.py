@@ -12,7 +12,7 @@ from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Changes
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, Marks
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
 from weightrelay.storage.cache import PieceCache
 
 T = TypeVar("T")
@@ -25,7 +25,7 @@ _PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and
 class AsyncBucket:
     def __init__(self, cluster: Cluster) -> None:
         self._bucket = bucket = Bucket(cluster)
-        self.blobs, self.marks = BucketBlobStore(bucket), Marks(bucket)
+        self.blobs, self.marks = BucketBlobStore(bucket), BucketHighWaterMarks(bucket)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveBudget(bucket.timeout_s)
         self.reading = _AdaptiveBudget(bucket.timeout_s)

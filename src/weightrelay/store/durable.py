@@ -23,7 +23,7 @@ from weightrelay.runtime.tasks import each
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache, scrub
 from weightrelay.storage.disk import BlobStore
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
@@ -89,14 +89,14 @@ class DurableBucket(DurableStore):
         uploads: Uploads,
         cache: PieceCache,
         reader: Reader,
-        witness: Witness,
+        high_water: HighWaterMark,
     ) -> None:
         super().__init__(bucket.blobs, bucket.pool, BUCKET_WIDTH)
         self.uploads = uploads
         self._bucket = bucket
         self._cache = cache
         self._reader = reader
-        self._witness = witness
+        self._high_water = high_water
 
     def status(self) -> dict[str, object]:
         return {"bucket_version": self.whole_version, "bucket_trouble": self._bucket.trouble}
@@ -106,8 +106,8 @@ class DurableBucket(DurableStore):
 
     async def read_mark(self) -> LogState:
         """How far any store has seen the log go."""
-        mark = await self._bucket.ask(self._bucket.marks.newest, self._witness.seen)
-        return mark or LogState(self._witness.seen.cluster)
+        mark = await self._bucket.ask(self._bucket.marks.newest, self._high_water.seen)
+        return mark or LogState(self._high_water.seen.cluster)
 
     async def with_marks(self, inventory: Inventory) -> Inventory:
         seen, marks = inventory.seen.or_later(await self.read_mark()), self._bucket.marks
@@ -116,7 +116,7 @@ class DurableBucket(DurableStore):
 
     async def read_log(self) -> LogState:
         mark = await self.read_mark()
-        self._witness.note_mark(mark, self._bucket.marks.highest_version)
+        self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
         if (state := await self._reader.read()).is_after(mark):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state

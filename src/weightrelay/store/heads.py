@@ -17,7 +17,7 @@ from weightrelay.protocol.heads import (
 )
 from weightrelay.protocol.reports import MAX_TEXT, LogReport
 from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.history import packed
 from weightrelay.store.reader import Reader
 
@@ -27,12 +27,18 @@ _MEMBER_TIMEOUT_S = 1.2
 
 class Heads:
     def __init__(
-        self, name: str, log: Log, reader: Reader, witness: Witness, sign: Sign, lease_s: float
+        self,
+        name: str,
+        log: Log,
+        reader: Reader,
+        high_water: HighWaterMark,
+        sign: Sign,
+        lease_s: float,
     ) -> None:
         self._name = name
         self._log = log
         self._reader = reader
-        self._witness = witness
+        self._high_water = high_water
         self._sign = sign
         self._lease_s = lease_s
 
@@ -57,8 +63,10 @@ class Heads:
 
     async def get_news(self, request: web.Request) -> web.Response:
         """Answers as soon as the head is beyond the asker's, or with nothing after a while."""
-        known, witness = int(request.match_info["version"]), self._witness
-        if not await witness.changes.until(lambda: witness.seen.version > known, _NEWS_HOLD_S):
+        known, high_water = int(request.match_info["version"]), self._high_water
+        if not await high_water.changes.until(
+            lambda: high_water.seen.version > known, _NEWS_HOLD_S
+        ):
             return web.Response()
         head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._sign)
         head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
@@ -67,6 +75,6 @@ class Heads:
     async def get_report(self, _: web.Request) -> web.Response:
         troubles = await self._log.troubles(_MEMBER_TIMEOUT_S)
         members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
-        seen, reader = self._witness.seen, self._reader
+        seen, reader = self._high_water.seen, self._reader
         head = seen.version, seen.head.hash if seen.head else None, seen.floor
         return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))

@@ -35,7 +35,7 @@ from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.history import HISTORY_PATH, SURVEYORS, Chronicle, packed
 from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
@@ -66,13 +66,13 @@ class Store:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
         log = Log(cluster, client, first=cluster.stores.index(node))
-        self._witness = Witness(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
+        self._high_water = HighWaterMark(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
         self._reader = reader = Reader(
-            cluster.settings, log, self._witness, Stores(cluster, client), self._tethers
+            cluster.settings, log, self._high_water, Stores(cluster, client), self._tethers
         )
         self._heads = Heads(
-            node.name, log, reader, self._witness, client.keys.sign, self._settings.lease_s
+            node.name, log, reader, self._high_water, client.keys.sign, self._settings.lease_s
         )
         self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
         self._scheduler = Scheduler()
@@ -86,7 +86,7 @@ class Store:
             DiskBlobStore(folder, cluster.settings.disk_limit_bytes, durable=True),
             client.keys,
             self._fetch,
-            lambda: self._witness.seen,
+            lambda: self._high_water.seen,
             # Once it is recorded, two stores hold it, and copying is quicker than compacting.
             may_compact=lambda state, version: version > state.keyframes[-1].version,
         )
@@ -94,7 +94,7 @@ class Store:
         self._bucket: DurableBucket | None = None
         if bucket:
             uploads = Uploads(bucket, cache, client, node.address)
-            self._bucket = DurableBucket(bucket, uploads, cache, reader, self._witness)
+            self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
         durable = self._bucket or self._disk
         self._replicator = Replicator(cluster, client, cache, log, reader, durable)
         self._errands = Errands()
@@ -104,7 +104,7 @@ class Store:
         self._pending_version: PendingVersion | None = None
         self._chronicle = Chronicle(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
-        metrics.HEAD_VERSION.set_function(lambda: self._witness.seen.version)
+        metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
         metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
 
@@ -141,7 +141,7 @@ class Store:
         await self._errands.drain(self._settings.stop_timeout_s)
 
     async def _scrub(self) -> None:
-        await self._witness.scrub()
+        await self._high_water.scrub()
         await self._chronicle.scrub()
         await self._cache.scrub(self._settings.scrub_pause_s)
 
@@ -157,14 +157,16 @@ class Store:
         async def once() -> None:
             state = await durable.read_log()
             await work(durable, state)
-            await self._witness.changes.until(lambda: self._witness.seen.is_after(state), rest_s)
+            await self._high_water.changes.until(
+                lambda: self._high_water.seen.is_after(state), rest_s
+            )
 
         await forever(what, once)
 
     def status(self, ready: bool) -> dict[str, object]:
         return {
             "state": "up" if ready else "unready",
-            "head": self._witness.seen.version,
+            "head": self._high_water.seen.version,
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
             "disk_bytes": self._cache.blobs.used_bytes,
@@ -175,7 +177,7 @@ class Store:
         }
 
     def _shortfall_bytes(self) -> int:
-        return self._replicator.shortfall_bytes(self._witness.seen)
+        return self._replicator.shortfall_bytes(self._high_water.seen)
 
     async def check_ready(self) -> None:
         self._errands.check_staying()
@@ -243,14 +245,14 @@ class Store:
 
     async def _put_pending_version(self, request: web.Request) -> web.Response:
         pending, last = messages.decode(await request.read(), PendingVersion), self._pending_version
-        is_live = last is not None and may_commit(last.attempt, self._witness.seen)
+        is_live = last is not None and may_commit(last.attempt, self._high_water.seen)
         if not (last and is_live) or _seniority(pending.attempt) > _seniority(last.attempt):
             self._pending_version = pending
             self._for_relays.pass_on(pending)
         return web.Response()
 
     async def _inventory(self, _: web.Request) -> web.Response:
-        inventory = messages.Inventory(self._witness.seen, [], [], [], self._name)
+        inventory = messages.Inventory(self._high_water.seen, [], [], [], self._name)
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)
@@ -282,7 +284,7 @@ class Store:
         await self._collect_now()
         size_bytes, compacting = (
             int(request.match_info["size_bytes"]),
-            self._witness.seen.compacting,
+            self._high_water.seen.compacting,
         )
         if self._cache.blobs.shortfall_bytes(
             size_bytes, compacting.attempt if compacting else None

@@ -11,14 +11,14 @@ import math
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.protocol.freshness import Vigil, read_period_s
+from weightrelay.protocol.freshness import GapDetector, read_period_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import SingleFlight, first_of
 from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
 
@@ -29,14 +29,19 @@ _SECOND_HEAD_START_S = 0.1  # A second store's word is better: it assumes nothin
 
 class Reader:
     def __init__(
-        self, settings: Settings, log: Log, witness: Witness, stores: Stores, tethers: Tethers
+        self,
+        settings: Settings,
+        log: Log,
+        high_water: HighWaterMark,
+        stores: Stores,
+        tethers: Tethers,
     ) -> None:
         self._log = log
-        self._witness = witness
+        self._high_water = high_water
         self._stores = stores
         self._tethers = tethers
         self._period_s = min(1.0, read_period_s(settings.lease_s))
-        self._vigil = Vigil(settings.lease_s)
+        self._gaps = GapDetector(settings.lease_s)
         self._repairing = SingleFlight[int, LogState]()
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
@@ -47,17 +52,17 @@ class Reader:
     async def read(self) -> LogState:
         """On return it is on this store's disk."""
         state = await self._read()
-        await self._witness.save()
+        await self._high_water.save()
         return state
 
     async def vouch(self) -> LogState:
         """A read that workers may rely on. It doesn't wait for the disk."""
         state = await self._read()
-        if (breaks := self._vigil.unrepaired_breaks) is not None:
+        if (gaps := self._gaps.open_gaps) is not None:
             # Shared by all who ask, since a break often means that the store is short of CPU.
-            state = state.or_later(await self._repairing.join(breaks, lambda: self._repair(breaks)))
+            state = state.or_later(await self._repairing.join(gaps, lambda: self._repair(gaps)))
         # A slow read was checked only against what had been seen when it was issued.
-        return state.or_later(self._witness.seen)
+        return state.or_later(self._high_water.seen)
 
     async def poll(self) -> None:
         await self.vouch()
@@ -72,24 +77,24 @@ class Reader:
         if now_s() - self._read_at_s > _READY_S:
             raise Unavailable(self._trouble)
 
-    async def _repair(self, breaks: int) -> LogState:
-        """Shows, in whichever way is quicker, that the log did not go back during the breaks."""
+    async def _repair(self, gaps: int) -> LogState:
+        """Shows, in whichever way is quicker, that the log did not go back during the gaps."""
         state = await first_of(
-            self._stores.agree_on_log(_SECOND_TIMEOUT_S), self._read_across(self._vigil.broken_at_s)
+            self._stores.agree_on_log(_SECOND_TIMEOUT_S), self._read_across(self._gaps.gap_began_s)
         )
-        self._vigil.repair(breaks)
+        self._gaps.close(gaps)
         return state
 
-    async def _read_across(self, broken_at_s: float) -> LogState:
+    async def _read_across(self, gap_began_s: float) -> LogState:
         await asyncio.sleep(_SECOND_HEAD_START_S)
-        accept = self._witness.expect()
+        accept = self._high_water.expect()
         # A failure here would end the wait for a second store too, so this gives up later.
-        return accept(await self._tethers.read(broken_at_s, 2 * _SECOND_TIMEOUT_S))
+        return accept(await self._tethers.read(gap_began_s, 2 * _SECOND_TIMEOUT_S))
 
     async def _read(self) -> LogState:
         try:
-            await self._witness.until_mark_is_known()
-            accept, asked_at_s = self._witness.expect(), now_s()
+            await self._high_water.until_bucket_mark_is_known()
+            accept, asked_at_s = self._high_water.expect(), now_s()
             state = accept(await self._log.read())
         except WeightRelayError as error:
             self._trouble = str(error)
@@ -99,5 +104,5 @@ class Reader:
         self._read_at_s, self._trouble = now_s(), "etcd is not answering"
         if state.head and state.version not in self._first_read_at_s:
             self._first_read_at_s[state.version] = self._read_at_s
-        self._vigil.note(state, asked_at_s, self._read_at_s)
+        self._gaps.note(state, asked_at_s, self._read_at_s)
         return state

@@ -84,7 +84,7 @@ class Replicator:
 
     async def collect(self, durable: DurableStore, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""
-        await self._stores.witness_log(self._settings.publish_timeout_s)
+        await self._stores.quorum_read(self._settings.publish_timeout_s)
         await durable.collect(state)
 
     async def repair(self, durable: DurableStore, state: LogState) -> None:

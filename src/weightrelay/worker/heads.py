@@ -17,7 +17,7 @@ from weightrelay.protocol.reports import Condition
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, together
 from weightrelay.runtime.waiting import Changes
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.timeline import Timeline
 
 _GOODBYE_TIMEOUT_S = 0.5
@@ -35,13 +35,13 @@ class Heads:
         cluster: Cluster,
         address: str,
         relays: Sources,
-        witness: Witness,
+        high_water: HighWaterMark,
         condition: Callable[[], Condition],
     ) -> None:
         self._address = address
         self._condition = condition
         self._relays = relays
-        self._witness = witness
+        self._high_water = high_water
         self._lease_s = cluster.settings.lease_s
         self._min_publish_interval_s = cluster.settings.min_publish_interval_s
         self._period_s = read_period_s(cluster.settings.lease_s)
@@ -122,7 +122,7 @@ class Heads:
         self.changes.announce()
 
     async def _read_from(self, relay: str, *, urgent: bool) -> _Reply:
-        accept, asked_at_s = self._witness.expect(), now_s()
+        accept, asked_at_s = self._high_water.expect(), now_s()
         with self.timeline.reporting(self._condition()) as report:
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
@@ -137,7 +137,7 @@ class Heads:
         nonce = PUBLIC_NONCE if is_news else query.nonce
         state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
         if is_news:  # It may be of any age, so an older one is no sign that the log went back.
-            state, asked_at_s = self._witness.seen.or_later(state), -math.inf
+            state, asked_at_s = self._high_water.seen.or_later(state), -math.inf
         return _Reply(accept(state), asked_at_s)
 
     def _is_fresh(self) -> bool:

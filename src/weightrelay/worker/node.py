@@ -30,7 +30,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import Errands, run_and_drain
 from weightrelay.runtime.tasks import first_of, together
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.heads import Heads
@@ -98,11 +98,11 @@ class Worker:
             lambda now: addresses_of(now.relays_of(node.region)),
             first=zlib.adler32(node.name.encode()),
         )
-        witness = Witness(cluster.cluster, cluster.data_dir(node))
+        high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
-        self._heads = Heads(cluster, node.address, relays, witness, self._condition)
+        self._heads = Heads(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._heads, self._buffers)
-        self._builder = Builder(settings, self._swarm, self._heads, witness, self._buffers)
+        self._builder = Builder(settings, self._swarm, self._heads, high_water, self._buffers)
         self.admission = Admission(self._heads, self._buffers, self._builder)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
         metrics.HEAD_VERSION.set_function(lambda: self._heads.version)

@@ -24,7 +24,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import each, first_of, together
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
-from weightrelay.storage.high_water_mark import Witness
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.rebuild import Rebuilder, Slot, fetch_slices, make_chunks
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
@@ -41,12 +41,17 @@ _BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pa
 
 class Builder:
     def __init__(
-        self, settings: Settings, swarm: Swarm, heads: Heads, witness: Witness, buffers: Buffers
+        self,
+        settings: Settings,
+        swarm: Swarm,
+        heads: Heads,
+        high_water: HighWaterMark,
+        buffers: Buffers,
     ) -> None:
         self._scrub_pause_s = settings.scrub_pause_s
         self._swarm = swarm
         self._heads = heads
-        self._witness = witness
+        self._high_water = high_water
         self._buffers = buffers
         self._pool = ThreadPoolExecutor(_THREADS)
         self._rebuilder = Rebuilder(swarm, self._pool)
@@ -156,7 +161,7 @@ class Builder:
             # Every chunk is hashed where it will be served, changed or not. These hashes are the
             # manifest's, and `named_manifest` has matched that with the log's.
             await self._build_all_but_fresh(standby, route, target)
-        await self._witness.save()
+        await self._high_water.save()
         await self._build_all_but_fresh(standby, route, target)  # The disk may have taken long.
         swapped_s, former_version = now_s(), self._buffers.version
         self._buffers.swap(target)
