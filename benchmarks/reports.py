@@ -29,8 +29,8 @@ from weightrelay.monitor.survey import history, surveying
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition, Report
+from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.runtime.tasks import first_of, together
 
 POLL_S = 0.01

@@ -1,6 +1,7 @@
 """A trainer publishes to three stores, and one region follows over its link.
 
-Left out: TCP's ramp and losses, disks, heartbeats, the polls that bring no news, and compaction.
+Left out: TCP's ramp and losses, disks, heartbeats, the polls that bring nothing new, and
+compaction.
 """
 
 import math

@@ -28,7 +28,8 @@ def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Trai
     local.kill("us-relay-2")
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish().number)
-    # One for pieces, one each for news and pending versions, and one to each store for the head.
+    # One for pieces, one each for notifications and pending versions, and one to each store for the
+    # head.
     assert 1 <= connections_to_stores(local, "us-relay-1") <= 6
 
 

@@ -14,8 +14,8 @@ from weightrelay.local.network import ShapedProxy
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import NONCE_BYTES, HeadQuery, state_tag
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.signed_head import NONCE_BYTES, HeadQuery, state_tag
 from weightrelay.runtime.tasks import cancel
 from weightrelay.storage.stores import ask_head
 

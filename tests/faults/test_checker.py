@@ -298,7 +298,7 @@ def test_the_last_store_may_wait_for_a_second_after_most_of_etcd_has_restarted()
     assert story.broken() == {"available"}
 
 
-def test_an_excuse_ends_once_the_worker_has_had_news() -> None:
+def test_an_excuse_ends_once_the_worker_has_heard_the_head() -> None:
     story = Story()
     story.fault(110, 112, unconnected=["w"])
     story.answer(113, 1)

@@ -203,7 +203,8 @@ class Timeline:
         return excuses
 
     def _back(self, worker: str, healed: float) -> float:
-        """A worker may answer for a while on what it knew before. It is back once it has news."""
+        """A worker may answer for a while on what it knew before. It is back once it hears the
+        head."""
         after = healed + self.slack_s
         past_lease = self.first_answer(worker, after + self.run.cutoff_s * CLOCK_RATE)
         with_new_version = self.served[worker].reaches(self.head_at_most(healed) + 1)

@@ -28,7 +28,7 @@ from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_pie
 from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
 from weightrelay.net.client import Client
-from weightrelay.protocol import catchup, freshness, heads, log, messages, retention
+from weightrelay.protocol import catchup, freshness, log, messages, retention, signed_head
 from weightrelay.protocol.announcements import (
     Announcement,
     Block,
@@ -380,7 +380,7 @@ MESSAGES: list[object] = [
     messages.Replicate(ATTEMPT, KEYFRAME),
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
-    heads.HeadQuery(bytes(32), 7, True, "worker.lab:7000", report=REPORT),
+    signed_head.HeadQuery(bytes(32), 7, True, "worker.lab:7000", report=REPORT),
     PENDING,
     7,
 ]
@@ -395,12 +395,12 @@ def message(fuzz: Mutator) -> None:
 @raising(Corrupt)
 def head(fuzz: Mutator) -> None:
     """As if from a store that signs anything."""
-    batch = heads.Batch([bytes([n]) * 32 for n in range(5)])
-    signed = heads.SignedHead(packed(fuzz, STATE), batch.root, bytes(64))
+    batch = signed_head.Batch([bytes([n]) * 32 for n in range(5)])
+    signed = signed_head.SignedHead(packed(fuzz, STATE), batch.root, bytes(64))
     answer = batch.answer(signed, 2)
     encoded = packed(fuzz, answer) if fuzz.below(2) else messages.encode(answer)
-    decoded = messages.decode(encoded, heads.HeadAnswer)
-    use_state(heads.open_answer(decoded, b"\2" * 32, lambda *_: None))
+    decoded = messages.decode(encoded, signed_head.HeadAnswer)
+    use_state(signed_head.open_answer(decoded, b"\2" * 32, lambda *_: None))
 
 
 @raising(Corrupt)

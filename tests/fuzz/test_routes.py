@@ -44,11 +44,11 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
 )
-from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
+from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.grants import socket_path
 
@@ -130,7 +130,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
     wish = Replicate(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
     calls += [
-        ("GET", "/news/0", b""),
+        ("GET", "/notifications/0", b""),
         *(("GET", path.format(real.attempt), b"") for path in ITEMS),
         ("PUT", "/pending", packed(fuzz, PendingVersion(spare, real.attempt))),
         ("GET", "/inventory", b""),
@@ -163,7 +163,8 @@ def request(fuzz: Mutator, fleet: Fleet, name: str) -> bytes:
 
 
 def first_bytes(fleet: Fleet, name: str, sent: bytes) -> bytes:
-    """Nothing, if the node hangs up or rightly waits: for more bytes, for news or for tokens."""
+    """Nothing, if the node hangs up or rightly waits: for more bytes, for a commit or for
+    tokens."""
     address = split_address(fleet.local.address(name))
     with (
         socket.create_connection(address, 30) as plain,

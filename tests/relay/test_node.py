@@ -14,9 +14,9 @@ from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import Unavailable
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Series
-from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
 from weightrelay.protocol.reports import Condition, Report, RollCall
-from weightrelay.relay.heads import Heads
+from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
+from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.node import Relay
 
 NONCE = bytes(NONCE_BYTES)
@@ -30,7 +30,7 @@ def relay(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Relay:
         await asyncio.sleep(0)
         return HeadAnswer(SignedHead(b"", NONCE, b""), 0, [])
 
-    monkeypatch.setattr(Heads, "answer", answer)
+    monkeypatch.setattr(HeadWatcher, "answer", answer)
     node = RegionNode(name="relay", address="relay:1", region="us")
     stores = [StoreNode(name="store", address="store:1")]
     cluster = Cluster(cluster="test", etcd=[], stores=stores, relays=[node], root_dir=str(tmp_path))
@@ -86,7 +86,7 @@ def test_an_old_piece_is_seeded_only_if_a_worker_has_asked_for_its_version(relay
     """A compaction fetches old deltas slowly. Workers that lacked them would take that for
     progress, never report a stall, and so catch up at the compaction's pace."""
     relay._cache = AsyncMock()
-    relay._heads.first_version = 5
+    relay._watcher.first_version = 5
     old, new = (PieceName(Attempt(version, 1, 1), 0) for version in (5, 6))
 
     async def is_seeded(name: PieceName) -> bool:

@@ -204,10 +204,10 @@ def test_a_keyframe_that_is_sent_waits_for_a_pending_version_but_not_for_ever(
 
 def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
     """It may be the head, which the region's workers have had for a long time."""
-    heads, link = Mock(state=LogState("test"), has_read=False), Mock()
-    prefetcher = Prefetcher(Settings(), heads, link, Mock(held=ItemSet()))
+    watcher, link = Mock(state=LogState("test"), has_read=False), Mock()
+    prefetcher = Prefetcher(Settings(), watcher, link, Mock(held=ItemSet()))
     pending = PendingVersion(Attempt(7, 1, 1), None)
     assert not prefetcher.fetch_pending_version(pending)
-    heads.has_read = True
+    watcher.has_read = True
     assert prefetcher.fetch_pending_version(pending)
     link.fetcher.prefetch.assert_called_once()

@@ -22,9 +22,9 @@ def spreads(folder: Path, *reports: Report, head: int = 3) -> list[Spread]:
 
     async def hear() -> list[Spread]:
         commits = {v: now_s() - 10 * (1 + head - v) for v in range(2, head + 1)}
-        heads = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
-        heads.state = SimpleNamespace(version=head)
-        roll = Roll(folder, cast(Any, heads), Traffic())
+        watcher = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
+        watcher.state = SimpleNamespace(version=head)
+        roll = Roll(folder, cast(Any, watcher), Traffic())
         await first_of(roll.follow(), asyncio.sleep(0))
         for report in reports:
             with roll.attending("worker:1", report):

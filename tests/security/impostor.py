@@ -20,8 +20,8 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import ItemSet, PeerList, PendingVersion
-from weightrelay.protocol.heads import Batch, HeadQuery
 from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
+from weightrelay.protocol.signed_head import Batch, HeadQuery
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, together
 from weightrelay.storage.paths import path_of

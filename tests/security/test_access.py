@@ -46,7 +46,7 @@ DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT 
 ROUTES = [
     *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
-    *("POST /head", "GET /news/0", "POST /replicate", "POST /rollout"),
+    *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
 ]
 UPGRADE = {
     "Connection": "upgrade",
@@ -67,7 +67,7 @@ def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
 # From docs/security.md. Whatever is not here must be refused.
 GRANTED = {
     "store-1": grant(HEALTH + WATCH, *ROLES)
-    | grant([*READS, "POST /head", "GET /news/0"], "trainer", "store", "relay", "operator")
+    | grant([*READS, "POST /head", "GET /notifications/0"], "trainer", "store", "relay", "operator")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant([SUBSCRIBE["store"]], "store")
     | grant([SUBSCRIBE["relay"]], "relay")

@@ -25,9 +25,9 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
-from weightrelay.protocol.heads import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Manifest, PieceInfo
+from weightrelay.protocol.signed_head import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
 from weightrelay.storage.checks import open_manifest
 from weightrelay.weights.hashing import hash_chunk
 
@@ -222,15 +222,17 @@ def test_replaying_an_old_head_does_not_keep_a_worker_fresh(scene: Scene, disgui
     assert "cut off" in refusal.json["error"]
 
 
-def test_news_without_end_does_not_keep_a_worker_fresh(scene: Scene) -> None:
+def test_notifications_without_end_do_not_keep_a_worker_fresh(scene: Scene) -> None:
     """It is signed, and the head that it names is the true one. It only doesn't say when."""
-    store, news = Keyring(scene.local.cluster, Role.STORE), Batch([PUBLIC_NONCE])
+    store, notification = Keyring(scene.local.cluster, Role.STORE), Batch([PUBLIC_NONCE])
 
-    def as_news(exchange: Exchange) -> bytes:
+    def as_notification(exchange: Exchange) -> bytes:
         state = messages.decode(messages.decode(exchange.truth, HeadAnswer).head.state, LogState)
-        return messages.encode(news.news(sign_head(state, news.root, store.sign)))
+        return messages.encode(
+            notification.notification(sign_head(state, notification.root, store.sign))
+        )
 
-    scene.lie_about({"head"}, as_news)
+    scene.lie_about({"head"}, as_notification)
     wait_until(lambda: "cut off" in str(scene.local.status(WORKER)["reason"]))
     assert rollout(scene.local, WORKER).status == 503
 

@@ -50,9 +50,9 @@ from weightrelay.protocol.announcements import (
 )
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import DRIFT_MARGIN
-from weightrelay.protocol.heads import HeadAnswer, HeadQuery
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.signed_head import HeadAnswer, HeadQuery
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group

@@ -17,12 +17,12 @@ from tests.simulation.lies import false_head
 from tests.simulation.world import Process, World
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Fenced, Missing, Unavailable, WeightRelayError, WrongBase
-from weightrelay.protocol import catchup, freshness, heads, log, retention
+from weightrelay.protocol import catchup, freshness, log, retention, signed_head
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.freshness import Read, Verdict
-from weightrelay.protocol.heads import HeadAnswer, SignedHead
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.protocol.signed_head import HeadAnswer, SignedHead
 from weightrelay.storage.chain import Supply, find_route, manifests_after, named_manifest
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import ChunkKey, Layout, Tensor
@@ -195,7 +195,7 @@ class Store(Node):
             if state != second:
                 raise Unavailable("the log changed")
             self._gaps.close(gaps)
-        return heads.sign_head(state, root, partial(self.fleet.sign, "store"))
+        return signed_head.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:
         if not any((attempt, compacted) in self.disk.held for compacted in kinds):
@@ -280,7 +280,7 @@ class Relay(Node):
 
     async def _read(self) -> None:
         waiting, self._waiting = self._waiting, []
-        batch = heads.Batch([nonce for nonce, _ in waiting])
+        batch = signed_head.Batch([nonce for nonce, _ in waiting])
         with contextlib.suppress(WeightRelayError):
             head = await self._from_stores(lambda store: store.head(batch.root))
             for index, (_, wake) in enumerate(waiting):
@@ -334,7 +334,7 @@ class Worker(Node):
         nonce, before, asked_at_s = self.rng.randbytes(32), self.disk.seen, self.world.clock_s()
         head = self.ledger.true_head
         answer = await self.call(relay, lambda it: Relay.answer(it, nonce))
-        state = heads.open_answer(answer, nonce, partial(self.fleet.verify, "store"))
+        state = signed_head.open_answer(answer, nonce, partial(self.fleet.verify, "store"))
         read = Read.of(self.remember(state, before), asked_at_s, self.lease_s)
         self._read = self._read.merged(read) if self._read else read
         self._head_when_asked = max(self._head_when_asked, min(head, self.ledger.true_head))

@@ -122,7 +122,7 @@ def _join_as_donors_leave(fleet: Crowd, how: str) -> None:
     _stop_trainer(fleet, past_compaction=2)
     fleet.world.run(15)
     joiner, *others = fleet.workers
-    relays = {name: worker._heads._relays.addresses[0] for name, worker in fleet._workers.items()}
+    relays = {name: worker._watcher._relays.addresses[0] for name, worker in fleet._workers.items()}
     for name in others:
         if relays[name] == relays[joiner] and how == "die":
             fleet.kill(name)

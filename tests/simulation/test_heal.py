@@ -28,7 +28,7 @@ def _cut_off(fleet: Crowd, duration_s: float) -> None:
 
 def _expect(fleet: Crowd, version: int) -> None:
     world, workers = fleet.world, fleet._workers.values()
-    heard = world.run_until(lambda: all(each._heads.version >= version for each in workers), 15)
+    heard = world.run_until(lambda: all(each._watcher.version >= version for each in workers), 15)
     built = world.run_until(lambda: min(fleet.ledger.active.values()) >= version, 4)
     world.require(heard and built, "a worker is late")
 

@@ -19,7 +19,7 @@ def _served_versions() -> list[int]:
     manifest, served = Swarm.manifest, set[int]()
 
     async def late(swarm: Swarm, attempt: Attempt) -> Manifest:
-        await swarm._heads.changes.until(lambda: swarm._heads.version > attempt.version)
+        await swarm._watcher.changes.until(lambda: swarm._watcher.version > attempt.version)
         return await manifest(swarm, attempt)
 
     def has_served_several() -> bool:

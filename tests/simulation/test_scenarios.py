@@ -155,7 +155,7 @@ def test_the_last_store_vouches_after_a_break_if_most_of_etcd_ran_on(
 
 def _have_the_relays_ask_as_a_publisher_does(fleet: RealFleet) -> int:
     """A store answers that question on its own."""
-    with patch("weightrelay.relay.heads.ask_head", partial(ask_head, remember=True)):
+    with patch("weightrelay.relay.head_watcher.ask_head", partial(ask_head, remember=True)):
         return _wake_a_fenced_publisher_in_a_log_that_went_back(fleet)
 
 

@@ -28,7 +28,7 @@ def run(
         typer.Option(help="Slow each region's link to this many Mbit/s.", show_default="no limit"),
     ] = None,
     lease: Annotated[
-        float, typer.Option(help="Seconds without news before a worker is stale.")
+        float, typer.Option(help="Seconds without a fresh read until a worker is stale.")
     ] = DEFAULTS.lease_s,
     shm_dir: Annotated[
         Path, typer.Option(help="Needs room for two copies of the model for each worker.")

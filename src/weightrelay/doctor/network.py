@@ -19,9 +19,9 @@ from weightrelay.net.keyring import Role
 from weightrelay.net.server import check_may_listen
 from weightrelay.net.transport import bind
 from weightrelay.protocol import messages
-from weightrelay.protocol.heads import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, open_answer
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import named_manifest

@@ -15,11 +15,11 @@ from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PeerList, PendingVersion
-from weightrelay.protocol.heads import HeadQuery
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.scheduler import worker_timing
-from weightrelay.relay.heads import Heads
+from weightrelay.protocol.signed_head import HeadQuery
+from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.roll import Roll
@@ -42,34 +42,34 @@ class Relay:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
         self._node, self._client = node, client
         settings = cluster.settings
-        self._heads = Heads(cluster, node, client)
+        self._watcher = HeadWatcher(cluster, node, client)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
         self._link = Link(cluster, node, client, self._keep)
         self._cache = PieceCache(
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
             lambda item, _: self._link.fetcher.fetch(item),
-            lambda: self._heads.state,
+            lambda: self._watcher.state,
             may_compact=lambda state, version: (
                 not is_sent(state, version, settings.send_keyframe_every)
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
-        self._roll = Roll(cluster.data_dir(node), self._heads, self._link.traffic)
-        self._prefetcher = Prefetcher(settings, self._heads, self._link, self._cache)
+        self._roll = Roll(cluster.data_dir(node), self._watcher, self._link.traffic)
+        self._prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
         held, read = self._cache.held, self._errands.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._prefetcher.fetch_for_worker)
         self._link.fetcher.on_message = self._on_message
-        self._heads.on_link_restored = self._link.redial_stores
-        metrics.HEAD_VERSION.set_function(lambda: self._heads.state.version)
+        self._watcher.on_link_restored = self._link.redial_stores
+        metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
 
     async def run(self) -> None:
         await together(
-            forever("read the head", self._heads.read_once),
-            forever("wait for news", self._heads.await_news),
+            forever("read the head", self._watcher.read_once),
+            forever("wait for a commit notification", self._watcher.await_notification),
             self._link.run(),
             forever("announce to relays", self._for_siblings.send_announcements),
             forever("announce to workers", self._seeder.send_announcements),
@@ -86,7 +86,7 @@ class Relay:
         return {
             "state": "up" if ready else "unready",
             "region": self._node.region,
-            "version": self._heads.state.version,
+            "version": self._watcher.state.version,
             "disk_bytes": self._cache.blobs.used_bytes,
             "disk_free_bytes": self._cache.blobs.free_bytes(),
             "members_tag": self._client.cluster.members_tag,
@@ -96,7 +96,7 @@ class Relay:
         self._errands.check_staying()
         # Reads of the head may queue behind pieces.
         if self._link.scheduler.oldest_crossing() == math.inf:
-            self._heads.check_ready()
+            self._watcher.check_ready()
 
     def routes(self) -> Routes:
         return {
@@ -136,5 +136,5 @@ class Relay:
         with self._roll.attending(query.address, query.report):
             if not query.urgent:  # One in a hurry may have no other relay.
                 self._errands.check_staying()
-            answer = await self._heads.answer(query)
+            answer = await self._watcher.answer(query)
         return web.Response(body=messages.encode(answer))

@@ -17,7 +17,7 @@ from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import is_sent
-from weightrelay.relay.heads import Heads
+from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
@@ -34,9 +34,11 @@ _LOOK_AGAIN_S = 5.0
 
 
 class Prefetcher:
-    def __init__(self, settings: Settings, heads: Heads, link: Link, cache: PieceCache) -> None:
+    def __init__(
+        self, settings: Settings, watcher: HeadWatcher, link: Link, cache: PieceCache
+    ) -> None:
         self._send_every = settings.send_keyframe_every
-        self._heads = heads
+        self._watcher = watcher
         self._link = link
         self._cache = cache
         # Each is fetched only once, or a full disk would send it over the link for ever.
@@ -57,7 +59,7 @@ class Prefetcher:
         """Returns whether it is new. Every store tells a subscriber of its last pending version,
         and only the log can show whether that was committed long ago."""
         attempt, series = pending.attempt, Series(pending.attempt)
-        is_pending = self._heads.has_read and may_commit(attempt, self._heads.state)
+        is_pending = self._watcher.has_read and may_commit(attempt, self._watcher.state)
         if attempt in self._pending_versions or not is_pending:
             return False
         self._pending_versions.append(attempt)
@@ -73,17 +75,17 @@ class Prefetcher:
         """Other old pieces come slowly, for a compaction. A worker that was given those would
         never stall, and so would never ask for the rest."""
         series, _ = locate(item)
-        is_new = series.version > self._heads.first_version
+        is_new = series.version > self._watcher.first_version
         return is_new or isinstance(item, Attempt) or series in self._for_workers
 
     async def _on_change(
         self, work: Callable[[LogState], Awaitable[None]], again_s: float | None = None
     ) -> None:
         await self._link.fetcher.changes.until(self._link.knows_siblings)
-        state = self._heads.state
+        state = self._watcher.state
         if state.head is not None:
             await work(state)
-        await self._heads.changes.until(lambda: self._heads.state.is_after(state), again_s)
+        await self._watcher.changes.until(lambda: self._watcher.state.is_after(state), again_s)
 
     # Deltas.
 
@@ -94,21 +96,21 @@ class Prefetcher:
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
         new: list[Step] = []
         for step in filter(self._is_unfetched, map(Step, chain)):
-            if step.manifest.version > self._heads.first_version:
+            if step.manifest.version > self._watcher.first_version:
                 new.append(step)
             else:
                 await self._fetch([step], _WIDTH, self._from_region)
 
         def is_overtaken() -> bool:
             """By a keyframe that workers will skip to. If so the next pass begins at once."""
-            after = wanted_after(self._heads.state, self._caught_up)
+            after = wanted_after(self._watcher.state, self._caught_up)
             return any(step.manifest.version <= after for step in new)
 
-        await first_of(self._fetch(new, _WIDTH), self._heads.changes.until(is_overtaken))
+        await first_of(self._fetch(new, _WIDTH), self._watcher.changes.until(is_overtaken))
         if not is_overtaken():
             self._caught_up = state.head
             self._end_pending_versions()
-            self._heads.changes.announce()
+            self._watcher.changes.announce()
 
     async def _chain_after(self, version: int, head: Entry) -> list[Manifest]:
         """Each manifest names the one before, which would cost a round trip for each version. So
@@ -127,7 +129,7 @@ class Prefetcher:
 
     def _end_pending_versions(self) -> None:
         """Those that have arrived, that can no longer commit, or that workers will skip."""
-        state = self._heads.state
+        state = self._watcher.state
         done = self._caught_up.version if self._caught_up else 0
         skipped = wanted_after(state, self._caught_up) - 1 if state.head else 0
         for attempt in list(self._pending_versions):
@@ -143,7 +145,7 @@ class Prefetcher:
         step = Step(await named_manifest(self._cache, keyframe.entry), keyframe.compacted)
         if not self._is_unfetched(step):
             return
-        is_new = keyframe.version > self._heads.first_version
+        is_new = keyframe.version > self._watcher.first_version
         with contextlib.suppress(NoSpace):  # Then it is passed on only if a worker asks.
             await self._cache.reserve(step)
             if is_new and not keyframe.compacted:
@@ -156,7 +158,7 @@ class Prefetcher:
     async def _fetch_needed(self, series: Series, needed: int) -> None:
         """The worker will need the rest of the series too. A worker may ask for anything, so only
         what the log vouches for is fetched."""
-        state = self._heads.state
+        state = self._watcher.state
         keyframes = [keyframe.entry.attempt for keyframe in state.keyframes if keyframe.compacted]
         kept = keyframes if series.compacted else await self._cache.chain(state) or ()
         if series.attempt in kept:
@@ -201,11 +203,11 @@ class Prefetcher:
         """A keyframe that is sent whole leaves the link to any delta that is being published."""
 
         def is_link_free() -> bool:
-            state = self._heads.state
+            state = self._watcher.state
             is_publishing = any(may_commit(attempt, state) for attempt in self._pending_versions)
             return self._caught_up == state.head and not is_publishing
 
-        await self._heads.changes.until(is_link_free, _LOOK_AGAIN_S)
+        await self._watcher.changes.until(is_link_free, _LOOK_AGAIN_S)
         await self._cache.obtain(item)
 
 

@@ -25,7 +25,7 @@ from weightrelay.protocol.reports import (
     describe,
 )
 from weightrelay.protocol.tracker import MAX_WORKERS
-from weightrelay.relay.heads import Heads
+from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -63,8 +63,8 @@ class _Entry:
 
 
 class Roll:
-    def __init__(self, folder: Path, heads: Heads, traffic: Traffic) -> None:
-        self._heads = heads
+    def __init__(self, folder: Path, watcher: HeadWatcher, traffic: Traffic) -> None:
+        self._watcher = watcher
         self._traffic = traffic
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
@@ -89,14 +89,14 @@ class Roll:
 
     async def follow(self) -> None:
         """Opens a spread for each new version, and keeps the chronicle's copies up to date."""
-        heads = self._heads
-        for version in sorted(heads.committed_at_s):
-            if max(self._open, default=heads.first_version) < version <= heads.state.version:
+        watcher = self._watcher
+        for version in sorted(watcher.committed_at_s):
+            if max(self._open, default=watcher.first_version) < version <= watcher.state.version:
                 self._open[version] = Spread(version, relay_s={"tell": now_s()})
-        known = heads.state, dict(heads.committed_at_s)
+        known = watcher.state, dict(watcher.committed_at_s)
         for spread in list(self._open.values())[-1 - MAX_BEHIND :]:  # Older times are settled.
             self._record(spread)
-        await heads.changes.until(lambda: (heads.state, heads.committed_at_s) != known)
+        await watcher.changes.until(lambda: (watcher.state, watcher.committed_at_s) != known)
 
     def take_goodbye(self, condition: Condition) -> None:
         """It is taken for the worker last heard from under that name. If that is another worker,
@@ -108,7 +108,7 @@ class Roll:
 
     async def get_report(self, _: web.Request) -> web.Response:
         rows = [self._row(entry) for entry in self._entries.values()]
-        head_bytes = self._traffic.crossed(self._heads.state.version)[0]
+        head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RollCall(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
 
@@ -118,7 +118,7 @@ class Roll:
             version: sum(self._is_owed(entry, version) for entry in connected)
             for version in self._open
         }
-        spreads, head = self.chronicle.asked_for(request), self._heads.state.version
+        spreads, head = self.chronicle.asked_for(request), self._watcher.state.version
         return packed(Spreads(spreads, waiting, head, len(connected)))
 
     # The workers.
@@ -148,7 +148,7 @@ class Roll:
     def _row(self, entry: _Entry) -> Row:
         version, took_s, slowest = entry.report.condition.version, None, None
         if entry.report.ago_s and self._was_connected(entry, version):
-            stages_s = charged(entry.ended_s(self._heads.committed_at_s[version]))
+            stages_s = charged(entry.ended_s(self._watcher.committed_at_s[version]))
             took_s = round(sum(stages_s.values()), 2)
             stage = max(stages_s, key=stages_s.__getitem__)
             slowest = describe(stage, entry.report.feeder)[:MAX_TEXT]
@@ -169,7 +169,7 @@ class Roll:
                 self._record(spread)
 
     def _was_connected(self, entry: _Entry, version: int) -> bool:
-        return entry.connected_at_s <= self._heads.committed_at_s.get(version, -math.inf)
+        return entry.connected_at_s <= self._watcher.committed_at_s.get(version, -math.inf)
 
     def _is_owed(self, entry: _Entry, version: int) -> bool:
         is_joiner = entry.condition.version == 0 and version > 1
@@ -177,7 +177,7 @@ class Roll:
         return lacks and self._was_connected(entry, version)
 
     def _record(self, spread: Spread) -> None:
-        if (committed_at_s := self._heads.committed_at_s.get(spread.version)) is None:
+        if (committed_at_s := self._watcher.committed_at_s.get(spread.version)) is None:
             return
         spread.link_bytes, crossed_at_s = self._traffic.crossed(spread.version)
         if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for joiners.

@@ -30,10 +30,16 @@ from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
-from weightrelay.protocol.heads import NONCE_BYTES, SignedHead, open_head, state_tag, unvouched
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.reports import Publication
+from weightrelay.protocol.signed_head import (
+    NONCE_BYTES,
+    SignedHead,
+    open_head,
+    state_tag,
+    unvouched,
+)
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel, mark_seen

@@ -42,7 +42,7 @@ from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore
-from weightrelay.store.heads import Heads
+from weightrelay.store.head_server import HeadServer
 from weightrelay.store.inventory import take_stock
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
@@ -71,7 +71,7 @@ class Store:
         self._reader = reader = Reader(
             cluster.settings, log, self._high_water, Stores(cluster, client), self._tethers
         )
-        self._heads = Heads(
+        self._head_server = HeadServer(
             node.name, log, reader, self._high_water, client.keys.sign, self._settings.lease_s
         )
         self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
@@ -189,11 +189,13 @@ class Store:
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
                 *self._cache.routes(),
                 web.get("/pieces/{attempt}/{leaf}", errand(self._get_piece)),
-                web.post("/head", self._heads.post_head),
-                web.get(r"/news/{version:[0-9]{1,19}}", self._heads.get_news),
+                web.post("/head", self._head_server.post_head),
+                web.get(
+                    r"/notifications/{version:[0-9]{1,19}}", self._head_server.get_notification
+                ),
             ],
             SURVEYORS: [
-                web.get("/report", self._heads.get_report),
+                web.get("/report", self._head_server.get_report),
                 web.get(HISTORY_PATH, self._history),
             ],
             (Role.TRAINER, Role.STORE): [

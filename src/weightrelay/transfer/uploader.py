@@ -139,7 +139,7 @@ class Uploader:
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return ALL
 
-    def _is_news_to(self, subscriber: Subscriber, series: Series) -> bool:
+    def _is_new_to(self, subscriber: Subscriber, series: Series) -> bool:
         return True
 
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
@@ -154,7 +154,7 @@ class Uploader:
         changed, self._changed = self._changed, {}
         for subscriber in self._subscribers:
             for series in changed:
-                if self._is_news_to(subscriber, series):
+                if self._is_new_to(subscriber, series):
                     self._announce_to(subscriber, series)
 
     def _announce_all_to(self, subscriber: Subscriber) -> None:

@@ -27,7 +27,7 @@ class EngineWorker(Worker):
             Setup(node.name, settings.model, options, cluster.data_dir(node))
         )
         self._loader = Loader(
-            self._engine, settings, drain_s, self.admission, self._heads, self._buffers
+            self._engine, settings, drain_s, self.admission, self._watcher, self._buffers
         )
         self._gateway = Gateway(self._engine, self._loader, settings)
         for metric in metrics.OF_ENGINE:

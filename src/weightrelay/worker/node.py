@@ -1,7 +1,7 @@
 """Puts a worker together: its parts, loops, routes and planned stop.
 
-`heads.py` learns of a version, `swarm.py` fetches its pieces, `building/` makes it in one of the
-`buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
+`head_watcher.py` learns of a version, `swarm.py` fetches its pieces, `building/` makes it in one of
+the `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
 """
 
 import contextlib
@@ -33,7 +33,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
-from weightrelay.worker.heads import Heads
+from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
@@ -100,12 +100,12 @@ class Worker:
         )
         high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
-        self._heads = Heads(cluster, node.address, relays, high_water, self._condition)
-        self._swarm = Swarm(node, settings, relays, self._heads, self._buffers)
-        self._builder = Builder(settings, self._swarm, self._heads, high_water, self._buffers)
-        self.admission = Admission(self._heads, self._buffers, self._builder)
+        self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
+        self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
+        self._builder = Builder(settings, self._swarm, self._watcher, high_water, self._buffers)
+        self.admission = Admission(self._watcher, self._buffers, self._builder)
         self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
-        metrics.HEAD_VERSION.set_function(lambda: self._heads.version)
+        metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
         metrics.ACTIVE_VERSION.set_function(lambda: self._version)
 
     @property
@@ -114,8 +114,8 @@ class Worker:
 
     async def run(self) -> None:
         await together(
-            forever("read the head", self._heads.read_in_turn),
-            forever("confirm the head", self._heads.read_when_wanted),
+            forever("read the head", self._watcher.read_in_turn),
+            forever("confirm the head", self._watcher.read_when_wanted),
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
@@ -141,7 +141,7 @@ class Worker:
         return "serving" if ready else "stale" if has_served else "starting"
 
     def status(self, ready: bool) -> dict[str, Any]:
-        heads, manifest, read = self._heads, self._buffers.manifest, self._heads.read
+        watcher, manifest, read = self._watcher, self._buffers.manifest, self._watcher.read
         return {
             "region": self._node.region,
             "url": self._url,
@@ -152,7 +152,7 @@ class Worker:
             "swap_pause_s": self._builder.swap_pause_s,
             "delay": self._builder.delay(),
             "staging": self._builder.is_pre_applying,
-            "connected_s": 0 if heads.is_cut_off else heads.timeline.connected_s,
+            "connected_s": 0 if watcher.is_cut_off else watcher.timeline.connected_s,
             "members_tag": self._client.cluster.members_tag,
         }
 
@@ -172,7 +172,7 @@ class Worker:
     async def close(self) -> None:
         if self.admission.is_closed:  # Otherwise it has failed, and ought to be missed.
             last = replace(self._condition(), state="stopped", reason=None)
-            await self._heads.say_goodbye(last)
+            await self._watcher.say_goodbye(last)
 
     def _check_now(self) -> None:
         """Raises Stale if a rollout is sure to be refused."""

@@ -130,9 +130,9 @@ class Peers(Uploader):
         self._subscriptions[address] = asyncio.create_task(subscribe())
         self._subscriptions[address].add_done_callback(on_end)
 
-    def _is_news_to(self, subscriber: Subscriber, series: Series) -> bool:
+    def _is_new_to(self, subscriber: Subscriber, series: Series) -> bool:
         """Not if the peer holds those items itself, which saves half of all announcements. The
-        end of a series is always news, so that the peer forgets it."""
+        end of a series is always announced, so that the peer forgets it."""
         last = subscriber.announced.get(series)
         changed = self._held[series] ^ (unpack(last.held) if last else 0)
         address = self._addresses.get(subscriber, "")

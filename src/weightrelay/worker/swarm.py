@@ -49,7 +49,7 @@ from weightrelay.storage.remote import Remote
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
 from weightrelay.worker.buffers import Buffers
-from weightrelay.worker.heads import Heads
+from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.peers import Peers
 
 _SNAPSHOT_THREADS = min(4, core_count())
@@ -67,10 +67,15 @@ class _Cached:
 
 class Swarm:
     def __init__(
-        self, node: RegionNode, settings: Settings, relays: Sources, heads: Heads, buffers: Buffers
+        self,
+        node: RegionNode,
+        settings: Settings,
+        relays: Sources,
+        watcher: HeadWatcher,
+        buffers: Buffers,
     ) -> None:
         self._node, self._keys = node, relays.client.keys
-        self._relays, self._heads, self._buffers = relays, heads, buffers
+        self._relays, self._watcher, self._buffers = relays, watcher, buffers
         self._remote = Remote(relays)
         self._pool = background_pool(_SNAPSHOT_THREADS)
         self._scheduler = Scheduler(timing=worker_timing(settings.min_publish_interval_s))
@@ -209,7 +214,7 @@ class Swarm:
 
     def on_swap(self, manifest: Manifest, former_version: int) -> None:
         """A keyframe's pieces go now, as the buffer can supply the same bits."""
-        state = self._heads.state
+        state = self._watcher.state
         keyframes = [k.entry.attempt for k in state.keyframes if not k.compacted] if state else []
 
         def is_spent(item: Item) -> bool:
@@ -244,7 +249,7 @@ class Swarm:
         has_pending_version = any(
             Series(pending.attempt) == series for pending in self._live_pending_versions()
         )
-        is_urgent = series.compacted or 1 < self._heads.version - version <= MAX_BEHIND
+        is_urgent = series.compacted or 1 < self._watcher.version - version <= MAX_BEHIND
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
         if version and is_urgent and not has_pending_version and occasion not in self._hurried:
             self._hurried[occasion] = None
@@ -253,7 +258,7 @@ class Swarm:
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cached(item):
             return self._mark_taken(item)
-        if self._heads.state and attempt_of(item).version < self._heads.state.floor:
+        if self._watcher.state and attempt_of(item).version < self._watcher.state.floor:
             raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
         if not self.is_within_reach(item):
             self._ask_relays_if_urgent(item)
@@ -275,7 +280,7 @@ class Swarm:
             opened = await in_thread(None, self._open_signed, item, data)
         else:
             opened = self._open_signed(item, data)
-        self._heads.timeline.mark_received(attempt_of(item).version, source)
+        self._watcher.timeline.mark_received(attempt_of(item).version, source)
         self._put(item, _Cached(data, opened))
         return opened
 
@@ -310,7 +315,7 @@ class Swarm:
         ]
 
     def _end_pending_versions(self) -> None:
-        state, before = self._heads.state, self._live_pending_versions()
+        state, before = self._watcher.state, self._live_pending_versions()
 
         def is_live(pending: PendingVersion) -> bool:
             attempt = pending.attempt
@@ -328,9 +333,9 @@ class Swarm:
 
     async def _abandon_the_deleted(self) -> None:
         """Nobody will announce what is older than the oldest keyframe, or a restore has dropped."""
-        before = self._heads.state
-        await self._heads.changes.until(lambda: self._heads.state is not before)
-        state = self._heads.state
+        before = self._watcher.state
+        await self._watcher.changes.until(lambda: self._watcher.state is not before)
+        state = self._watcher.state
         assert state is not None
         is_restored = before is not None and state.epoch != before.epoch
         self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)

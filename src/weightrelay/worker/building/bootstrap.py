@@ -21,7 +21,7 @@ from weightrelay.runtime.tasks import each, first_of, together
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
 from weightrelay.worker.buffers import Buffer, Buffers
-from weightrelay.worker.heads import Heads
+from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm import Swarm
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
@@ -29,10 +29,10 @@ Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
 class Bootstrap:
     def __init__(
-        self, swarm: Swarm, heads: Heads, buffers: Buffers, build: Build, width: int
+        self, swarm: Swarm, watcher: HeadWatcher, buffers: Buffers, build: Build, width: int
     ) -> None:
         self._swarm = swarm
-        self._heads = heads
+        self._watcher = watcher
         self._buffers = buffers
         self._build = build
         self._width = width
@@ -54,11 +54,11 @@ class Bootstrap:
             nonlocal is_full
             await each(lacking, lambda _: self._take_one(standby, unclaimed), width=self._width)
             is_full = True
-            self._heads.changes.announce()
+            self._watcher.changes.announce()
 
         async def follow() -> None:
             while (
-                await self._heads.changes.until(lambda: is_full or self._behind()) and not is_full
+                await self._watcher.changes.until(lambda: is_full or self._behind()) and not is_full
             ):
                 await self._advance(standby)
 
@@ -70,8 +70,8 @@ class Bootstrap:
 
     @property
     def _state(self) -> LogState:
-        assert self._heads.state is not None
-        return self._heads.state
+        assert self._watcher.state is not None
+        return self._watcher.state
 
     async def _head(self, standby: Buffer | None = None) -> Manifest:
         assert self._state.head is not None
@@ -159,7 +159,7 @@ class Bootstrap:
     # Following the head.
 
     def _behind(self) -> list[int]:
-        head_version = self._heads.version
+        head_version = self._watcher.version
         return [number for number, held in self._built.items() if held.version < head_version]
 
     async def _advance(self, standby: Buffer) -> None:

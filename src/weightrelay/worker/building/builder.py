@@ -30,7 +30,7 @@ from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
 from weightrelay.worker.building.scrubber import Scrubber
-from weightrelay.worker.heads import Heads
+from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm import Swarm
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
@@ -44,19 +44,19 @@ class Builder:
         self,
         settings: Settings,
         swarm: Swarm,
-        heads: Heads,
+        watcher: HeadWatcher,
         high_water: HighWaterMark,
         buffers: Buffers,
     ) -> None:
         self._scrub_pause_s = settings.scrub_pause_s
         self._swarm = swarm
-        self._heads = heads
+        self._watcher = watcher
         self._high_water = high_water
         self._buffers = buffers
         self._pool = ThreadPoolExecutor(_THREADS)
         self._rebuilder = Rebuilder(swarm, self._pool)
-        self._bootstrap = Bootstrap(swarm, heads, buffers, self._build, _WIDTH)
-        self.scrubber = Scrubber(buffers, settings.scrub_pause_s, heads.changes.announce)
+        self._bootstrap = Bootstrap(swarm, watcher, buffers, self._build, _WIDTH)
+        self.scrubber = Scrubber(buffers, settings.scrub_pause_s, watcher.changes.announce)
         self.trouble: str | None = None
         self.swap_pause_s = 0.0
 
@@ -65,7 +65,7 @@ class Builder:
         was_pinned = bool(self._buffers.standby_pins)
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
         if was_pinned:
-            self._heads.timeline.mark(self._heads.version, "drain")
+            self._watcher.timeline.mark(self._watcher.version, "drain")
         try:
             await self._activate(awaited)
             self.trouble = None
@@ -78,30 +78,30 @@ class Builder:
     @property
     def is_pre_applying(self) -> bool:
         active = self._buffers.manifest
-        is_current = active is not None and active.version >= self._heads.version
+        is_current = active is not None and active.version >= self._watcher.version
         return bool(active and is_current and self._swarm.is_receiving_delta_from(active.attempt))
 
     def delay(self) -> str | None:
         """What keeps the buffers from the head."""
-        if self._heads.version <= self._buffers.version:
+        if self._watcher.version <= self._buffers.version:
             return None
         trouble = f" ({self.trouble})" if self.trouble else ""
         if pins := self._buffers.standby_pins:
             return f"draining a pin: {len(pins)} still reading version {next(iter(pins)).version}"
         if sources := self._swarm.busy_sources:
             return f"waiting for pieces from {', '.join(sources)}"
-        return f"building version {self._heads.version}{trouble}"
+        return f"building version {self._watcher.version}{trouble}"
 
     def _is_needed(self) -> bool:
-        return self._heads.version > self._buffers.version or self._buffers.damaged
+        return self._watcher.version > self._buffers.version or self._buffers.damaged
 
     # Before the commit.
 
     async def _until_buildable(self) -> LogState | None:
         """The manifest is the last item to be announced, so pre-applying goes on until it has
         arrived. Returns the state whose head it describes."""
-        await self._heads.changes.until(self._is_needed)
-        state = self._heads.state
+        await self._watcher.changes.until(self._is_needed)
+        state = self._watcher.state
         assert state and state.head
         if self._buffers.standby_pins:  # Their time to drain starts now.
             return None
@@ -145,10 +145,10 @@ class Builder:
 
     async def _activate(self, awaited: LogState | None) -> None:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
-        assert self._heads.state is not None
-        if choose_keyframe(self._heads.state, held.entry if held else None):
+        assert self._watcher.state is not None
+        if choose_keyframe(self._watcher.state, held.entry if held else None):
             gathered = await self._bootstrap.fill()
-        state = self._heads.state
+        state = self._watcher.state
         entry = self._choose_target(state, None if gathered else awaited)
         target = await named_manifest(self._swarm, entry)
         if gathered and gathered.layout == target.layout:
@@ -166,13 +166,13 @@ class Builder:
         swapped_s, former_version = now_s(), self._buffers.version
         self._buffers.swap(target)
         self.swap_pause_s = now_s() - swapped_s
-        self._heads.timeline.mark(target.version, "build")
+        self._watcher.timeline.mark(target.version, "build")
         if not former_version and target.version > 1:  # A joiner counts as connected from here.
-            self._heads.timeline.mark_connected()
+            self._watcher.timeline.mark_connected()
         start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
         self._swarm.on_swap(target, former_version)
         self._bootstrap.forget()
-        built_s = self._heads.timeline.since_s(target.version, "receive")
+        built_s = self._watcher.timeline.since_s(target.version, "receive")
         _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
 
     def _choose_target(self, state: LogState, awaited: LogState | None) -> Entry:

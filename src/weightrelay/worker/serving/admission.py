@@ -9,7 +9,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.building.builder import Builder
-from weightrelay.worker.heads import Heads
+from weightrelay.worker.head_watcher import HeadWatcher
 
 _PROBE_PATIENCE_S = 0.8  # Health checks commonly give up after a second.
 
@@ -25,8 +25,8 @@ def counted() -> Iterator[None]:
 
 
 class Admission:
-    def __init__(self, heads: Heads, buffers: Buffers, builder: Builder) -> None:
-        self._heads = heads
+    def __init__(self, watcher: HeadWatcher, buffers: Buffers, builder: Builder) -> None:
+        self._watcher = watcher
         self._buffers = buffers
         self._builder = builder
         self.is_closed = False
@@ -44,24 +44,24 @@ class Admission:
     async def confirm(self, arrived_at_s: float, version: int | None = None) -> None:
         """Raises Stale unless that version, by default the active one, is fresh enough to serve."""
         while (patience_s := self.check(arrived_at_s, version)) is not None:
-            await self._heads.refresh(arrived_at_s, patience_s)
+            await self._watcher.refresh(arrived_at_s, patience_s)
 
     async def check_ready(self, version: int | None = None) -> None:
         """Raises Stale unless a rollout would be admitted. Those who ask can't wait as long."""
         arrived_at_s = now_s()
         if (patience_s := self.check(arrived_at_s, version)) is not None:
-            await self._heads.refresh(arrived_at_s, min(patience_s, _PROBE_PATIENCE_S))
+            await self._watcher.refresh(arrived_at_s, min(patience_s, _PROBE_PATIENCE_S))
             if self.check(arrived_at_s, version) is not None:
-                raise Stale(f"perhaps too far behind, and can't tell: {self._heads.trouble}")
+                raise Stale(f"perhaps too far behind, and can't tell: {self._watcher.trouble}")
 
     def check(self, arrived_at_s: float, version: int | None = None) -> float | None:
         """Raises Stale, or admits with None, or says how long to wait for a newer read."""
-        read, manifest, now = self._heads.read, self._buffers.manifest, now_s()
+        read, manifest, now = self._watcher.read, self._buffers.manifest, now_s()
         trouble = f" ({self._builder.trouble})" if self._builder.trouble else ""
         if self.is_closed:
             raise Stale("draining: this worker has been told to stop, so use another")
         if read is None:
-            raise Stale(f"starting: {self._heads.trouble}")
+            raise Stale(f"starting: {self._watcher.trouble}")
         if manifest is None:
             doing = f"fetching version {read.version}" if read.version else "nothing is published"
             raise Stale(f"starting: {doing}{trouble}")
@@ -70,7 +70,7 @@ class Admission:
         age_s, version = now - read.asked_at_s, version or manifest.version
         match judge(read, version, arrived_at_s, now):
             case Verdict.CUT_OFF:
-                raise Stale(f"cut off from the head for {age_s:.0f} s: {self._heads.trouble}")
+                raise Stale(f"cut off from the head for {age_s:.0f} s: {self._watcher.trouble}")
             case Verdict.BEHIND:
                 behind = read.version - version
                 raise Stale(f"{behind} versions behind the head: catching up{trouble}")

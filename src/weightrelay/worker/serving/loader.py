@@ -21,7 +21,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, together
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
-from weightrelay.worker.heads import Heads
+from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.preflight import Preflight, load_of
 
@@ -66,14 +66,14 @@ class Loader:
         settings: EngineSettings,
         drain_s: float,
         admission: Admission,
-        heads: Heads,
+        watcher: HeadWatcher,
         buffers: Buffers,
     ) -> None:
         self._engine = engine
         self._settings = settings
         self._drain_s = drain_s
         self._admission = admission
-        self._heads = heads
+        self._watcher = watcher
         self._buffers = buffers
         self._changes = buffers.changes
         self._preflight = Preflight(engine, buffers, settings.load_timeout_s)
@@ -199,7 +199,7 @@ class Loader:
     async def _pin_newest(self) -> _Held:
         """The last pin may have kept the builder waiting. It now gets as long as a load takes to
         reach the head, which then saves a load."""
-        buffers, head = self._buffers, self._heads.version
+        buffers, head = self._buffers, self._watcher.version
         patience_s = min(max(self._load_s, _LEAST_CATCH_UP_S), self._drain_s)
         await self._changes.until(lambda: buffers.version >= head, patience_s)
         await self._changes.until(
@@ -211,7 +211,7 @@ class Loader:
 
     async def _load(self, held: _Held) -> bool:
         load, began_s = held.load, now_s()
-        self._heads.timeline.mark(load.version, "finish")
+        self._watcher.timeline.mark(load.version, "finish")
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
                 await self._engine.load(load)
@@ -227,7 +227,7 @@ class Loader:
             return False
         self._load_s = now_s() - began_s
         metrics.ENGINE_LOADS.observe(self._load_s)
-        self._heads.timeline.mark(load.version, "load")
+        self._watcher.timeline.mark(load.version, "load")
         if self.last and self._closed_at_s:
             self.swap_pause_s = now_s() - self._closed_at_s
         say = logger.info if self._trouble else logger.debug

@@ -11,9 +11,15 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import Read, read_period_s
-from weightrelay.protocol.heads import NONCE_BYTES, PUBLIC_NONCE, HeadAnswer, HeadQuery, open_answer
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import Condition
+from weightrelay.protocol.signed_head import (
+    NONCE_BYTES,
+    PUBLIC_NONCE,
+    HeadAnswer,
+    HeadQuery,
+    open_answer,
+)
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, together
 from weightrelay.runtime.waiting import Changes
@@ -29,7 +35,7 @@ class _Reply(NamedTuple):
     asked_at_s: float
 
 
-class Heads:
+class HeadWatcher:
     def __init__(
         self,
         cluster: Cluster,
@@ -65,11 +71,14 @@ class Heads:
         return self.read is not None and now_s() - self.read.asked_at_s >= self.read.lease_s
 
     async def read_in_turn(self) -> None:
-        """The relay answers with its next read, or sooner with news. Even a worker that has just
-        started waits its turn, or the link's requests would grow with the fleet's churn."""
+        """The relay answers with its next read, or sooner with a notification. Even a worker that
+        has just started waits its turn, or the link's requests would grow with the fleet's
+        churn."""
         if self.read:
             await self._read(urgent=False)
-        else:  # This question takes no news, so it is asked anew if a hurried read overtakes it.
+        else:
+            # This question takes no notification, so it is asked anew if a hurried read overtakes
+            # it.
             await first_of(self._read(urgent=False), self.changes.until(lambda: self.read))
 
     async def read_when_wanted(self) -> None:
@@ -129,19 +138,21 @@ class Heads:
                 known_version=self.read.version if self.read else 0,
                 urgent=urgent,
                 address=self._address,
-                takes_news=not urgent and self._is_fresh(),
+                takes_notification=not urgent and self._is_fresh(),
                 report=report,
             )
             answer = await self._ask(relay, query, self._timeout_s)
-        is_news = answer.is_news and query.takes_news
-        nonce = PUBLIC_NONCE if is_news else query.nonce
+        is_notification = answer.is_notification and query.takes_notification
+        nonce = PUBLIC_NONCE if is_notification else query.nonce
         state = open_answer(answer, nonce, self._relays.client.keys.verify_store)
-        if is_news:  # It may be of any age, so an older one is no sign that the log went back.
+        if is_notification:
+            # It may be of any age, so an older one is no sign that the log went back.
             state, asked_at_s = self._high_water.seen.or_later(state), -math.inf
         return _Reply(accept(state), asked_at_s)
 
     def _is_fresh(self) -> bool:
-        """If not it wants a true read, or a relay could keep it busy with news and nothing else."""
+        """If not it wants a true read, or a relay could keep it busy with notifications and nothing
+        else."""
         return (
             self.read is not None and now_s() - self.read.asked_at_s < self._min_publish_interval_s
         )

@@ -6,7 +6,7 @@ import pytest
 
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode
 from weightrelay.errors import Unavailable
-from weightrelay.relay.heads import Heads
+from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.runtime.clock import now_s
 
 
@@ -22,9 +22,11 @@ def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_
         raise Unavailable("the connection broke")
 
     async def lose_the_store() -> None:
-        heads = Heads(cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request)))
-        heads._read_at_s, heads._all_due_at_s = now_s(), now_s() + 3600  # It has just read.
-        for step in (heads._listen("/news/0"), heads.read_once()):
+        watcher = HeadWatcher(
+            cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request))
+        )
+        watcher._read_at_s, watcher._all_due_at_s = now_s(), now_s() + 3600  # It has just read.
+        for step in (watcher._listen("/notifications/0"), watcher.read_once()):
             with pytest.raises(Unavailable):
                 await asyncio.wait_for(step, 30)
 

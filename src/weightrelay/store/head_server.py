@@ -1,4 +1,5 @@
-"""A store's answers about the log, for those who can't reach etcd. See `protocol/heads.py`."""
+"""A store's answers about the log, for those who can't reach etcd. See
+`protocol/signed_head.py`."""
 
 from aiohttp import web
 from msgspec.structs import replace
@@ -7,7 +8,8 @@ from weightrelay.codec.envelope import Sign
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
-from weightrelay.protocol.heads import (
+from weightrelay.protocol.reports import MAX_TEXT, LogReport
+from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
     Batch,
@@ -15,17 +17,16 @@ from weightrelay.protocol.heads import (
     state_tag,
     unvouched,
 )
-from weightrelay.protocol.reports import MAX_TEXT, LogReport
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.history import packed
 from weightrelay.store.reader import Reader
 
-_NEWS_HOLD_S = 20.0
+_NOTIFICATION_HOLD_S = 20.0
 _MEMBER_TIMEOUT_S = 1.2
 
 
-class Heads:
+class HeadServer:
     def __init__(
         self,
         name: str,
@@ -61,11 +62,11 @@ class Heads:
         head = replace(head, ages_s=ages_s, store=name)
         return web.Response(body=messages.encode(head))
 
-    async def get_news(self, request: web.Request) -> web.Response:
+    async def get_notification(self, request: web.Request) -> web.Response:
         """Answers as soon as the head is beyond the asker's, or with nothing after a while."""
         known, high_water = int(request.match_info["version"]), self._high_water
         if not await high_water.changes.until(
-            lambda: high_water.seen.version > known, _NEWS_HOLD_S
+            lambda: high_water.seen.version > known, _NOTIFICATION_HOLD_S
         ):
             return web.Response()
         head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._sign)

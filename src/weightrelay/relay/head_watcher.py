@@ -1,6 +1,6 @@
 """Passes on the head. One read over the link answers every worker that asked before it was sent.
 
-News of a commit needs no read: it goes to the waiting workers as soon as it is here.
+A commit notification needs no read: it goes to the waiting workers as soon as it is here.
 """
 
 import asyncio
@@ -15,7 +15,10 @@ from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import read_period_s
-from weightrelay.protocol.heads import (
+from weightrelay.protocol.log import LogState, check_follows
+from weightrelay.protocol.reports import OPEN_VERSIONS
+from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
     Batch,
@@ -24,9 +27,6 @@ from weightrelay.protocol.heads import (
     SignedHead,
     open_head,
 )
-from weightrelay.protocol.log import LogState, check_follows
-from weightrelay.protocol.reports import OPEN_VERSIONS
-from weightrelay.protocol.scheduler import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of
@@ -36,10 +36,10 @@ from weightrelay.storage.stores import ask_head
 _MIN_GAP_S = 0.02
 # Bounds the requests over the link, however many workers are in a hurry.
 _HURRIED_GAP_S = 0.3
-_NEWS_TIMEOUT_S = 25.0
+_NOTIFICATION_TIMEOUT_S = 25.0
 
 
-class Heads:
+class HeadWatcher:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
         self._client = client
         self._stores = Sources(
@@ -52,7 +52,7 @@ class Heads:
         self._all_due_at_s = math.inf
         self._read_at_s = self._may_hurry_at_s = -math.inf
         self._trouble = "the log has not been read yet"
-        self._news: HeadAnswer | None = None  # that shows `state`
+        self._notification: HeadAnswer | None = None  # that shows `state`
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
         self.state = LogState(cluster.cluster)
         self.first_version = 0  # the head when this relay first read the log
@@ -69,8 +69,12 @@ class Heads:
         return min(self._round_trips_s)
 
     async def answer(self, query: HeadQuery) -> HeadAnswer:
-        if query.known_version < self.state.version and query.takes_news and self._news:
-            return self._news
+        if (
+            query.known_version < self.state.version
+            and query.takes_notification
+            and self._notification
+        ):
+            return self._notification
         answer: asyncio.Future[HeadAnswer] = asyncio.get_running_loop().create_future()
         self._waiting[answer] = query
         if query.urgent:
@@ -112,27 +116,27 @@ class Heads:
             is_owed = for_all or query.urgent or query.known_version < state.version
             if is_owed and not answer.done():
                 answer.set_result(batch.answer(head, index))
-        self._learn(state, batch.news(head))
+        self._learn(state, batch.notification(head))
 
-    async def await_news(self) -> None:
-        await self.changes.until(lambda: self._news)
+    async def await_notification(self) -> None:
+        await self.changes.until(lambda: self._notification)
         before, batch = self.state, Batch([PUBLIC_NONCE])
-        if reply := await self._listen(f"/news/{before.version}"):
+        if reply := await self._listen(f"/notifications/{before.version}"):
             head = messages.decode(reply, SignedHead)
             state = open_head(head, batch.root, self._client.keys.verify_store)
             check_follows(state, before)
-            self._learn(state, batch.news(head))
+            self._learn(state, batch.notification(head))
 
-    def _spread_news(self) -> None:
+    def _spread_notification(self) -> None:
         for answer, query in self._waiting.items():
-            if query.takes_news and self._news and not answer.done():
-                answer.set_result(self._news)
+            if query.takes_notification and self._notification and not answer.done():
+                answer.set_result(self._notification)
 
     async def _listen(self, path: str) -> bytearray | None:
         """Leaves a question with the store that answers reads. None if another takes its place."""
         store = self._stores.addresses[0]
         reply = asyncio.ensure_future(
-            self._client.request(store, "GET", path, timeout_s=_NEWS_TIMEOUT_S)
+            self._client.request(store, "GET", path, timeout_s=_NOTIFICATION_TIMEOUT_S)
         )
         try:
             await first_of(reply, self.changes.until(lambda: self._stores.addresses[0] != store))
@@ -168,13 +172,13 @@ class Heads:
         self._round_trips_s.append(now_s() - asked_at_s)
         return head, state
 
-    def _learn(self, state: LogState, news: HeadAnswer) -> None:
-        for version, age_s in news.head.ages_s.items():
+    def _learn(self, state: LogState, notification: HeadAnswer) -> None:
+        for version, age_s in notification.head.ages_s.items():
             at_s = now_s() - age_s - self.round_trip_s / 2  # A slow reply makes it seem later.
             self.committed_at_s[version] = min(at_s, self.committed_at_s.get(version, at_s))
-        if not self.state.is_after(state):  # News overtakes reads.
+        if not self.state.is_after(state):  # Notifications overtake reads.
             has_moved = state.version > self.state.version
-            self.state, self._news = state, news
+            self.state, self._notification = state, notification
             if has_moved:
-                self._spread_news()
+                self._spread_notification()
         self.changes.announce()

@@ -5,8 +5,9 @@ signs the log's state together with that root, having read the state after the r
 worker that finds its own nonce under the signed root knows that the read is newer than its
 question. The relay can withhold the answer, but can neither forge it nor reuse an old one.
 
-A read for the public nonce is *news*. It shows that a version was committed, which is all that a
-swap needs, and says nothing of when. So it can be passed on at once, but keeps nobody fresh.
+A read for the public nonce is a *commit notification*. It shows that a version was committed, which
+is all that a swap needs, and says nothing of when. So it can be passed on at once, but keeps nobody
+fresh.
 """
 
 from collections.abc import Sequence
@@ -36,7 +37,7 @@ class HeadQuery(msgspec.Struct, frozen=True, array_like=True):
     # Without an address, the worker is left out of the relay's reports.
     address: Address | None = None
     # Word of a later version will do for an answer.
-    takes_news: bool = False
+    takes_notification: bool = False
     report: Report | None = None
 
 
@@ -53,7 +54,7 @@ class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):
     # The way from the asker's nonce up to the root: its place, and its neighbour at each level.
     index: Annotated[int, msgspec.Meta(ge=0)]
     path: Annotated[list[Nonce], msgspec.Meta(max_length=32)]
-    is_news: bool = False  # The way up starts at the public nonce, and not at the asker's.
+    is_notification: bool = False  # The way up starts at the public nonce, and not at the asker's.
 
 
 class Batch:
@@ -70,9 +71,9 @@ class Batch:
         path = [level[(index >> depth) ^ 1] for depth, level in enumerate(self._levels[:-1])]
         return HeadAnswer(head, index, path)
 
-    def news(self, head: SignedHead) -> HeadAnswer:
+    def notification(self, head: SignedHead) -> HeadAnswer:
         """The first of the nonces must have been the public one."""
-        return msgspec.structs.replace(self.answer(head, 0), is_news=True)
+        return msgspec.structs.replace(self.answer(head, 0), is_notification=True)
 
 
 def unvouched(nonce: bytes) -> bytes:
