@@ -25,7 +25,7 @@ from weightrelay.config import RegionNode
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
 from weightrelay.local.synth import Synth
-from weightrelay.monitor.survey import history, surveying
+from weightrelay.monitor.collector import history, open_collector
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
@@ -61,9 +61,9 @@ def stopwatch(local: LocalCluster, publisher: Publisher, synth: Synth) -> None:
             publisher.publish(synth.tensors)
             outside[version] = case, max(served_at_s) - began_s
     time.sleep(FAULT_S + 2)
-    for story in asyncio.run(history(local.cluster, len(outside))):
-        (case, outside_s), own_s = outside[story.version], story.time_to_fleet_s or 0.0
-        counted = sum(region.workers for region in story.regions)
+    for record in asyncio.run(history(local.cluster, len(outside))):
+        (case, outside_s), own_s = outside[record.version], record.time_to_fleet_s or 0.0
+        counted = sum(region.workers for region in record.regions)
         print(f"{case:20} {outside_s:7.3f} s outside, {own_s - outside_s:+.3f} ({counted} workers)")
 
 
@@ -83,9 +83,9 @@ async def alarms(local: LocalCluster, publisher: Publisher, synth: Synth) -> Non
             publisher.publish(synth.tensors, keyframe=number in (0, 2))
 
     training, verdicts = asyncio.ensure_future(asyncio.to_thread(train)), Counter[str]()
-    async with surveying(local.cluster) as surveyor:
+    async with open_collector(local.cluster) as collector:
         while not training.done():
-            verdicts[str((await surveyor.survey()).risks)] += 1
+            verdicts[str((await collector.collect()).risks)] += 1
             await asyncio.sleep(0.1)
     await training
     print(verdicts)
@@ -115,11 +115,11 @@ async def cost(local: LocalCluster, head_hash: str) -> None:
             )
             await first_of(crowd, measure("with reports" if reports else "without"))
     address = local.cluster.relays[0].name
-    print(f"a roll of {WORKERS_PER_RELAY} is {len(local.probe(address).ask('/report'))} bytes")
-    async with surveying(local.cluster) as surveyor:
+    print(f"a registry of {WORKERS_PER_RELAY} is {len(local.probe(address).ask('/report'))} bytes")
+    async with open_collector(local.cluster) as collector:
         for _ in range(3):
-            began_s, found = time.monotonic(), await surveyor.survey()
-            print(f"a survey of {len(found.workers)} takes {time.monotonic() - began_s:.3f} s")
+            began_s, found = time.monotonic(), await collector.collect()
+            print(f"the status of {len(found.workers)} takes {time.monotonic() - began_s:.3f} s")
 
 
 async def pretend(client: Client, relay: RegionNode, number: int, head_hash: str | None) -> None:

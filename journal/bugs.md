@@ -313,7 +313,7 @@ returned as it is, unfinished (`tests/test_segments.py`).
 
 Found by reading. A survey bounds each node's text and removes control characters, but it missed a
 store's `bucket_trouble`, which so reached `status --json` and the page's JSON as it was sent. It is now
-treated like the rest (`tests/monitor/test_survey.py`).
+treated like the rest (`tests/monitor/test_collector.py`).
 
 ## A second reading of the bucket
 

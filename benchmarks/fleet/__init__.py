@@ -4,6 +4,6 @@ The harness takes no node's word. It learns what a worker serves from rollouts t
 link bytes from the network, and memory, disk and CPU from the kernel.
 
 A profile is a fleet (`profiles`), and a scenario is what happens to it (`scenarios`). Each drives a
-`run`, which publishes under `load` and keeps the `roll` of who is connected. `report` makes the
+`run`, which publishes under `load` and keeps the `registry` of who is connected. `report` makes the
 figures, `summary` prints them, and `compare` sets other systems beside them.
 """

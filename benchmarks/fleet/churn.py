@@ -24,8 +24,10 @@ class Churn:
         self.received_bytes: list[int] = []  # by each victim that was watched, when it was struck
 
     def __enter__(self) -> Self:
-        run, connected = self._run, self._run.roll.connected()
-        count = min(max(round(run.profile.churn * len(run.roll.workers)), 1), len(connected) - 1)
+        run, connected = self._run, self._run.registry.connected()
+        count = min(
+            max(round(run.profile.churn * len(run.registry.workers)), 1), len(connected) - 1
+        )
         victims = run.random.sample(connected, count)
         shares = [0 if index % 2 else run.random.uniform(*SHARES) for index in range(count)]
         self._threads = ThreadPoolExecutor(count + 1, "churn")

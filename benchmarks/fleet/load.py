@@ -15,7 +15,7 @@ import msgspec
 from benchmarks.fleet import clients
 from benchmarks.fleet.clients import LONG_TOKENS, Answer, Exchange, Orders
 from benchmarks.fleet.profiles import Profile
-from benchmarks.fleet.roll import Roll
+from benchmarks.fleet.registry import WorkerRegistry
 from benchmarks.fleet.trainer import REPOSITORY
 from benchmarks.fleet.weights import SharedWeights
 from weightrelay.errors import Unavailable
@@ -51,20 +51,22 @@ class Rollout(msgspec.Struct, frozen=True, gc=False):
 
 
 class Load:
-    """Tells the roll of every right answer."""
+    """Tells the registry of every right answer."""
 
-    def __init__(self, local: LocalCluster, profile: Profile, roll: Roll, seed: int) -> None:
+    def __init__(
+        self, local: LocalCluster, profile: Profile, registry: WorkerRegistry, seed: int
+    ) -> None:
         self.rollouts: list[Rollout] = []
         self.truths: dict[int, Truth] = {}
         self._local = local
         self._profile = profile
-        self._roll = roll
+        self._registry = registry
         self._random = random.Random(seed)
         self._prompts = [f"{self._random.getrandbits(64):x}" for _ in range(PROMPTS)]
         self._judges: list[Future[None]] = []
 
     def __enter__(self) -> Self:
-        workers = self._roll.workers
+        workers = self._registry.workers
         count = 1 + int(len(workers) / self._profile.short_every_s / ROLLOUTS_PER_S_PER_PROCESS)
         with ExitStack() as stack:
             threads = stack.enter_context(ThreadPoolExecutor(count, "load"))
@@ -129,5 +131,5 @@ class Load:
         right = truth and truth.gives(sent.prompt, sent.max_tokens, answer)
         if not right or answer.version < sent.newest_version:
             return "wrong"
-        self._roll.hear(sent.worker, answer.version, sent.sent_at, sent.answered_at)
+        self._registry.hear(sent.worker, answer.version, sent.sent_at, sent.answered_at)
         return "finished" if answer.finished else "unfinished"

@@ -17,7 +17,7 @@ from typing import Any
 
 from benchmarks.fleet.gauges import Counters
 from benchmarks.fleet.load import Rollout
-from benchmarks.fleet.roll import Absence
+from benchmarks.fleet.registry import Absence
 from benchmarks.fleet.run import Round, Run
 from weightrelay.protocol.retention import is_sent
 
@@ -103,7 +103,7 @@ def returns(run: Run, absences: list[Absence]) -> Figures:
 
     def to_head_s(absence: Absence) -> float:
         head = sum(each.published.called_at < absence.serving_at for each in run.rounds)
-        return max(run.roll.serving_since(absence.worker, head) - absence.serving_at, 0)
+        return max(run.registry.serving_since(absence.worker, head) - absence.serving_at, 0)
 
     return {
         "workers": len(absences),
@@ -131,7 +131,7 @@ def owed_an_answer(run: Run) -> list[Rollout]:
         r
         for r in run.load.rollouts.copy()
         if r.outcome not in ("refused", "failed")
-        or not run.roll.excuses(r.worker, r.sent_at, r.answered_at)
+        or not run.registry.excuses(r.worker, r.sent_at, r.answered_at)
     ]
 
 

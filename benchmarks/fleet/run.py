@@ -17,7 +17,7 @@ from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.gauges import Counters, read_counters, read_log
 from benchmarks.fleet.load import Load
 from benchmarks.fleet.profiles import Profile
-from benchmarks.fleet.roll import Absence, Roll
+from benchmarks.fleet.registry import Absence, WorkerRegistry
 from benchmarks.fleet.trainer import Published, Trainer
 from benchmarks.fleet.usage import Meter, Usage
 from benchmarks.fleet.weights import Replay, Synthetic
@@ -70,16 +70,18 @@ class Run:
         self.profile = profile
         self.source = source
         self.random = random.Random(seed)
-        self.roll = Roll(worker.name for worker in cluster.cluster.workers)
-        self.load = Load(cluster, profile, self.roll, seed)
+        self.registry = WorkerRegistry(worker.name for worker in cluster.cluster.workers)
+        self.load = Load(cluster, profile, self.registry, seed)
         self.trainer = Trainer(cluster, source.weights, trainer_cpus)
         self.rounds: list[Round] = []
         self.idle: list[Counters] = []  # spent in quiet spells, after the first round and the last
-        self.down: set[str] = set()  # Beside the workers on the roll, these may be dead.
+        self.down: set[str] = set()  # Beside the workers in the registry, these may be dead.
         self._trainer_cpus = trainer_cpus
         self._versions = iter(source)
         self._changed: float | None = None
-        self._attachments = {name: Attachment(cluster.cluster, name) for name in self.roll.workers}
+        self._attachments = {
+            name: Attachment(cluster.cluster, name) for name in self.registry.workers
+        }
         self._timeout_s = 120 + 3 * profile.full_weights_s
 
     def __enter__(self) -> Self:
@@ -99,7 +101,7 @@ class Run:
     def __exit__(self, failure: object, *_: object) -> None:
         with self._stack:
             if not failure:
-                self.wait_for(self.roll.workers, self.head)
+                self.wait_for(self.registry.workers, self.head)
                 self._rest()
                 self.totals = self.read_counters()
 
@@ -112,7 +114,7 @@ class Run:
         return self.rounds[-1].published.size_bytes
 
     def workers_of(self, region: str) -> list[str]:
-        return [name for name in self.roll.workers if self.cluster.hosts[name].region == region]
+        return [name for name in self.registry.workers if self.cluster.hosts[name].region == region]
 
     def load_next(self, number: int) -> None:
         """Makes the weights that will be published next, in place of any that have not been."""
@@ -152,7 +154,7 @@ class Run:
         with during or nullcontext():
             published = self.trainer.publish()
             fleet = self._wait_for_fleet(published, workers) if wait else []
-        serving_since = {name: self.roll.serving_since(name, number) for name in fleet}
+        serving_since = {name: self.registry.serving_since(name, number) for name in fleet}
         inexact, pause_s = self._inexact(fleet, number), self._swap_pause_s(fleet)
         if (published.number, published.hash) != (number, self.load.truths[number].hash):
             inexact.append("trainer")
@@ -184,7 +186,7 @@ class Run:
 
     def replace(self, name: str, cause: str) -> Absence:
         """A worker is lost, and a new machine takes its name."""
-        absence = self.roll.send_away(name, cause)
+        absence = self.registry.send_away(name, cause)
         self.cluster.wipe(name)
         self.start(name)
         return absence
@@ -195,19 +197,19 @@ class Run:
         if name in self._attachments:
             # The old one's mappings would keep the dead worker's buffers in memory.
             self._attachments[name] = Attachment(self.cluster.cluster, name)
-            self.roll.let_back(name)
+            self.registry.let_back(name)
 
     def resume(self, name: str) -> None:
         self.cluster.resume(name)
         if name in self._attachments:
-            self.roll.let_back(name)
+            self.registry.let_back(name)
 
     def each(self, names: Iterable[str], act: Callable[[str], object]) -> None:
         list(self._pool.map(act, names))
 
     def wait_for(self, workers: list[str], version: int) -> None:
         def late() -> str | None:
-            away = set(workers) - set(self.roll.connected())
+            away = set(workers) - set(self.registry.connected())
             return min(away, default=None) or self._first_without(workers, version)
 
         self.wait(late, f"has given no right answer from version {version}")
@@ -232,7 +234,7 @@ class Run:
         """A keyframe passing through a worker takes memory, so a frugal run does it by regions."""
         first, *later = map(self.workers_of, self.cluster.regions)
         if not self.profile.frugal:
-            first, later = self.roll.workers, []
+            first, later = self.registry.workers, []
         self.each(chain(*later), self.cluster.pause)
         self.publish("first", workers=first)
         for workers in later:
@@ -243,11 +245,11 @@ class Run:
         if name in self.down or self.cluster.running(name):
             return False
         # Another thread may be replacing it just now, so it is looked at again.
-        return not (self.roll.is_held_away(name) or self.cluster.running(name))
+        return not (self.registry.is_held_away(name) or self.cluster.running(name))
 
     def _wait_for_fleet(self, published: Published, workers: list[str] | None) -> list[str]:
         def fleet() -> list[str]:
-            return workers or self.roll.connected(since=published.called_at)
+            return workers or self.registry.connected(since=published.called_at)
 
         self.wait(
             lambda: self._first_without(fleet(), published.number),
@@ -256,7 +258,9 @@ class Run:
         return fleet()
 
     def _first_without(self, workers: list[str], version: int) -> str | None:
-        return next((w for w in workers if self.roll.serving_since(w, version) == math.inf), None)
+        return next(
+            (w for w in workers if self.registry.serving_since(w, version) == math.inf), None
+        )
 
     def _inexact(self, workers: list[str], number: int) -> list[str]:
         def holds_the_truth(worker: str) -> bool:

@@ -12,8 +12,8 @@ from benchmarks.fleet.cores import plan_cores
 from benchmarks.fleet.gauges import Counters
 from benchmarks.fleet.load import Truth
 from benchmarks.fleet.profiles import PROFILES
+from benchmarks.fleet.registry import WorkerRegistry
 from benchmarks.fleet.report import link_ratios
-from benchmarks.fleet.roll import Roll
 from benchmarks.fleet.trainer import REPOSITORY
 from benchmarks.fleet.weights import Synthetic
 from weightrelay.config import RegionNode
@@ -33,21 +33,21 @@ def test_one_flipped_bit_or_a_missing_byte_is_not_exact(tmp_path: Path) -> None:
 
 
 def test_a_replaced_worker_is_connected_only_from_its_own_first_answer() -> None:
-    roll = Roll(["a", "b"])
-    for name in roll.workers:
-        roll.hear(name, 1, time.monotonic(), time.monotonic())
+    registry = WorkerRegistry(["a", "b"])
+    for name in registry.workers:
+        registry.hear(name, 1, time.monotonic(), time.monotonic())
     asked_the_old_at = time.monotonic()
-    absence = roll.send_away("a", "churn")
-    roll.let_back("a")
-    roll.hear("a", 1, asked_the_old_at, time.monotonic())
-    assert (roll.connected(), roll.returning()) == (["b"], ["a"])
+    absence = registry.send_away("a", "churn")
+    registry.let_back("a")
+    registry.hear("a", 1, asked_the_old_at, time.monotonic())
+    assert (registry.connected(), registry.returning()) == (["b"], ["a"])
     published_at = time.monotonic()
-    roll.hear("a", 3, time.monotonic(), time.monotonic())
-    assert (roll.connected(), roll.connected(since=published_at)) == (["a", "b"], ["b"])
-    assert roll.serving_since("a", 2) == absence.serving_at
-    assert roll.excuses("a", published_at, published_at)
-    assert not roll.excuses("b", published_at, published_at)
-    assert not roll.excuses("a", time.monotonic(), time.monotonic())
+    registry.hear("a", 3, time.monotonic(), time.monotonic())
+    assert (registry.connected(), registry.connected(since=published_at)) == (["a", "b"], ["b"])
+    assert registry.serving_since("a", 2) == absence.serving_at
+    assert registry.excuses("a", published_at, published_at)
+    assert not registry.excuses("b", published_at, published_at)
+    assert not registry.excuses("a", time.monotonic(), time.monotonic())
 
 
 @pytest.mark.parametrize(

@@ -10,7 +10,7 @@ from tests.cluster.kit import Train
 from tests.conftest import Launch
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Unavailable
-from weightrelay.monitor.survey import survey
+from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.messages import Replicate
@@ -55,7 +55,7 @@ def test_a_store_that_is_listed_twice_counts_once(
             await stores.close()
 
     asyncio.run(count_two())
-    found = asyncio.run(survey(cluster))
+    found = asyncio.run(read_fleet_status(cluster))
     assert found.copies <= 1 and "safe" in {risk.promise for risk in found.risks}
     assert first.name in str(found.stores[2].reason)
     with pytest.raises(Unavailable, match="start all but one"):

@@ -19,7 +19,7 @@ from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
-from weightrelay.monitor.survey import survey
+from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.keyring import Role
 from weightrelay.trust import WORKER_HOST_NAME
 from weightrelay.unlisted import default_name, find_worker
@@ -80,7 +80,10 @@ def test_long_names_that_differ_only_at_the_end_stay_apart(monkeypatch: pytest.M
 
 
 def states(local: LocalCluster) -> dict[str, str]:
-    return {worker.name: worker.state for worker in asyncio.run(survey(local.cluster)).workers}
+    return {
+        worker.name: worker.state
+        for worker in asyncio.run(read_fleet_status(local.cluster)).workers
+    }
 
 
 def test_a_worker_joins_and_a_later_one_takes_over_its_address(

@@ -15,27 +15,27 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.errors import BadLog
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.monitor.fleet import Survey, WorkerReport
-from weightrelay.monitor.survey import history, survey
+from weightrelay.monitor.collector import history, read_fleet_status
+from weightrelay.monitor.fleet import FleetStatus, WorkerReport
 
 FIRST, SECOND = "us-worker-1", "us-worker-2"
 
 
-def survey_until(local: LocalCluster, condition: Callable[[Survey], object]) -> Survey:
+def status_until(local: LocalCluster, condition: Callable[[FleetStatus], object]) -> FleetStatus:
     deadline_s = time.monotonic() + 60
-    while not condition(found := asyncio.run(survey(local.cluster))):
+    while not condition(found := asyncio.run(read_fleet_status(local.cluster))):
         assert time.monotonic() < deadline_s, found
         time.sleep(0.2)
     return found
 
 
-def worker(found: Survey, name: str) -> WorkerReport:
+def worker(found: FleetStatus, name: str) -> WorkerReport:
     return next(worker for worker in found.workers if worker.name == name)
 
 
 @pytest.fixture(autouse=True)
 def _as_in_a_large_fleet(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr("weightrelay.monitor.survey._FEW_WORKERS", 0)
+    monkeypatch.setattr("weightrelay.monitor.collector._FEW_WORKERS", 0)
 
 
 def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(
@@ -49,7 +49,7 @@ def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(
         began_s = time.monotonic()
         trainer.synth.step()
         trainer.publisher.publish(trainer.synth.tensors, step=70)
-        found = survey_until(local, lambda it: "draining a pin" in str(worker(it, SECOND).reason))
+        found = status_until(local, lambda it: "draining a pin" in str(worker(it, SECOND).reason))
         assert (found.regions[0].lag_versions, worker(found, SECOND).version) == (1, 2)
         assert "spreading" in cli("log", *config).stdout
         held_s = time.monotonic() - began_s
@@ -61,14 +61,14 @@ def test_a_pin_that_holds_a_version_up_is_named_at_the_time_and_afterwards(
     for name in (node.name for node in [*local.cluster.relays, *local.cluster.stores]):
         local.stop(name)
         local.start(name)
-    survey_until(local, lambda it: it.floor > 1 and not it.risks)
-    story = json.loads(cli("explain", 3, *config, "--json").stdout)
-    assert held_s - 0.5 < story["time_to_fleet_s"] < served_s + 0.5
-    took_s = {stage["name"]: stage["took_s"] for stage in story["stages"]}
-    assert sum(took_s.values()) == pytest.approx(story["time_to_fleet_s"], abs=0.002)
-    assert took_s["drain"] > 0 and story["last_worker"] == SECOND
-    assert story["regions"][0]["link_bytes"] == story["size_bytes"]
-    assert (story["step"], story["changed"]) == ("70", pytest.approx(0.03, abs=0.02))
+    status_until(local, lambda it: it.floor > 1 and not it.risks)
+    record = json.loads(cli("explain", 3, *config, "--json").stdout)
+    assert held_s - 0.5 < record["time_to_fleet_s"] < served_s + 0.5
+    took_s = {stage["name"]: stage["took_s"] for stage in record["stages"]}
+    assert sum(took_s.values()) == pytest.approx(record["time_to_fleet_s"], abs=0.002)
+    assert took_s["drain"] > 0 and record["last_worker"] == SECOND
+    assert record["regions"][0]["link_bytes"] == record["size_bytes"]
+    assert (record["step"], record["changed"]) == ("70", pytest.approx(0.03, abs=0.02))
     assert "keyframe" in cli("log", *config).stdout.splitlines()[3]
     assert_one_clear_line(cli("explain", 4, *config), "no node remembers version 4")
 
@@ -78,19 +78,19 @@ def test_status_tells_a_goodbye_from_a_crash_and_goes_on_without_etcd(
 ) -> None:
     local = launch(workers=3)
     local.wait_for_version(train(local, size_bytes=1_000_000).publish().number)
-    survey_until(local, lambda it: it.regions[0].serving == 3 and it.copies == 3)
+    status_until(local, lambda it: it.regions[0].serving == 3 and it.copies == 3)
 
     local.stop(FIRST)
-    found = survey_until(local, lambda it: not it.risks)
+    found = status_until(local, lambda it: not it.risks)
     assert worker(found, FIRST).state == "stopped"
     local.kill(SECOND)
-    found = survey_until(local, lambda it: worker(it, SECOND).state == "unreachable")
+    found = status_until(local, lambda it: worker(it, SECOND).state == "unreachable")
     assert "silent for" in str(worker(found, SECOND).reason) and found.risks
 
     local.pause("etcd-1")
     local.kill("etcd-2")
     local.kill("store-1")
-    found = survey_until(local, lambda it: worker(it, "us-worker-3").state == "stale")
+    found = status_until(local, lambda it: worker(it, "us-worker-3").state == "stale")
     assert "cut off" in str(worker(found, "us-worker-3").reason)
     assert found.log_error and found.head and (found.head.version, found.copies) == (1, 2)
     assert [member.state for member in found.etcd] == ["unreachable", "unreachable", "unready"]

@@ -57,7 +57,7 @@ class Lab:
 
         wait_until(agree, f"{key} to say {words}")
 
-    def survey(self) -> Any:
+    def fleet_status(self) -> Any:
         return json.loads(cli("status", "--json", "--config", self.local.config_path).stdout)
 
     def assert_exported(self, version: weightrelay.Version) -> None:
@@ -197,7 +197,7 @@ def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) 
         with pytest.raises(weightrelay.Unavailable, match="the bucket s3://"):
             lab.trainer.publish()
         lab.wait_for_stores("bucket_trouble", "fails")
-        assert "fails" in lab.survey()["bucket"]["reason"]
+        assert "fails" in lab.fleet_status()["bucket"]["reason"]
         lab.trainer.assert_served(head.number)
         assert rollout(local, WORKER).json["version"] == head.number
         heal("bucket")
@@ -277,9 +277,11 @@ def test_what_the_bucket_spoils_is_repaired_from_a_cache_or_by_a_keyframe(lab: L
     lab.bucket.put(rotten, good[rotten][::-1])
     lab.start(*STORES)
     wait_until(lambda: all("damaged" in lab.local.log_path(n).read_text() for n in STORES))
-    wait_until(lambda: [risk["promise"] for risk in lab.survey()["risks"]] == ["safe"], "the risk")
+    wait_until(
+        lambda: [risk["promise"] for risk in lab.fleet_status()["risks"]] == ["safe"], "the risk"
+    )
     while not (head := lab.trainer.publish()).keyframe:
         assert head.number < 10
     lab.trainer.assert_served(head.number)
     lab.assert_exported(head)
-    wait_until(lambda: not lab.survey()["risks"], "the risk to end")
+    wait_until(lambda: not lab.fleet_status()["risks"], "the risk to end")

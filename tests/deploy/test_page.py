@@ -152,8 +152,8 @@ def test_900_workers_fit_a_screen_and_what_they_say_is_only_text(
         for n in range(300)
     ]
     risks = [fleet.Risk(promise, MARKUP) for promise in fleet.PROMISES]
-    survey = fleet.Survey(risks=risks, regions=regions, workers=workers)
-    view = {"cluster": MARKUP, "age_s": 0, "survey": survey, "history": []}
+    fleet_status = fleet.FleetStatus(risks=risks, regions=regions, workers=workers)
+    view = {"cluster": MARKUP, "age_s": 0, "fleet_status": fleet_status, "history": []}
 
     def answer(route: Route) -> None:
         route.fulfill(body=msgspec.json.encode(view))
@@ -170,7 +170,7 @@ def test_900_workers_fit_a_screen_and_what_they_say_is_only_text(
 
         view["age_s"] = 42
         expect(page.locator("#age")).to_have_text(
-            "This is 42 s old: the monitor's surveys are late"
+            "This is 42 s old: the monitor's updates are late"
         )
         page.unroute_all(behavior="ignoreErrors")
 
@@ -178,8 +178,10 @@ def test_900_workers_fit_a_screen_and_what_they_say_is_only_text(
 def test_a_region_that_no_relay_speaks_for_is_not_shown_as_empty(
     browser: Browser, local: LocalCluster
 ) -> None:
-    survey = fleet.Survey(regions=[fleet.RegionReport(name="eu", is_known=False)])
-    view = msgspec.json.encode({"cluster": "lab", "age_s": 0, "survey": survey, "history": []})
+    fleet_status = fleet.FleetStatus(regions=[fleet.RegionReport(name="eu", is_known=False)])
+    view = msgspec.json.encode(
+        {"cluster": "lab", "age_s": 0, "fleet_status": fleet_status, "history": []}
+    )
     with new_page(browser, api_key(local)) as page:
         page.route("**/fleet", lambda route: route.fulfill(body=view))
         page.goto(local.url("monitor"))

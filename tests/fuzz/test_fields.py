@@ -34,10 +34,10 @@ from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.topology import MONITOR
 from weightrelay.monitor import metrics
-from weightrelay.monitor.fleet import Survey, WorkerReport
+from weightrelay.monitor.collector import StatusCollector, open_collector
+from weightrelay.monitor.fleet import FleetStatus, WorkerReport
 from weightrelay.monitor.node import Monitor
 from weightrelay.monitor.questions import Questions
-from weightrelay.monitor.survey import Surveyor, surveying
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.address import Address
@@ -76,8 +76,8 @@ async def call_in_both_ways(address: str) -> None:
 @example("a..b:1")  # should the type ever admit it
 def test_every_address_that_is_admitted_can_be_called_and_scraped(address: str) -> None:
     asyncio.run(call_in_both_ways(address))
-    survey = Survey(workers=[WorkerReport(name="a", url=f"https://{address}")])
-    assert metrics.targets(survey, "worker")[0]["targets"] == [address]
+    fleet_status = FleetStatus(workers=[WorkerReport(name="a", url=f"https://{address}")])
+    assert metrics.targets(fleet_status, "worker")[0]["targets"] == [address]
 
 
 def test_a_configuration_with_such_an_address_is_refused() -> None:
@@ -85,7 +85,7 @@ def test_a_configuration_with_such_an_address_is_refused() -> None:
         parse_cluster(tiny_cluster("[..]:1").to_toml(), Path("cluster.toml"))
 
 
-async def survey_of_liars(cluster: Cluster, rng: random.Random) -> Monitor:
+async def status_of_liars(cluster: Cluster, rng: random.Random) -> Monitor:
     """Each question gets an answer of the type that it asks for."""
     names = {node.address: node.name for node in [*cluster.stores, *cluster.relays]}
 
@@ -107,8 +107,8 @@ async def survey_of_liars(cluster: Cluster, rng: random.Random) -> Monitor:
         patch.object(Stores, "read_head", read_head),
     ):
         async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
-            monitor = Monitor(cluster, surveyor := Surveyor(cluster, client))
-            monitor.found, monitor.history = await surveyor.survey(), await surveyor.history(9)
+            monitor = Monitor(cluster, collector := StatusCollector(cluster, client))
+            monitor.found, monitor.history = await collector.collect(), await collector.history(9)
             return monitor
 
 
@@ -120,14 +120,14 @@ def test_no_report_harms_the_commands_or_the_monitor(capsys: pytest.CaptureFixtu
     @examples(60)
     @given(st.integers(0, 1 << 64))
     def look(seed: int) -> None:
-        monitor = asyncio.run(survey_of_liars(cluster, random.Random(seed)))
+        monitor = asyncio.run(status_of_liars(cluster, random.Random(seed)))
         assert monitor.found is not None
         for every in (False, True):
             show(status.screen(monitor.found, every))
-        for story in monitor.history:
-            print(*log._row(story))
-            show(explain._title(story), explain._outcome(story))
-            show(explain._stages(story), explain._regions(story))
+        for record in monitor.history:
+            print(*log._row(record))
+            show(explain._title(record), explain._outcome(record))
+            show(explain._stages(record), explain._regions(record))
         assert_is_one_clean_line_each(capsys.readouterr().out)
         json.loads(msgspec.json.encode([monitor.found, monitor.history]))  # for the page
         for role in ("store", "relay", "worker"):
@@ -160,9 +160,9 @@ class WithLiars(LocalCluster):
 
 def look_as_an_operator(local: LocalCluster) -> None:
     async def look() -> None:
-        async with surveying(local.cluster) as surveyor:
-            show(status.screen(await surveyor.survey(), every=True))
-            await surveyor.history(9)
+        async with open_collector(local.cluster) as collector:
+            show(status.screen(await collector.collect(), every=True))
+            await collector.history(9)
 
     asyncio.run(look())
     for path in ("/fleet", "/metrics", "/targets/worker"):

@@ -5,15 +5,21 @@ from rich.console import Console
 
 from weightrelay.cli.status import screen
 from weightrelay.monitor import fleet
-from weightrelay.monitor.fleet import NodeReport, RelayReport, StoreReport, Survey, WorkerReport
+from weightrelay.monitor.fleet import (
+    FleetStatus,
+    NodeReport,
+    RelayReport,
+    StoreReport,
+    WorkerReport,
+)
 from weightrelay.protocol.reports import charged
 
 REGIONS = ("us", "eu", "ap")
 
 
-def healthy(workers: int = 1) -> Survey:
+def healthy(workers: int = 1) -> FleetStatus:
     serving: dict[str, Any] = {"version": 9, "state": "serving", "connected_s": 1000, "took_s": 1.0}
-    return Survey(
+    return FleetStatus(
         head=fleet.HeadReport(9, "ab" * 32),
         floor=3,
         regions=[fleet.RegionReport(name=region) for region in REGIONS],
@@ -28,7 +34,7 @@ def healthy(workers: int = 1) -> Survey:
     )
 
 
-def at_risk(found: Survey, head_age_s: float) -> set[str]:
+def at_risk(found: FleetStatus, head_age_s: float) -> set[str]:
     ages_s = {8: head_age_s + 90, 9: head_age_s}
     return {risk.promise for risk in fleet.conclude(found, ages_s).risks}
 

@@ -5,30 +5,30 @@ from typing import Any
 import pytest
 
 from weightrelay.monitor.fleet import (
+    FleetStatus,
     HeadReport,
     NodeReport,
     RelayReport,
     StoreReport,
-    Survey,
     WorkerReport,
 )
-from weightrelay.monitor.history import Story
+from weightrelay.monitor.history import VersionRecord
 from weightrelay.monitor.settling import unaware, unsettled
 
 
 def reasons(name: str, **changes: Any) -> list[str]:
     well: dict[str, Any] = {"version": 9, "members_tag": 7}
-    survey = Survey(
+    fleet_status = FleetStatus(
         floor=2,
         etcd=[NodeReport(name="etcd")],
         stores=[StoreReport(name=name, oldest=2, **well) for name in ("store", "other")],
         relays=[RelayReport(name="relay", **well)],
         workers=[WorkerReport(name="worker", state="serving", **well)],
     )
-    nodes = [*survey.etcd, *survey.stores, *survey.relays, *survey.workers]
+    nodes = [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays, *fleet_status.workers]
     for field, value in changes.items():
         setattr(next(node for node in nodes if node.name == name), field, value)
-    return [*unsettled(survey, 9), *unaware(survey, [], 7)]
+    return [*unsettled(fleet_status, 9), *unaware(fleet_status, [], 7)]
 
 
 @pytest.mark.parametrize(
@@ -55,9 +55,11 @@ def test_it_names_the_node_that_is_in_the_way(name: str, changes: Any, words: st
 def test_a_trainer_with_an_old_file_is_waited_for_while_it_publishes(
     tags: tuple[int, int | None], age_s: float, count: int
 ) -> None:
-    survey = Survey(head=HeadReport(9, None), head_age_s=age_s)
-    stories = [Story(version=version, members_tag=tag) for version, tag in enumerate(tags, 8)]
-    assert len(list(unaware(survey, stories, 7))) == count
+    fleet_status = FleetStatus(head=HeadReport(9, None), head_age_s=age_s)
+    records = [
+        VersionRecord(version=version, members_tag=tag) for version, tag in enumerate(tags, 8)
+    ]
+    assert len(list(unaware(fleet_status, records, 7))) == count
 
 
 def test_neither_a_dead_worker_nor_an_earlier_release_is_in_the_way() -> None:

@@ -14,7 +14,7 @@ from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import Unavailable
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Series
-from weightrelay.protocol.reports import Condition, Report, RollCall
+from weightrelay.protocol.reports import Condition, RegistryReport, Report
 from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.node import Relay
@@ -54,8 +54,8 @@ async def ask_for_the_head(relay: Relay, name: str) -> None:
 
 
 async def conditions(relay: Relay) -> list[Condition]:
-    report = packing.unpack(await call(relay, "/report"), 1 << 20, "the roll")
-    return [row.condition for row in messages.decode(report, RollCall).rows]
+    report = packing.unpack(await call(relay, "/report"), 1 << 20, "the registry")
+    return [row.condition for row in messages.decode(report, RegistryReport).rows]
 
 
 def test_a_question_that_a_goodbye_overtakes_does_not_revive_the_worker(relay: Relay) -> None:

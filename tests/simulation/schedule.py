@@ -187,9 +187,9 @@ class Schedule:
     def _fill_disk(self) -> Undo:
         return self._enlist(self._fleet.full, [self._pick(STORES, self._fleet.relays)])
 
-    def _enlist(self, roll: list[str], names: list[str]) -> Undo:
-        roll += names
-        return lambda: [roll.remove(name) for name in names]  # type: ignore[func-returns-value]
+    def _enlist(self, registry: list[str], names: list[str]) -> Undo:
+        registry += names
+        return lambda: [registry.remove(name) for name in names]  # type: ignore[func-returns-value]
 
     def _lose_log(self) -> Undo | None:
         """etcd comes back empty or from a backup, and some time later an operator restores it."""

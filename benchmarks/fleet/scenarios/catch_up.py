@@ -17,22 +17,24 @@ VERSIONS_AFTER_A_LOSS = 3
 
 
 def paused(run: Run) -> Figures:
-    return _pause(run, run.roll.workers[-1:])
+    return _pause(run, run.registry.workers[-1:])
 
 
 def many_paused(run: Run) -> Figures:
     warm_up(run)
-    return _pause(run, run.random.sample(run.roll.workers, max(1, len(run.roll.workers) // 6)))
+    return _pause(
+        run, run.random.sample(run.registry.workers, max(1, len(run.registry.workers) // 6))
+    )
 
 
 def _pause(run: Run, sleepers: list[str]) -> Figures:
-    absences = [run.roll.send_away(name, "paused") for name in sleepers]
+    absences = [run.registry.send_away(name, "paused") for name in sleepers]
     run.each(sleepers, run.cluster.pause)
     run.publish()
     for _ in range(MISSED_VERSIONS - 1):
         run.publish("missed", rest=False)
     run.each(sleepers, run.resume)
-    meanwhile = _publish_until(run, "waking", lambda: not run.roll.returning())
+    meanwhile = _publish_until(run, "waking", lambda: not run.registry.returning())
     run.publish()
     figures: Figures = {"missed_versions": MISSED_VERSIONS}
     figures |= report.returns(run, absences) | meanwhile
@@ -53,14 +55,14 @@ def cut_off(run: Run, *, rest: bool = False) -> Figures:
     if not isinstance(network, Namespaces):
         raise BadConfig("this scenario needs network namespaces: run it as root")
     warm_up(run)
-    absences = [run.roll.send_away(name, "cut off") for name in _last_region(run)]
+    absences = [run.registry.send_away(name, "cut off") for name in _last_region(run)]
     network.cut(region)
     for _ in range(VERSIONS_CUT_OFF):
         run.publish("missed", rest=rest)
     network.heal(region)
     for name in _last_region(run):
-        run.roll.let_back(name)
-    meanwhile = _publish_until(run, "healing", lambda: not run.roll.returning())
+        run.registry.let_back(name)
+    meanwhile = _publish_until(run, "healing", lambda: not run.registry.returning())
     run.publish("healed")
     figures = report.returns(run, absences) | meanwhile
     again_s = figures["until_serving_s"]["worst"]
@@ -86,7 +88,7 @@ def for_crowd(profile: Profile) -> Profile:
 
 def crowd(run: Run) -> Figures:
     warm_up(run)
-    half = run.random.sample(run.roll.workers, len(run.roll.workers) // 2)
+    half = run.random.sample(run.registry.workers, len(run.registry.workers) // 2)
     return _joins({"all_beside_others": _join(run, "all beside others", half, gone=half)})
 
 
@@ -109,12 +111,12 @@ def relay_disks(run: Run) -> Figures:
 def _join(run: Run, cause: str, new: list[str], gone: list[str]) -> Figures:
     """`gone` are lost. Once the fleet has had a version without them, `new` start together."""
     for name in gone:
-        run.roll.send_away(name, "lost")
+        run.registry.send_away(name, "lost")
     run.each(gone, run.cluster.wipe)
     run.publish("after a loss")
-    absences = [run.roll.send_away(name, cause) for name in new]
+    absences = [run.registry.send_away(name, cause) for name in new]
     run.each(new, run.start)
-    meanwhile = _publish_until(run, cause, lambda: not run.roll.returning())
+    meanwhile = _publish_until(run, cause, lambda: not run.registry.returning())
     run.wait_for(new, run.head)
     run.publish("after a join")  # which checks their bytes
     return report.returns(run, absences) | meanwhile

@@ -52,8 +52,8 @@ def _fault(run: Run, fault: Fault) -> Figures:
     def outage() -> Iterator[None]:
         nonlocal catch_up_s
         run.down.update(ambush.suspects)
-        for worker in run.down.intersection(run.roll.workers):
-            run.roll.send_away(worker, "fault")
+        for worker in run.down.intersection(run.registry.workers):
+            run.registry.send_away(worker, "fault")
         with ambush:
             yield
         victim, restored_at = ambush.result().victim, time.monotonic()
@@ -62,7 +62,7 @@ def _fault(run: Run, fault: Fault) -> Figures:
         else:
             run.resume(victim)
         run.down.clear()
-        run.wait_for(run.roll.workers, number)
+        run.wait_for(run.registry.workers, number)
         run.wait(
             lambda: None if has_caught_up(cluster, victim, number) else victim,
             f"has not caught up with version {number}",
@@ -120,7 +120,7 @@ def bad_peers(run: Run) -> Figures:
         done = run.publish(f"{way} {peer}", _turned_bad(run, peer, way))
         delay_s = done.time_to_fleet_s - healthy_s
         rows[way] = {"peer": peer, "delay_s": delay_s, **_cost(run, done)}
-        run.wait_for(run.roll.workers, run.head)
+        run.wait_for(run.registry.workers, run.head)
     limits = {f"delay_by_a_{way}_peer_s": limit(row["delay_s"], 3) for way, row in rows.items()}
     return {"bad_peers": rows, "limits": limits}
 
@@ -135,7 +135,7 @@ def _fed_by_a_relay(run: Run) -> str:
 
     before = fed_bytes()
     run.publish()
-    return max(run.roll.workers, key=(fed_bytes() - before).__getitem__)
+    return max(run.registry.workers, key=(fed_bytes() - before).__getitem__)
 
 
 @contextmanager
@@ -143,7 +143,7 @@ def _turned_bad(run: Run, peer: str, way: str) -> Iterator[None]:
     """Just before the publish, so that nobody has had the time to notice."""
     cluster, network = run.cluster, kernel_network(run.cluster)
     bits_per_s, pid = run.profile.nics_bits_per_s["worker"], cluster.pid(peer)
-    run.roll.send_away(peer, way)
+    run.registry.send_away(peer, way)
     match way:
         case "dead":
             cluster.kill(peer)
@@ -157,12 +157,12 @@ def _turned_bad(run: Run, peer: str, way: str) -> Iterator[None]:
             network.shape_nic(peer, bits_per_s / SLOWDOWN)
             yield
             network.shape_nic(peer, bits_per_s)
-            run.roll.let_back(peer)
+            run.registry.let_back(peer)
         case "withholding" | "corrupt":
             os.kill(pid, turncoat.SIGNALS[way])
             yield
             os.kill(pid, turncoat.SIGNALS["honest"])
-            run.roll.let_back(peer)
+            run.registry.let_back(peer)
 
 
 def dead_publisher(run: Run) -> Figures:

@@ -41,11 +41,11 @@ def steady(run: Run) -> Figures:
         done = run.publish(during=losses if run.profile.churn else None)
         shares += [count / done.published.size_bytes for count in losses.received_bytes]
     # All must have joined by the last version, so that every worker's bytes are checked.
-    run.publish_until(lambda: not run.roll.returning())
+    run.publish_until(lambda: not run.registry.returning())
     run.publish(last=True)
     if not run.profile.churn:
         return {}
-    joins = report.returns(run, run.roll.absences(churn.CAUSE))
+    joins = report.returns(run, run.registry.absences(churn.CAUSE))
     return {
         "churn": {"killed_in_mid_transfer": sum(share < 1 for share in shares), **joins},
         "limits": report.join_limits("join", joins),

@@ -93,7 +93,7 @@ def _in_a_row(run: Run) -> dict[str, Figures]:
     cases, link_free_at = {}, 0.0
     for index, each in enumerate(rounds, 1):
         number, called_at = each.published.number, each.published.called_at
-        served_at = max(run.roll.serving_since(name, number) for name in run.roll.workers)
+        served_at = max(run.registry.serving_since(name, number) for name in run.registry.workers)
         case = _figures(run, each, served_at - called_at, max(link_free_at - called_at, 0), copies)
         link_free_at = called_at + case["queued_s"] + case["wire_s"]
         cases[f"dense_in_a_row_{index}"] = case

@@ -7,8 +7,8 @@ import typer
 from weightrelay.cli.options import AsJson, Config
 from weightrelay.cli.tables import UNKNOWN, seconds, show, show_json, size, table, warn_of
 from weightrelay.config import load_cluster
-from weightrelay.monitor.history import Story
-from weightrelay.monitor.survey import history
+from weightrelay.monitor.collector import history
+from weightrelay.monitor.history import VersionRecord
 from weightrelay.protocol.reports import HISTORY_VERSIONS
 
 
@@ -20,27 +20,27 @@ def run(
     as_json: AsJson = False,
 ) -> None:
     """List the last versions, newest first, with each one's size and time-to-fleet."""
-    stories = asyncio.run(history(load_cluster(config), count))[::-1]
+    records = asyncio.run(history(load_cluster(config), count))[::-1]
     if as_json:
-        show_json(stories)
+        show_json(records)
         return
     rows = table(">version", ">step", "published", ">changed", ">size", ">to fleet", ">workers")
-    for story in stories:
-        rows.add_row(*_row(story))
-    show(rows if stories else "no version is remembered")
-    warn_of(stories[0].unheard if stories else [])
+    for record in records:
+        rows.add_row(*_row(record))
+    show(rows if records else "no version is remembered")
+    warn_of(records[0].unheard if records else [])
 
 
-def _row(story: Story) -> list[str]:
-    at, served = story.published_at, sum(region.workers for region in story.regions)
-    waiting = sum(region.waiting for region in story.regions)
-    changed = UNKNOWN if story.changed is None else f"{story.changed:.2%}"
+def _row(record: VersionRecord) -> list[str]:
+    at, served = record.published_at, sum(region.workers for region in record.regions)
+    waiting = sum(region.waiting for region in record.regions)
+    changed = UNKNOWN if record.changed is None else f"{record.changed:.2%}"
     return [
-        str(story.version),
-        story.step or UNKNOWN,
+        str(record.version),
+        record.step or UNKNOWN,
         time.strftime("%b %d %H:%M:%S", time.localtime(at)) if at else UNKNOWN,
-        "keyframe" if story.keyframe else changed,
-        size(story.size_bytes),
-        "spreading" if waiting else seconds(story.time_to_fleet_s),
+        "keyframe" if record.keyframe else changed,
+        size(record.size_bytes),
+        "spreading" if waiting else seconds(record.time_to_fleet_s),
         f"{served} of {served + waiting}" if waiting else str(served),
     ]

@@ -15,8 +15,14 @@ from rich.text import Text
 from weightrelay.cli.options import AsJson, Config
 from weightrelay.cli.tables import UNKNOWN, console, seconds, show, show_json, size, table
 from weightrelay.config import Cluster, load_cluster
-from weightrelay.monitor.fleet import DiskReport, NodeReport, RegionReport, Survey, WorkerReport
-from weightrelay.monitor.survey import survey, surveying
+from weightrelay.monitor.collector import open_collector, read_fleet_status
+from weightrelay.monitor.fleet import (
+    DiskReport,
+    FleetStatus,
+    NodeReport,
+    RegionReport,
+    WorkerReport,
+)
 
 _WATCH_S = 1.0
 _MOST_GROUPS = 6
@@ -39,7 +45,7 @@ def run(
         with contextlib.suppress(KeyboardInterrupt):
             asyncio.run(_watch(cluster, as_json, every))
         return
-    found = asyncio.run(survey(cluster))
+    found = asyncio.run(read_fleet_status(cluster))
     if as_json:
         show_json(found)
     else:
@@ -48,13 +54,13 @@ def run(
 
 
 async def _watch(cluster: Cluster, as_json: bool, every: bool) -> None:
-    """Redraws a terminal. Anything else is given one survey after another, JSON one a line."""
+    """Redraws a terminal. Anything else is given one status after another, JSON one a line."""
     live = Live(console=console(), auto_refresh=False)
     redraws = live.console.is_terminal and not as_json
-    async with surveying(cluster) as surveyor:
+    async with open_collector(cluster) as collector:
         with live if redraws else contextlib.nullcontext():
             while True:
-                found = await surveyor.survey()
+                found = await collector.collect()
                 if redraws:
                     live.update(screen(found, every), refresh=True)
                 elif as_json:
@@ -64,14 +70,14 @@ async def _watch(cluster: Cluster, as_json: bool, every: bool) -> None:
                 await asyncio.sleep(_WATCH_S)
 
 
-def screen(found: Survey, every: bool = False) -> Group:
+def screen(found: FleetStatus, every: bool = False) -> Group:
     parts = [_verdict(found), _summary(found), _disks(found, every), _regions(found)]
     parts += [_every_node(found)] if every else [_notable_nodes(found), _slowest(found)]
     shown = [part for part in parts if not isinstance(part, Table) or part.row_count]
     return Group(*[each for part in shown for each in ("", part)][1:])
 
 
-def _verdict(found: Survey) -> RenderableType:
+def _verdict(found: FleetStatus) -> RenderableType:
     if not found.risks:
         return Text("OK: no promise is at risk", "bold green")
     rows = Table.grid(padding=(0, 2))
@@ -80,7 +86,7 @@ def _verdict(found: Survey) -> RenderableType:
     return rows
 
 
-def _summary(found: Survey) -> Table:
+def _summary(found: FleetStatus) -> Table:
     rows = Table.grid(padding=(0, 2))
     rows.add_row("head", _head(found))
     if found.head and found.head.version:
@@ -100,7 +106,7 @@ def _summary(found: Survey) -> Table:
     return rows
 
 
-def _head(found: Survey) -> str:
+def _head(found: FleetStatus) -> str:
     if found.head is None:
         return "unknown: no store answers"
     if found.head.hash is None:
@@ -110,7 +116,7 @@ def _head(found: Survey) -> str:
     return f"version {found.head.version} ({found.head.hash[:12]}){age}{doubt}"
 
 
-def _regions(found: Survey) -> Table:
+def _regions(found: FleetStatus) -> Table:
     rows = table("region", ">workers", ">serving", ">at head", "lag", ">link", ">head's cost")
     for region in found.regions:
         if not region.is_known:
@@ -124,11 +130,11 @@ def _regions(found: Survey) -> Table:
     return rows
 
 
-def _with_disks(found: Survey) -> list[DiskReport]:
+def _with_disks(found: FleetStatus) -> list[DiskReport]:
     return [node for node in [*found.stores, *found.relays] if node.disk_share is not None]
 
 
-def _disks(found: Survey, every: bool) -> Table:
+def _disks(found: FleetStatus, every: bool) -> Table:
     """The summary has each disk's share, so only those with a warning are told in full."""
     rows, nodes = table("disk", ">used", ">free", "warning"), _with_disks(found)
     nodes = nodes if every else [node for node in nodes if node.disk_warning]
@@ -145,14 +151,14 @@ def _lag(behind: RegionReport | WorkerReport) -> str:
     return f"{count} version{'s' * (count > 1)}, {seconds(behind.lag_s)}" if count else "none"
 
 
-def _every_node(found: Survey) -> Table:
+def _every_node(found: FleetStatus) -> Table:
     rows = table(*_NODE_COLUMNS)
     for node in [*found.etcd, *found.stores, *found.relays, *found.workers]:
         _add_node(rows, node, node.name, _reason(node))
     return rows
 
 
-def _notable_nodes(found: Survey) -> Table:
+def _notable_nodes(found: FleetStatus) -> Table:
     """Those that need looking at. Nodes with like reasons share a row, which shows the worst."""
     rows, groups = table(*_NODE_COLUMNS), _alike(found)
     for node, *others in groups[:_MOST_GROUPS]:
@@ -174,7 +180,7 @@ def _reason(node: NodeReport) -> str:
     return (node.reason or "").removeprefix(f"{node.state}: ")
 
 
-def _alike(found: Survey) -> list[list[NodeReport]]:
+def _alike(found: FleetStatus) -> list[list[NodeReport]]:
     groups = defaultdict[object, list[NodeReport]](list)
     for node in _notable(found):
         region = None if node.state == "serving" else node.region  # Outages come by the region.
@@ -182,7 +188,7 @@ def _alike(found: Survey) -> list[list[NodeReport]]:
     return list(groups.values())
 
 
-def _notable(found: Survey) -> Iterator[NodeReport]:
+def _notable(found: FleetStatus) -> Iterator[NodeReport]:
     yield from (node for node in [*found.etcd, *found.stores, *found.relays] if node.state != "up")
     workers = (w for w in found.workers if w.state != "serving" or w.lag_s > _SLOW_S)
     yield from sorted(workers, key=lambda w: (_WORST_FIRST.index(w.state), -w.lag_s))
@@ -193,7 +199,7 @@ def _gist(reason: str) -> str:
     return " ".join(word for word in reason.split() if not re.search(r"\d", word))
 
 
-def _slowest(found: Survey) -> Table:
+def _slowest(found: FleetStatus) -> Table:
     rows = table("slowest", ">version", ">since commit", "mostly")
     timed = [worker for worker in found.workers if worker.took_s and worker.state == "serving"]
     for worker in sorted(timed, key=lambda it: (-it.version, -(it.took_s or 0)))[:_SLOWEST]:

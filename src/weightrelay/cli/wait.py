@@ -7,8 +7,8 @@ from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Unavailable
+from weightrelay.monitor.collector import open_collector
 from weightrelay.monitor.settling import unaware, unsettled
-from weightrelay.monitor.survey import surveying
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 
@@ -30,14 +30,14 @@ def run(
 
 async def _settle(cluster: Cluster, deadline_s: float, checks_members: bool) -> int:
     version = None  # The first head that is read: a busy trainer's would keep moving away.
-    async with surveying(cluster) as surveyor:
+    async with open_collector(cluster) as collector:
         while True:
-            survey, stories = await asyncio.gather(surveyor.survey(), surveyor.history(2))
-            if version is None and survey.head and not survey.log_error:
-                version = survey.head.version
-            reasons = list(unsettled(survey, version or 0))
+            fleet_status, records = await asyncio.gather(collector.collect(), collector.history(2))
+            if version is None and fleet_status.head and not fleet_status.log_error:
+                version = fleet_status.head.version
+            reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
-                reasons += unaware(survey, stories, cluster.members_tag)
+                reasons += unaware(fleet_status, records, cluster.members_tag)
             if not reasons:
                 return version or 0
             if now_s() > deadline_s:

@@ -1,4 +1,4 @@
-"""Keeps one frozen node from slowing every survey to its timeout."""
+"""Keeps one frozen node from slowing every collection of the status to its timeout."""
 
 import asyncio
 from collections.abc import Awaitable, Callable, Hashable

@@ -1,4 +1,4 @@
-"""How the fleet stands, as a survey finds it, and which promises that puts at risk.
+"""How the fleet stands, as the collector finds it, and which promises that puts at risk.
 
 These records are the JSON of `weightrelay status`. Their text comes from nodes that may lie: it is
 bounded and printable, and has yet to be escaped.
@@ -93,7 +93,7 @@ class WorkerReport(NodeReport, kw_only=True):
 
 class RegionReport(msgspec.Struct, kw_only=True):
     name: str
-    is_known: bool = True  # False if no relay gives its roll: then the rest may miss any worker.
+    is_known: bool = True  # False if no relay reports: then the rest may miss any worker.
     workers: int = 0  # but for those that have stopped
     serving: int = 0
     at_head: int = 0
@@ -116,7 +116,7 @@ class Risk(msgspec.Struct, frozen=True):
     detail: str
 
 
-class Survey(msgspec.Struct, kw_only=True):
+class FleetStatus(msgspec.Struct, kw_only=True):
     head: HeadReport | None = None  # With `log_error`, only the last that any node has seen.
     head_age_s: float | None = None  # since its commit
     floor: int = 0  # the oldest version that is kept
@@ -131,34 +131,38 @@ class Survey(msgspec.Struct, kw_only=True):
     workers: list[WorkerReport] = []
 
 
-def conclude(survey: Survey, ages_s: Mapping[int, float]) -> Survey:
+def conclude(fleet_status: FleetStatus, ages_s: Mapping[int, float]) -> FleetStatus:
     """Fills in what follows from the nodes' reports, given the ages of the last few versions."""
-    head = survey.head.version if survey.head else 0
-    for worker in survey.workers:
+    head = fleet_status.head.version if fleet_status.head else 0
+    for worker in fleet_status.workers:
         if worker.state not in ("stopped", "unknown") and worker.version < head:
             worker.lag_versions = head - worker.version
             lacked_s = (age_s for version, age_s in ages_s.items() if version > worker.version)
             worker.lag_s = round(max(lacked_s, default=0.0), 1)
-    for region in survey.regions:
+    for region in fleet_status.regions:
         _sum_up_region(
-            region, [worker for worker in survey.workers if worker.region == region.name], head
+            region,
+            [worker for worker in fleet_status.workers if worker.region == region.name],
+            head,
         )
     settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
-    survey.copies = _copies(survey.stores, range(max(1, survey.floor), min(settled, head) + 1))
-    if survey.bucket:
-        _sum_up_bucket(survey.bucket, survey.stores, min(settled, head))
-    for node in [*survey.stores, *survey.relays]:
+    fleet_status.copies = _copies(
+        fleet_status.stores, range(max(1, fleet_status.floor), min(settled, head) + 1)
+    )
+    if fleet_status.bucket:
+        _sum_up_bucket(fleet_status.bucket, fleet_status.stores, min(settled, head))
+    for node in [*fleet_status.stores, *fleet_status.relays]:
         node.disk_warning = _disk_warning(node)
-    survey.risks = risks(survey)
-    return survey
+    fleet_status.risks = risks(fleet_status)
+    return fleet_status
 
 
-def risks(survey: Survey) -> list[Risk]:
+def risks(fleet_status: FleetStatus) -> list[Risk]:
     """A promise is at risk if it is broken, or soon will be, or the spare behind it is gone.
 
     Empty for a healthy fleet, also while a version spreads and while workers start.
     """
-    return [*_risks_to_versions(survey), *_risks_to_workers(survey)]
+    return [*_risks_to_versions(fleet_status), *_risks_to_workers(fleet_status)]
 
 
 def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int) -> None:
@@ -198,36 +202,38 @@ def _disk_warning(node: DiskReport) -> str | None:
     return ", and ".join(warnings) or None
 
 
-def _risks_to_versions(survey: Survey) -> Iterator[Risk]:
-    if bucket := survey.bucket:
+def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
+    if bucket := fleet_status.bucket:
         if bucket.is_behind:
             yield Risk("safe", f"no store finds the head whole in {bucket.url}")
         if bucket.reason:
             yield Risk("publishable", bucket.reason)
-    elif survey.copies < COPIES:
-        yield Risk("safe", f"a version has only {survey.copies} of its {COPIES} copies in reach")
-    if survey.log_error:
-        yield Risk("publishable", f"the log can't be read: {survey.log_error}")
-    for kind, nodes in ("etcd members", survey.etcd), ("stores", survey.stores):
+    elif fleet_status.copies < COPIES:
+        yield Risk(
+            "safe", f"a version has only {fleet_status.copies} of its {COPIES} copies in reach"
+        )
+    if fleet_status.log_error:
+        yield Risk("publishable", f"the log can't be read: {fleet_status.log_error}")
+    for kind, nodes in ("etcd members", fleet_status.etcd), ("stores", fleet_status.stores):
         if down := [node for node in nodes if node.state not in ("up", "unknown")]:
             yield Risk("publishable", f"{len(down)} of {len(nodes)} {kind} are out: {_names(down)}")
-    if filling := [store for store in survey.stores if store.disk_warning]:
-        count = f"{len(filling)} of {len(survey.stores)}"
+    if filling := [store for store in fleet_status.stores if store.disk_warning]:
+        count = f"{len(filling)} of {len(fleet_status.stores)}"
         yield Risk("publishable", f"{count} stores are short of disk space: {_names(filling)}")
 
 
-def _risks_to_workers(survey: Survey) -> Iterator[Risk]:
-    for region in survey.regions:
-        relays = [relay for relay in survey.relays if relay.region == region.name]
+def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
+    for region in fleet_status.regions:
+        relays = [relay for relay in fleet_status.relays if relay.region == region.name]
         down = [relay for relay in relays if relay.state != "up"]
         if len(down) == len(relays):
             yield Risk("fresh", f"{region.name} has no relay that works, so it is being cut off")
         elif down:
             yield Risk("timely", f"{region.name} is short of a relay: {_names(down)}")
     troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
-        ("fresh", "stale, and refusing", (w for w in survey.workers if w.state == "stale")),
-        ("timely", "not answering", (w for w in survey.workers if w.state == "unreachable")),
-        ("timely", "late", (w for w in survey.workers if w.is_late)),
+        ("fresh", "stale, and refusing", (w for w in fleet_status.workers if w.state == "stale")),
+        ("timely", "not answering", (w for w in fleet_status.workers if w.state == "unreachable")),
+        ("timely", "late", (w for w in fleet_status.workers if w.is_late)),
     ]
     for promise, what, found in troubles:
         if workers := list(found):

@@ -17,7 +17,7 @@ class Stage(msgspec.Struct, frozen=True):
     detail: str = ""
 
 
-class RegionStory(msgspec.Struct, kw_only=True):
+class RegionRecord(msgspec.Struct, kw_only=True):
     name: str
     workers: int  # that were connected at the commit, and have served it or a later one
     waiting: int  # that were connected, and haven't yet
@@ -26,7 +26,7 @@ class RegionStory(msgspec.Struct, kw_only=True):
     last_worker: str | None
 
 
-class Story(msgspec.Struct, kw_only=True):
+class VersionRecord(msgspec.Struct, kw_only=True):
     """What nobody recorded is None."""
 
     version: int
@@ -40,7 +40,7 @@ class Story(msgspec.Struct, kw_only=True):
     members_tag: int | None = None  # of the cluster.toml that the trainer went by
     time_to_fleet_s: float | None = None  # None also while a connected worker lacks it
     last_worker: str | None = None
-    regions: list[RegionStory] = []
+    regions: list[RegionRecord] = []
     unheard: list[str] = []  # relays that didn't answer, whose workers are left out
     stages: list[Stage] = []  # on the way to the last worker: they add up to the time-to-fleet
 
@@ -65,24 +65,24 @@ def tell(
     publication: Publication | None,
     accounts: Sequence[Account],
     names: Mapping[str, str],
-) -> Story:
+) -> VersionRecord:
     """Joins the publisher's times to the relays' at the commit. `names` are by address."""
-    story = _begin(publication) if publication else Story(version=version)
+    record = _begin(publication) if publication else VersionRecord(version=version)
     commit_s = publication.ended_s.get("commit") if publication else None
     spreads = [(account, account.spread(version)) for account in accounts]
     for name in dict.fromkeys(account.region for account in accounts):
-        story.regions.append(_region(name, [p for p in spreads if p[0].region == name], commit_s))
+        record.regions.append(_region(name, [p for p in spreads if p[0].region == name], commit_s))
     if publication:
-        story.stages = _stages(publication, spreads, names)
-    timed = [region for region in story.regions if region.time_s is not None]
-    if timed and not any(region.waiting for region in story.regions):
+        record.stages = _stages(publication, spreads, names)
+    timed = [region for region in record.regions if region.time_s is not None]
+    if timed and not any(region.waiting for region in record.regions):
         last = max(timed, key=lambda region: region.time_s or 0.0)
-        story.time_to_fleet_s, story.last_worker = last.time_s, last.last_worker
-    return story
+        record.time_to_fleet_s, record.last_worker = last.time_s, last.last_worker
+    return record
 
 
-def _begin(publication: Publication) -> Story:
-    return Story(
+def _begin(publication: Publication) -> VersionRecord:
+    return VersionRecord(
         version=publication.version,
         hash=printable(publication.hash),
         step=publication.step and printable(publication.step),
@@ -95,9 +95,9 @@ def _begin(publication: Publication) -> Story:
     )
 
 
-def _region(name: str, pairs: list[tuple[Account, Spread]], commit_s: float | None) -> RegionStory:
+def _region(name: str, pairs: list[tuple[Account, Spread]], commit_s: float | None) -> RegionRecord:
     last = _last(pairs)
-    return RegionStory(
+    return RegionRecord(
         name=name,
         workers=sum(spread.workers for _, spread in pairs),
         waiting=sum(account.waiting(spread.version) for account, spread in pairs),

@@ -1,4 +1,4 @@
-"""Surveys the fleet in a loop, and serves what it last found. It can only look.
+"""Collects the fleet's status in a loop, and serves what it last found. It can only look.
 
 A version spreads in seconds, so it surveys quickly, but only while a page is asking.
 """
@@ -14,9 +14,9 @@ from prometheus_client import Metric
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Unavailable
 from weightrelay.monitor import metrics, page
-from weightrelay.monitor.fleet import Survey
-from weightrelay.monitor.history import Story
-from weightrelay.monitor.survey import Surveyor
+from weightrelay.monitor.collector import StatusCollector
+from weightrelay.monitor.fleet import FleetStatus
+from weightrelay.monitor.history import VersionRecord
 from weightrelay.net.access import WATCHERS, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
@@ -27,33 +27,33 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import together
 from weightrelay.runtime.waiting import Changes
 
-_SURVEY_PAUSE_S = 0.25
+_COLLECT_PAUSE_S = 0.25
 _HISTORY_PAUSE_S = 2.0
 _UNWATCHED_PAUSE_S = 5.0
-_HOLD_S = 1.0  # the longest that a page waits for a new survey
+_HOLD_S = 1.0  # the longest that a page waits for a new status
 _VERSIONS_SHOWN = 60
 
 
 async def run_monitor(cluster: Cluster, address: str) -> None:
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
-        monitor = Monitor(cluster, Surveyor(cluster, client))
+        monitor = Monitor(cluster, StatusCollector(cluster, client))
         REGISTRIES[Role.OPERATOR].register(monitor)
         async with serving(cluster, Node(name="monitor", address=address), client.keys, monitor):
             await monitor.run()
 
 
 class Monitor:
-    def __init__(self, cluster: Cluster, surveyor: Surveyor) -> None:
-        self._cluster, self._surveyor = cluster, surveyor
+    def __init__(self, cluster: Cluster, collector: StatusCollector) -> None:
+        self._cluster, self._collector = cluster, collector
         self._changes = Changes()
         self._watched_at_s = -math.inf
-        self._surveyed_at_s = -math.inf  # when it began, as nothing in it is older than that
-        self.found: Survey | None = None
-        self.history: list[Story] = []
+        self._collected_at_s = -math.inf  # when it began, as nothing in it is older than that
+        self.found: FleetStatus | None = None
+        self.history: list[VersionRecord] = []
 
     async def run(self) -> None:
         await together(
-            forever("survey the fleet", self._survey),
+            forever("collect the fleet's status", self._collect),
             forever("read the history", self._read_history),
         )
 
@@ -62,7 +62,7 @@ class Monitor:
 
     async def check_ready(self) -> None:
         if self.found is None:
-            raise Unavailable("the first survey is under way")
+            raise Unavailable("the fleet's status is still being collected")
 
     def routes(self) -> Routes:
         targets = web.get("/targets/{role:store|relay|worker}", self._get_targets)
@@ -71,14 +71,14 @@ class Monitor:
     def collect(self) -> Iterable[Metric]:
         return metrics.gauges(self.found, self.history) if self.found else ()
 
-    async def _survey(self) -> None:
+    async def _collect(self) -> None:
         began_at_s = now_s()
-        self.found, self._surveyed_at_s = await self._surveyor.survey(), began_at_s
+        self.found, self._collected_at_s = await self._collector.collect(), began_at_s
         self._changes.announce()
-        await self._rest(_SURVEY_PAUSE_S)
+        await self._rest(_COLLECT_PAUSE_S)
 
     async def _read_history(self) -> None:
-        self.history = await self._surveyor.history(_VERSIONS_SHOWN)
+        self.history = await self._collector.history(_VERSIONS_SHOWN)
         await self._rest(_HISTORY_PAUSE_S)
 
     async def _rest(self, least_s: float) -> None:
@@ -89,15 +89,15 @@ class Monitor:
         )
 
     async def _get_fleet(self, _: web.Request) -> web.Response:
-        """Holds the answer for the next survey, so a page may ask again as soon as it has one."""
+        """Holds the answer for the next status, so a page may ask again as soon as it has one."""
         self._watched_at_s, last = now_s(), self.found
         self._changes.announce()
         await self._changes.until(lambda: self.found is not last, _HOLD_S)
         await self.check_ready()
         view = {
             "cluster": self._cluster.cluster,
-            "age_s": now_s() - self._surveyed_at_s,
-            "survey": self.found,
+            "age_s": now_s() - self._collected_at_s,
+            "fleet_status": self.found,
             "history": self.history,
         }
         return page.reply(msgspec.json.encode(view), "application/json")

@@ -1,4 +1,4 @@
-"""The requests of a survey. A node that fails to answer one is a finding, and not an error."""
+"""The requests of the collector. A node that fails to answer one is a finding, and not an error."""
 
 import asyncio
 from collections.abc import Sequence

@@ -8,16 +8,16 @@ from msgspec.structs import asdict
 from weightrelay.config import Node
 from weightrelay.errors import WeightRelayError
 from weightrelay.monitor.fleet import JOINING_S, WORKER_STATES, WorkerReport
-from weightrelay.protocol.reports import SILENT_S, Condition, RollCall, Row
+from weightrelay.protocol.reports import SILENT_S, Condition, RegistryReport, Row
 
 _MOST_SILENT_ASKED = 64
 _ASKED_WITHOUT_RELAY = 4  # The region is probably cut off, so a sample will do.
 
 
 class Roster:
-    """The workers that are `listed` in the configuration, and those in the relays' rolls."""
+    """The workers that are `listed` in the configuration, and those in the relays' registries."""
 
-    def __init__(self, listed: Sequence[Node], calls: Sequence[RollCall]) -> None:
+    def __init__(self, listed: Sequence[Node], calls: Sequence[RegistryReport]) -> None:
         self.listed = {node.name: node.address for node in listed}
         self.rows = _by_name([row for call in calls for row in call.rows])
         self.addresses = self.listed | {name: row.address for name, row in self.rows.items()}
@@ -74,5 +74,5 @@ def is_heard(row: Row) -> bool:
 
 
 def _recency(row: Row) -> tuple[int, bool, int]:
-    """A worker that has changed relays is in both rolls."""
+    """A worker that has changed relays is in both registries."""
     return -row.silent_s, not _has_left(row), row.condition.version

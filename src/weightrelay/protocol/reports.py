@@ -1,6 +1,6 @@
 """What nodes say of themselves. It is advice: nothing that is served depends on it.
 
-A worker adds a report to each question for the head, and its relay keeps them in a roll. Times
+A worker adds a report to each question for the head, and its relay keeps them in a registry. Times
 travel as ages, which the receiver subtracts from its own clock, so no two clocks are ever compared.
 """
 
@@ -83,7 +83,7 @@ class Report(_Record, frozen=True):
 
 
 class Row(_Record, frozen=True):
-    """A worker in a relay's roll."""
+    """A worker in a relay's registry."""
 
     condition: Condition
     address: Address
@@ -92,7 +92,7 @@ class Row(_Record, frozen=True):
     slowest: Text | None  # the stage that most of that went on
 
 
-class RollCall(_Record, frozen=True):
+class RegistryReport(_Record, frozen=True):
     """A relay's report."""
 
     rows: Annotated[list[Row], msgspec.Meta(max_length=MAX_WORKERS)]

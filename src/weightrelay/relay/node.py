@@ -22,7 +22,7 @@ from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
-from weightrelay.relay.roll import Roll
+from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.seeder import Seeder
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
@@ -30,7 +30,7 @@ from weightrelay.runtime.stopping import Errands
 from weightrelay.runtime.tasks import together
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
-from weightrelay.storage.history import HISTORY_PATH, SURVEYORS
+from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
 from weightrelay.transfer.uploader import Uploader
 
 
@@ -55,7 +55,7 @@ class Relay:
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
-        self._roll = Roll(cluster.data_dir(node), self._watcher, self._link.traffic)
+        self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
         self._prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
         held, read = self._cache.held, self._errands.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
@@ -73,8 +73,8 @@ class Relay:
             self._link.run(),
             forever("announce to relays", self._for_siblings.send_announcements),
             forever("announce to workers", self._seeder.send_announcements),
-            forever("time the versions", self._roll.follow),
-            forever("save the history", self._roll.chronicle.save_changes),
+            forever("time the versions", self._registry.follow),
+            forever("save the history", self._registry.history.save_changes),
             self._prefetcher.run(),
         )
 
@@ -106,9 +106,9 @@ class Relay:
                 web.get("/subscribe/worker", self._seeder.handle),
                 web.post("/goodbye", self._goodbye),
             ],
-            SURVEYORS: [
-                web.get("/report", self._roll.get_report),
-                web.get(HISTORY_PATH, self._roll.get_history),
+            STATUS_READERS: [
+                web.get("/report", self._registry.get_report),
+                web.get(HISTORY_PATH, self._registry.get_history),
             ],
         }
 
@@ -127,13 +127,13 @@ class Relay:
             self._seeder.pass_on(message)
 
     async def _goodbye(self, request: web.Request) -> web.Response:
-        self._roll.take_goodbye(messages.decode(await request.read(), Condition))
+        self._registry.take_goodbye(messages.decode(await request.read(), Condition))
         return web.Response()
 
     async def _head(self, request: web.Request) -> web.Response:
         query = messages.decode(await request.read(), HeadQuery)
         # The report is taken first: the worker counts it as told even if it is then refused.
-        with self._roll.attending(query.address, query.report):
+        with self._registry.attending(query.address, query.report):
             if not query.urgent:  # One in a hurry may have no other relay.
                 self._errands.check_staying()
             answer = await self._watcher.answer(query)

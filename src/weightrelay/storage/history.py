@@ -18,13 +18,13 @@ from weightrelay.runtime.writing import replace_file
 
 T = TypeVar("T", Publication, Spread)
 
-SURVEYORS = (Role.OPERATOR, Role.TRAINER, Role.STORE, Role.RELAY)
+STATUS_READERS = (Role.OPERATOR, Role.TRAINER, Role.STORE, Role.RELAY)
 HISTORY_PATH = r"/history/{up_to:[0-9]{1,19}}/{count:[0-9]{1,4}}"
 
 _SAVE_AFTER_S = 1.0  # Changes come in bursts, while there is more urgent work.
 
 
-class Chronicle(Generic[T]):
+class VersionHistory(Generic[T]):
     def __init__(self, folder: Path, kind: type[T]) -> None:
         self._path = folder / "history"
         self._accounts: dict[int, T] = {}

@@ -36,7 +36,7 @@ from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
-from weightrelay.storage.history import HISTORY_PATH, SURVEYORS, Chronicle, packed
+from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS, VersionHistory, packed
 from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
@@ -102,7 +102,7 @@ class Store:
         self._for_stores = Uploader(cache.held, read)
         self._for_relays = LinkUploader(cache.held, read)
         self._pending_version: PendingVersion | None = None
-        self._chronicle = Chronicle(folder, Publication)
+        self._history = VersionHistory(folder, Publication)
         self._writing = Budget(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
@@ -121,7 +121,7 @@ class Store:
             self._on_change("repair", disk, replicator.repair),
             self._on_change("compact a keyframe", disk, lambda _, state: replicator.compact(state)),
             forever("scrub", self._scrub),
-            forever("save the history", self._chronicle.save_changes),
+            forever("save the history", self._history.save_changes),
             *([self._keep_bucket(self._bucket)] if self._bucket else []),
         )
 
@@ -142,7 +142,7 @@ class Store:
 
     async def _scrub(self) -> None:
         await self._high_water.scrub()
-        await self._chronicle.scrub()
+        await self._history.scrub()
         await self._cache.scrub(self._settings.scrub_pause_s)
 
     async def _on_change(
@@ -194,9 +194,9 @@ class Store:
                     r"/notifications/{version:[0-9]{1,19}}", self._head_server.get_notification
                 ),
             ],
-            SURVEYORS: [
+            STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
-                web.get(HISTORY_PATH, self._history),
+                web.get(HISTORY_PATH, self._get_history),
             ],
             (Role.TRAINER, Role.STORE): [
                 web.post("/replicate", errand(self._replicate)),
@@ -217,11 +217,11 @@ class Store:
             ],
         }
 
-    async def _history(self, request: web.Request) -> web.Response:
-        return packed(self._chronicle.asked_for(request))
+    async def _get_history(self, request: web.Request) -> web.Response:
+        return packed(self._history.asked_for(request))
 
     async def _put_publication(self, request: web.Request) -> web.Response:
-        self._chronicle.put(messages.decode(await request.read(), Publication))
+        self._history.put(messages.decode(await request.read(), Publication))
         return web.Response(text=self._name)
 
     async def _get_piece(self, request: web.Request) -> web.StreamResponse:

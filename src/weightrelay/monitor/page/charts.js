@@ -8,7 +8,7 @@ const PROMISED_S = 30;
 
 let drawn = null;
 
-const busiestLink = (story) => Math.max(0, ...story.regions.map((region) => region.link_bytes));
+const busiestLink = (record) => Math.max(0, ...record.regions.map((region) => region.link_bytes));
 const median = (values) => values.toSorted((a, b) => a - b)[values.length >> 1];
 
 export function showCharts(history) {
@@ -16,16 +16,16 @@ export function showCharts(history) {
   if (picture === drawn) return;
   drawn = picture;
 
-  const deltas = history.filter((story) => !story.keyframe);
-  const times = deltas.map((story) => story.time_to_fleet_s).filter((s) => s != null);
+  const deltas = history.filter((record) => !record.keyframe);
+  const times = deltas.map((record) => record.time_to_fleet_s).filter((s) => s != null);
   const sizes = deltas.map(busiestLink).filter(Boolean);
   const raw = history.at(-1)?.raw_bytes;
 
   const range = () => `median ${duration(median(times))}, worst ${duration(Math.max(...times))}`;
   write($("#times-note"), times.length ? `deltas: ${range()}` : "");
   draw($("#times"), history, {
-    valueOf: (story) => story.time_to_fleet_s,
-    isBad: (story) => story.time_to_fleet_s > PROMISED_S,
+    valueOf: (record) => record.time_to_fleet_s,
+    isBad: (record) => record.time_to_fleet_s > PROMISED_S,
     label: (s) => `${threeDigits(s)} s`,
   });
 
@@ -38,7 +38,7 @@ function draw(svg, history, { valueOf, isBad, label }) {
   const { width, height } = svg.getBoundingClientRect();
   const floor = height - MARGIN.bottom;
   // A keyframe would flatten every delta, so it is cut short and labelled.
-  const deltas = history.filter((story) => !story.keyframe);
+  const deltas = history.filter((record) => !record.keyframe);
   const ticks = ticksUpTo(
     Math.max(0, ...deltas.map(valueOf)) || Math.max(0, ...history.map(valueOf)),
   );
@@ -50,16 +50,16 @@ function draw(svg, history, { valueOf, isBad, label }) {
     shape("line", { x1: MARGIN.left, x2: width - MARGIN.right, y1: y(tick), y2: y(tick) }),
     shape("text", { class: "value", x: MARGIN.left - 8, y: y(tick) + 4 }, tick ? label(tick) : "0"),
   ]);
-  const bars = history.flatMap((story, index) => {
-    const [x, value] = [MARGIN.left + index * slot, valueOf(story)];
-    const look = value == null ? "open" : isBad(story) ? "bad" : story.keyframe ? "keyframe" : "";
+  const bars = history.flatMap((record, index) => {
+    const [x, value] = [MARGIN.left + index * slot, valueOf(record)];
+    const look = value == null ? "open" : isBad(record) ? "bad" : record.keyframe ? "keyframe" : "";
     const top = value == null ? floor - 8 : y(value);
     const bar = { x: x + 0.14 * slot, y: top, width: 0.72 * slot, height: floor - top, rx: 1.5 };
     const target = shape("rect", { class: "target", x, y: 0, width: slot, height: floor });
-    explain(target, () => describe(story));
+    explain(target, () => describe(record));
     const figure = value > ticks.at(-1) ? `↑ ${label(value)}` : "";
     const figureX = Math.min(Math.max(x + slot / 2, MARGIN.left + 26), width - 30);
-    const number = story.version % labelEvery ? "" : `${story.version}`;
+    const number = record.version % labelEvery ? "" : `${record.version}`;
     return [
       shape("rect", { class: `bar ${look}`, ...bar }),
       shape("text", { x: x + slot / 2, y: height - 3 }, number),
@@ -85,24 +85,24 @@ function shape(tag, attributes, ...children) {
 }
 
 /** Its step, share changed and size, as far as they are known. */
-export function summary(story) {
+export function summary(record) {
   return join(
-    story.step && `step ${story.step}`,
-    story.changed != null && `${(100 * story.changed).toFixed(1)}% changed`,
-    story.size_bytes && `${story.keyframe ? "keyframe" : "delta"} of ${bytes(story.size_bytes)}`,
+    record.step && `step ${record.step}`,
+    record.changed != null && `${(100 * record.changed).toFixed(1)}% changed`,
+    record.size_bytes && `${record.keyframe ? "keyframe" : "delta"} of ${bytes(record.size_bytes)}`,
   );
 }
 
-function describe(story) {
+function describe(record) {
   const outcome = ({ waiting, time_s, last_worker }) =>
     waiting
       ? `${waiting} still lack it`
       : time_s != null && `${duration(time_s)}, last ${last_worker}`;
   return [
-    `Version ${story.version}`,
-    summary(story),
-    story.published_at && new Date(1000 * story.published_at).toLocaleString(),
-    ...story.regions.map((region) => join(region.name, bytes(region.link_bytes), outcome(region))),
-    story.unheard.length && `no word from ${story.unheard.join(", ")}`,
+    `Version ${record.version}`,
+    summary(record),
+    record.published_at && new Date(1000 * record.published_at).toLocaleString(),
+    ...record.regions.map((region) => join(region.name, bytes(region.link_bytes), outcome(region))),
+    record.unheard.length && `no word from ${record.unheard.join(", ")}`,
   ];
 }

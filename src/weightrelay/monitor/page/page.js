@@ -1,4 +1,4 @@
-// Asks the monitor for each new survey, and shows it. A hidden tab asks for nothing.
+// Asks the monitor for each new status, and shows it. A hidden tab asks for nothing.
 
 import { showCharts, summary } from "./charts.js";
 import { showDisks, showList, showNodes, showRegions } from "./grid.js";
@@ -7,11 +7,11 @@ import { $, count, duration, join, plural, showTip, write } from "./text.js";
 const OLD_S = 10;
 const TIMEOUT_MS = 5000;
 
-let surveyedAtMs = null;
+let collectedAtMs = null;
 let failure = null;
 
 function showHead({ head, head_age_s, log_error, regions }, history) {
-  const story = history.find((story) => story.version === head?.version);
+  const record = history.find((record) => record.version === head?.version);
   const known = regions.filter((region) => region.is_known);
   const total = (field) => known.reduce((sum, region) => sum + region[field], 0);
   const [atHead, workers] = [total("at_head"), total("workers")];
@@ -20,7 +20,7 @@ function showHead({ head, head_age_s, log_error, regions }, history) {
   const committed = head_age_s != null && `committed ${duration(head_age_s)} ago`;
   write($("#head h2"), log_error ? "Head, as last seen" : "Head");
   write($("#version"), head?.version ? `Version ${head.version}` : head ? "None yet" : "Unknown");
-  write($("#about"), join(head?.hash?.slice(0, 12), story && summary(story)));
+  write($("#about"), join(head?.hash?.slice(0, 12), record && summary(record)));
   write($("#reach"), join(`On ${count(atHead)} of ${plural(workers, "worker")}${doubt}`, committed));
   $("#spread").value = workers && atHead / workers;
 }
@@ -36,33 +36,33 @@ function showPromises({ risks, etcd, stores }) {
 
 /** Good news that is old is no news, so the verdict is withdrawn. */
 function showVerdict() {
-  const age_s = (performance.now() - surveyedAtMs) / 1000;
-  const isOld = surveyedAtMs === null || failure !== null || age_s > OLD_S;
+  const age_s = (performance.now() - collectedAtMs) / 1000;
+  const isOld = collectedAtMs === null || failure !== null || age_s > OLD_S;
   const atRisk = document.querySelectorAll("#promises .at-risk").length;
   const current = atRisk ? `${plural(atRisk, "promise")} at risk` : "No promise is at risk";
   const verdict = isOld ? "Out of date" : current;
-  const since = surveyedAtMs === null ? "There is no survey" : `This is ${duration(age_s)} old`;
+  const since = collectedAtMs === null ? "There is no status" : `This is ${duration(age_s)} old`;
   document.body.className = isOld ? "old" : atRisk ? "alarm" : "";
   document.title = document.hidden ? "weightrelay" : `${verdict} · weightrelay`;
   write($("#verdict"), verdict);
-  write($("#age"), isOld ? `${since}: ${failure ?? "the monitor's surveys are late"}` : "Live");
+  write($("#age"), isOld ? `${since}: ${failure ?? "the monitor's updates are late"}` : "Live");
 }
 
-function show({ cluster, age_s, survey, history }) {
-  surveyedAtMs = performance.now() - 1000 * age_s;
-  for (const member of survey.etcd) member.name = `etcd ${member.name}`;
+function show({ cluster, age_s, fleet_status, history }) {
+  collectedAtMs = performance.now() - 1000 * age_s;
+  for (const member of fleet_status.etcd) member.name = `etcd ${member.name}`;
   $("main").hidden = false;
   write($("#cluster"), cluster);
-  showHead(survey, history);
-  showPromises(survey);
-  showRegions(survey);
-  showDisks(survey);
-  showList(survey);
+  showHead(fleet_status, history);
+  showPromises(fleet_status);
+  showRegions(fleet_status);
+  showDisks(fleet_status);
+  showList(fleet_status);
   showCharts(history);
   showTip();
 }
 
-async function nextSurvey() {
+async function nextStatus() {
   // Unlike a relative address, this leaves out a password that was typed into the page's own.
   const url = new URL("fleet", location.origin + location.pathname);
   const reply = await fetch(url, { signal: AbortSignal.timeout(TIMEOUT_MS) }).catch(() => {
@@ -76,7 +76,7 @@ document.addEventListener("visibilitychange", showVerdict);
 for (;;) {
   await new Promise(requestAnimationFrame); // which waits until the tab can be seen
   try {
-    show(await nextSurvey());
+    show(await nextStatus());
     failure = null;
   } catch (error) {
     failure = error.message;

@@ -11,8 +11,14 @@ from collections.abc import AsyncIterator, Mapping
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.monitor import fleet
-from weightrelay.monitor.fleet import HeadReport, NodeReport, RegionReport, Survey, WorkerReport
-from weightrelay.monitor.history import Account, Story, tell
+from weightrelay.monitor.fleet import (
+    FleetStatus,
+    HeadReport,
+    NodeReport,
+    RegionReport,
+    WorkerReport,
+)
+from weightrelay.monitor.history import Account, VersionRecord, tell
 from weightrelay.monitor.questions import TIMEOUT_S, Questions
 from weightrelay.monitor.roster import Roster, is_heard
 from weightrelay.net.client import Client
@@ -24,12 +30,12 @@ from weightrelay.protocol.reports import (
     Condition,
     LogReport,
     Publication,
-    RollCall,
+    RegistryReport,
     Spreads,
     printable,
 )
 from weightrelay.runtime.tasks import each, together
-from weightrelay.storage.history import SURVEYORS
+from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
 
 _FEW_WORKERS = 12  # So few are all asked, since their own word is newer than their relay's.
@@ -39,35 +45,35 @@ _LATEST = (1 << 63) - 1
 
 
 @contextlib.asynccontextmanager
-async def surveying(cluster: Cluster) -> AsyncIterator["Surveyor"]:
-    async with Client(cluster, Keyring.any_of(cluster, *SURVEYORS)) as client:
-        yield Surveyor(cluster, client)
+async def open_collector(cluster: Cluster) -> AsyncIterator["StatusCollector"]:
+    async with Client(cluster, Keyring.any_of(cluster, *STATUS_READERS)) as client:
+        yield StatusCollector(cluster, client)
 
 
-class Surveyor:
+class StatusCollector:
     def __init__(self, cluster: Cluster, client: Client) -> None:
         self._client = client
         self._stores = Stores(cluster, client)
         self._ask = Questions(client)
-        self._joined: dict[str, str] = {}  # the names of the workers in the rolls, by address
+        self._joined: dict[str, str] = {}  # the names of the workers in the registries, by address
 
-    async def survey(self) -> Survey:
-        cluster, survey, ages_s = self._client.cluster, Survey(), dict[int, float]()
-        survey.bucket = fleet.BucketReport(cluster.bucket.url) if cluster.bucket else None
-        survey.regions = [
+    async def collect(self) -> FleetStatus:
+        cluster, fleet_status, ages_s = self._client.cluster, FleetStatus(), dict[int, float]()
+        fleet_status.bucket = fleet.BucketReport(cluster.bucket.url) if cluster.bucket else None
+        fleet_status.regions = [
             RegionReport(name=name) for name in dict.fromkeys(r.region for r in cluster.relays)
         ]
         await together(
-            self._survey_log(survey, ages_s),
-            *(self._survey_region(survey, region) for region in survey.regions),
+            self._collect_log(fleet_status, ages_s),
+            *(self._collect_region(fleet_status, region) for region in fleet_status.regions),
         )
-        survey.relays.sort(key=_in_order)
-        survey.workers.sort(key=_in_order)
-        self._joined = {_at(worker): worker.name for worker in survey.workers}
-        make_readable(survey, self._names())
-        return fleet.conclude(survey, ages_s)
+        fleet_status.relays.sort(key=_in_order)
+        fleet_status.workers.sort(key=_in_order)
+        self._joined = {_at(worker): worker.name for worker in fleet_status.workers}
+        make_readable(fleet_status, self._names())
+        return fleet.conclude(fleet_status, ages_s)
 
-    async def history(self, count: int, up_to: int | None = None) -> list[Story]:
+    async def history(self, count: int, up_to: int | None = None) -> list[VersionRecord]:
         """The last `count` versions that are remembered, oldest first."""
         cluster, count = self._client.cluster, min(count, HISTORY_VERSIONS)
         path = f"/history/{min(up_to or _LATEST, _LATEST)}/{count}"
@@ -79,35 +85,39 @@ class Surveyor:
         accounts = [Account(relay.name, relay.region, its) for relay, its in told.items()]
         versions = {*publications, *(it.version for its in told.values() for it in its.spreads)}
         names = self._names()
-        stories = [tell(v, publications.get(v), accounts, names) for v in sorted(versions)[-count:]]
-        for story in stories:
-            story.unheard = [relay.name for relay in cluster.relays if relay not in told]
-        return stories
+        records = [tell(v, publications.get(v), accounts, names) for v in sorted(versions)[-count:]]
+        for record in records:
+            record.unheard = [relay.name for relay in cluster.relays if relay not in told]
+        return records
 
     # The trainer's region.
 
-    async def _survey_log(self, survey: Survey, ages_s: dict[int, float]) -> None:
+    async def _collect_log(self, fleet_status: FleetStatus, ages_s: dict[int, float]) -> None:
         stores = self._client.cluster.stores
-        state, survey.stores, by_store = await asyncio.gather(
+        state, fleet_status.stores, by_store = await asyncio.gather(
             self._ask.cache.get("head", self._read_head),
             asyncio.gather(*(self._ask.status(store, fleet.StoreReport) for store in stores)),
             self._ask.reports(stores, "/report", LogReport),
         )
-        for store, status in zip(stores, survey.stores, strict=True):
+        for store, status in zip(stores, fleet_status.stores, strict=True):
             status.machine, status.region = store.failure_domain, None
         reports = list(by_store.values())
         if isinstance(state, LogState):
-            survey.head = HeadReport(state.version, state.head.hash if state.head else None)
-            survey.floor = state.floor
+            fleet_status.head = HeadReport(state.version, state.head.hash if state.head else None)
+            fleet_status.floor = state.floor
         else:
-            survey.log_error = str(state)
+            fleet_status.log_error = str(state)
             if last := max(reports, key=lambda report: report.head, default=None):
-                survey.head, survey.floor = HeadReport(last.head, last.hash), last.floor
+                fleet_status.head, fleet_status.floor = HeadReport(last.head, last.hash), last.floor
         for report in reports:
             ages_s |= {v: max(age_s, ages_s.get(v, 0.0)) for v, age_s in report.ages_s.items()}
-        if survey.head and any(report.first_version < survey.head.version for report in reports):
-            survey.head_age_s = ages_s.get(survey.head.version)
-        survey.etcd = [self._member(address, reports) for address in self._client.cluster.etcd]
+        if fleet_status.head and any(
+            report.first_version < fleet_status.head.version for report in reports
+        ):
+            fleet_status.head_age_s = ages_s.get(fleet_status.head.version)
+        fleet_status.etcd = [
+            self._member(address, reports) for address in self._client.cluster.etcd
+        ]
 
     async def _read_head(self) -> LogState:
         try:
@@ -129,23 +139,23 @@ class Surveyor:
 
     # The rollout regions.
 
-    async def _survey_region(self, survey: Survey, region: RegionReport) -> None:
+    async def _collect_region(self, fleet_status: FleetStatus, region: RegionReport) -> None:
         relays = self._client.cluster.relays_of(region.name)
         statuses, calls = await asyncio.gather(
             asyncio.gather(*(self._ask.status(relay, fleet.RelayReport) for relay in relays)),
-            self._ask.reports(relays, "/report", RollCall),
+            self._ask.reports(relays, "/report", RegistryReport),
         )
         for relay, status in zip(relays, statuses, strict=True):
             rows = calls[relay].rows if relay in calls else []
             status.region, status.workers = region.name, sum(map(is_heard, rows))
-        survey.relays += statuses
+        fleet_status.relays += statuses
         region.is_known = bool(calls)
         region.link_bytes_per_s = sum(call.link_bytes_per_s for call in calls.values())
         region.head_link_bytes = sum(call.head_link_bytes for call in calls.values())
         has_relay = any(status.state != "unreachable" for status in statuses)
         listed = [node for node in self._client.cluster.workers if node.region == region.name]
         workers = await self._workers(region.name, Roster(listed, list(calls.values())), has_relay)
-        survey.workers += workers
+        fleet_status.workers += workers
 
     async def _workers(self, region: str, roster: Roster, has_relay: bool) -> list[WorkerReport]:
         cluster = self._client.cluster
@@ -173,35 +183,40 @@ class Surveyor:
         return self._joined | members | {node.address: node.name for node in listed}
 
 
-async def survey(cluster: Cluster) -> Survey:
-    async with surveying(cluster) as surveyor:
-        return await surveyor.survey()
+async def read_fleet_status(cluster: Cluster) -> FleetStatus:
+    async with open_collector(cluster) as collector:
+        return await collector.collect()
 
 
-async def history(cluster: Cluster, count: int, up_to: int | None = None) -> list[Story]:
-    async with surveying(cluster) as surveyor:
-        stories = await surveyor.history(count, up_to)
-        if not stories and (found := await surveyor.survey()).head is None:
+async def history(cluster: Cluster, count: int, up_to: int | None = None) -> list[VersionRecord]:
+    async with open_collector(cluster) as collector:
+        records = await collector.history(count, up_to)
+        if not records and (found := await collector.collect()).head is None:
             raise Unavailable(f"no store answers: {found.log_error}")
-        return stories
+        return records
 
 
-def make_readable(survey: Survey, names: Mapping[str, str]) -> None:
+def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
     """Bounds what the nodes wrote, makes it safe to print, and puts names for addresses."""
 
     def readable(text: str | None) -> str | None:
         return text and _ADDRESS.sub(lambda at: printable(names.get(at[0], at[0])), printable(text))
 
-    survey.log_error = readable(survey.log_error)
-    if survey.head:
-        survey.head.hash = readable(survey.head.hash)
-    for node in [*survey.etcd, *survey.stores, *survey.relays, *survey.workers]:
+    fleet_status.log_error = readable(fleet_status.log_error)
+    if fleet_status.head:
+        fleet_status.head.hash = readable(fleet_status.head.hash)
+    for node in [
+        *fleet_status.etcd,
+        *fleet_status.stores,
+        *fleet_status.relays,
+        *fleet_status.workers,
+    ]:
         node.name, node.state = printable(node.name), printable(node.state)
         node.hash = readable(node.hash)
         node.reason = readable(node.reason and node.reason.replace(f"{_at(node)}: ", ""))
-    for worker in survey.workers:
+    for worker in fleet_status.workers:
         worker.slowest = readable(worker.slowest)
-    for store in survey.stores:
+    for store in fleet_status.stores:
         store.bucket_trouble = store.bucket_trouble and printable(store.bucket_trouble)
 
 

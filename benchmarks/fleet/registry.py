@@ -24,7 +24,7 @@ class Absence:
         return self.serving_at - self.let_back_at
 
 
-class Roll:
+class WorkerRegistry:
     def __init__(self, workers: Iterable[str]) -> None:
         self.workers = list(workers)
         self._absences = {name: [Absence(name, "start", 0.0, 0.0)] for name in self.workers}

@@ -8,7 +8,7 @@ import pytest
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Spread
-from weightrelay.relay.roll import Roll
+from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of
@@ -24,12 +24,12 @@ def spreads(folder: Path, *reports: Report, head: int = 3) -> list[Spread]:
         commits = {v: now_s() - 10 * (1 + head - v) for v in range(2, head + 1)}
         watcher = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
         watcher.state = SimpleNamespace(version=head)
-        roll = Roll(folder, cast(Any, watcher), Traffic())
-        await first_of(roll.follow(), asyncio.sleep(0))
+        registry = WorkerRegistry(folder, cast(Any, watcher), Traffic())
+        await first_of(registry.follow(), asyncio.sleep(0))
         for report in reports:
-            with roll.attending("worker:1", report):
+            with registry.attending("worker:1", report):
                 pass
-        return roll.chronicle.asked_for(EVERYTHING)[::-1]
+        return registry.history.asked_for(EVERYTHING)[::-1]
 
     return asyncio.run(hear())
 

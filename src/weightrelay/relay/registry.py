@@ -16,8 +16,8 @@ from weightrelay.protocol.reports import (
     OPEN_VERSIONS,
     SILENT_S,
     Condition,
+    RegistryReport,
     Report,
-    RollCall,
     Row,
     Spread,
     Spreads,
@@ -29,7 +29,7 @@ from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
-from weightrelay.storage.history import Chronicle, packed
+from weightrelay.storage.history import VersionHistory, packed
 
 _FORGET_S = 900.0
 
@@ -62,7 +62,7 @@ class _Entry:
         return {stage: at_s - ago_s for stage, ago_s in self.report.ago_s.items()}
 
 
-class Roll:
+class WorkerRegistry:
     def __init__(self, folder: Path, watcher: HeadWatcher, traffic: Traffic) -> None:
         self._watcher = watcher
         self._traffic = traffic
@@ -70,9 +70,9 @@ class Roll:
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
-        # Those in the chronicle's copies count from the commit.
+        # Those in the history's copies count from the commit.
         self._open = Recent[int, Spread](OPEN_VERSIONS)
-        self.chronicle = Chronicle(folder, Spread)
+        self.history = VersionHistory(folder, Spread)
 
     @contextlib.contextmanager
     def attending(self, address: str | None, report: Report | None) -> Iterator[None]:
@@ -88,7 +88,7 @@ class Roll:
             entry.questions, entry.heard_at_s = entry.questions - 1, now_s()
 
     async def follow(self) -> None:
-        """Opens a spread for each new version, and keeps the chronicle's copies up to date."""
+        """Opens a spread for each new version, and keeps the history's copies up to date."""
         watcher = self._watcher
         for version in sorted(watcher.committed_at_s):
             if max(self._open, default=watcher.first_version) < version <= watcher.state.version:
@@ -100,7 +100,7 @@ class Roll:
 
     def take_goodbye(self, condition: Condition) -> None:
         """It is taken for the worker last heard from under that name. If that is another worker,
-        its next question puts the roll right."""
+        its next question puts the registry right."""
         for (name, _), entry in reversed(self._entries.items()):
             if name == condition.name:
                 entry.condition, entry.heard_at_s = condition, now_s()
@@ -110,7 +110,7 @@ class Roll:
         rows = [self._row(entry) for entry in self._entries.values()]
         head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
-        return packed(RollCall(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
+        return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
 
     async def get_history(self, request: web.Request) -> web.Response:
         connected = [entry for entry in self._entries.values() if entry.is_connected]
@@ -118,7 +118,7 @@ class Roll:
             version: sum(self._is_owed(entry, version) for entry in connected)
             for version in self._open
         }
-        spreads, head = self.chronicle.asked_for(request), self._watcher.state.version
+        spreads, head = self.history.asked_for(request), self._watcher.state.version
         return packed(Spreads(spreads, waiting, head, len(connected)))
 
     # The workers.
@@ -186,4 +186,4 @@ class Roll:
             {stage: round(at_s - committed_at_s, 4) for stage, at_s in times.items()}
             for times in (spread.relay_s, spread.worker_s)
         )
-        self.chronicle.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
+        self.history.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
