@@ -443,7 +443,7 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   so for each the worker waited out its feeder and then its spares again: 2.5 to 4.6 s, with a version every 1.7 s. In the end its chain
   was collected, and it waited for donors that it couldn't reach. Every campaign has this fault, but seldom for 35 s.
   A worker that has had to borrow because everyone was silent now asks the relay at once, until a peer next delivers
-  (`tests/simulation/test_parted.py`). In the simulation, at that pace, 12 seeds of 12 failed before and none after. At the default
+  (`tests/simulation/test_partitioned.py`). In the simulation, at that pace, 12 seeds of 12 failed before and none after. At the default
   pace none failed before. With real processes, parted for 70 s, three runs had no violation.
 - We considered letting a loan last for 20 s, whatever the version, and didn't try it: that would pass by the relay's ration, and a
   fleet that is merely short of cores borrows too. As it is, each loan is still asked for, and counted.
@@ -532,4 +532,4 @@ Both broke promise 6 in the simulation, and neither gave a wrong answer. Both we
   300 s limit on a transfer ended the wait. `Sources.hedged` now asks a node that failed again for as long as another is silent. That seed
   draws another run whenever the code changes, so `test_scenarios.py` plays the bug itself, with each relay asked first.
 - **A worker that was parted from all its peers but one feeder fell behind** when versions came every 1.3 s, in 4 seeds of 9. Each feeder
-  carried only its own stripes. In the mesh any one peer has every piece, and `test_parted.py` has the case.
+  carried only its own stripes. In the mesh any one peer has every piece, and `test_partitioned.py` has the case.

@@ -99,7 +99,7 @@ class Checked(msgspec.Struct, frozen=True, tag=True):
     version: int
     digest: str
     offset: Offset
-    received_bytes: dict[str, int]  # by feeder, since the last check
+    received_bytes: dict[str, int]  # by sender, since the last check
 
 
 class Counted(msgspec.Struct, frozen=True, tag=True):

@@ -14,7 +14,7 @@ from weightrelay.config import Cluster
 
 Figures = dict[str, Any]
 
-_FEEDER_SHARE = 0.05  # of a delta
+_SENDER_SHARE = 0.05  # of a delta
 _SLACK_S = 0.2  # Counters are by their own machines' clocks.
 
 
@@ -157,9 +157,9 @@ class Run:
 
     def _depths(self, workers: list[str], version: int) -> dict[str, int]:
         """Rows from the relay, by who sent whom bytes. Only within a row do they go both ways."""
-        least_bytes = _FEEDER_SHARE * self._records.published[version].size_bytes
+        least_bytes = _SENDER_SHARE * self._records.published[version].size_bytes
         names = {started.address: name for name, started in self._records.started.items()}
-        feeders = {
+        senders = {
             worker: {names.get(n, n) for n, size in c.received_bytes.items() if size > least_bytes}
             for worker in workers
             for c in self._records.checks[worker]
@@ -168,9 +168,9 @@ class Run:
         depths = {relay.name: 0 for relay in self._cluster.relays}
         while below := {
             worker: 1 + min(depths[name] for name in above)
-            for worker, its in feeders.items()
+            for worker, its in senders.items()
             if worker not in depths
-            if (above := [n for n in its if n in depths and worker not in feeders.get(n, ())])
+            if (above := [n for n in its if n in depths and worker not in senders.get(n, ())])
         }:
             depths |= below
         return depths

@@ -36,7 +36,7 @@ ROLLOUT_EVERY_S = 0.05  # and so the resolution of the times
 _LONG_TOKEN_S = 0.25
 _SPELL_S = 2.0  # at most, so that the record is never far behind
 _CHECK_AFTER_S = 4.0  # Hashing takes the core, so it waits until the others have the version too.
-_FEEDER_BYTES = 50_000  # Less is only questions, and notifications of commits.
+_SENDER_BYTES = 50_000  # Less is only questions, and notifications of commits.
 
 
 class _Client:
@@ -124,5 +124,5 @@ class Watcher:
             with self._attachment.pin() as weights:
                 digest = digest_of(weights.tensors)
             received = self._connections.since_last_look().received_bytes
-            fed = {self._relays.get(p, p): n for p, n in received.items() if n > _FEEDER_BYTES}
+            fed = {self._relays.get(p, p): n for p, n in received.items() if n > _SENDER_BYTES}
             append(self._record, Checked(name, weights.version, digest, offset, fed))

@@ -39,9 +39,9 @@ def find_worker(
     host = host or _host_facing([relay.address for relay in relays])
     if any(node.name == name for node in (*cluster.stores, *cluster.relays)):
         raise BadConfig(f"a store or a relay is called {name!r}: give the worker another --name")
-    joiner = {"name": name, "region": region, "address": join_address(host, port)}
+    fields = {"name": name, "region": region, "address": join_address(host, port)}
     try:
-        return msgspec.convert(joiner, RegionNode)
+        return msgspec.convert(fields, RegionNode)
     except msgspec.ValidationError as error:
         raise BadConfig(f"fix --name or --address: {error}") from None
 

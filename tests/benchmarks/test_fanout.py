@@ -72,7 +72,7 @@ def keyframe_s(job: Job) -> float:
     return KEYFRAME_SHARE * job.model_bytes / (2.5 * job.link_bytes_per_s)
 
 
-def test_joiners_feed_each_other_and_do_not_delay_the_workers_that_serve() -> None:
+def test_new_workers_feed_each_other_and_do_not_delay_the_workers_that_serve() -> None:
     outcome = simulate(job := replace(SMALL, workers=30, late=27, versions=3))
     assert outcome.caught_up_s < 2.5 * keyframe_s(job)
     assert outcome.worst_s < 6

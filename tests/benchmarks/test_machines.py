@@ -93,6 +93,6 @@ def test_a_rank_must_be_told_the_hash_of_the_whole_model(told: str, wrong: int) 
     assert Run(CLUSTER, [PUBLISHED, call]).audit()["wrongs"]["wrong_calls"] == wrong
 
 
-def test_a_joiner_that_never_answered_took_for_ever() -> None:
+def test_a_new_worker_that_never_answered_took_for_ever() -> None:
     run = Run(CLUSTER, [Started("top", 2.0), ANSWER, Started("stuck", 2.0)])
     assert (run.joins(["top"])["worst"], run.joins(["top", "stuck"])["worst"]) == (10.0, math.inf)

@@ -1,4 +1,4 @@
-"""Workers pass versions on to each other, and give joiners what they have."""
+"""Workers pass versions on to each other, and give new workers what they have."""
 
 import pytest
 
@@ -35,7 +35,7 @@ def test_a_relay_sends_a_few_copies_however_many_workers_it_has(
 
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
-def test_the_busiest_feeder_can_be_lost(launch: Launch, train: Train, fault: str) -> None:
+def test_the_busiest_sender_can_be_lost(launch: Launch, train: Train, fault: str) -> None:
     local = launch(workers=6)
     trainer = train(local, size_bytes=10_000_000)
     trainer.assert_served(trainer.publish().number)
@@ -45,7 +45,7 @@ def test_the_busiest_feeder_can_be_lost(launch: Launch, train: Train, fault: str
     trainer.assert_served(trainer.publish().number, others)
 
 
-def test_a_joiner_is_fed_from_its_peers_buffers(launch: Launch, train: Train) -> None:
+def test_a_new_worker_is_fed_from_its_peers_buffers(launch: Launch, train: Train) -> None:
     local = launch(workers=3, settings=Settings(cutoff_s=6.0))
     trainer = train(local)
     trainer.assert_served(trainer.publish(2).number)

@@ -23,7 +23,7 @@ from weightrelay.net.filler import measure_bits_per_s
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.tasks import together
 
-JOINER = ("worker", "--region=eu")
+NEW_WORKER = ("worker", "--region=eu")
 
 
 def doctor(config: Path, *arguments: object, within: Sequence[str] = ()) -> str:
@@ -104,22 +104,22 @@ def test_nodes_that_are_down_or_of_another_cluster_are_named(
 @pytest.mark.parametrize(
     ("script", "arguments", "finding"),
     [
-        ("rm -r keys/worker", JOINER, "fail +certificate +can't load"),
-        ("cp keys/relay/tls.pem keys/worker", JOINER, "fail +certificate .* a relay's"),
-        ("cp keys/trust/etcd-ca.pem keys/trust/ca.pem", JOINER, "fail +certificate .* vouch"),
+        ("rm -r keys/worker", NEW_WORKER, "fail +certificate +can't load"),
+        ("cp keys/relay/tls.pem keys/worker", NEW_WORKER, "fail +certificate .* a relay's"),
+        ("cp keys/trust/etcd-ca.pem keys/trust/ca.pem", NEW_WORKER, "fail +certificate .* vouch"),
         ("cp keys/store/signing.key keys/trainer", ["trainer"], "fail +signing key"),
-        ("chmod 644 keys/worker/tls.pem", JOINER, "fail +permissions"),
-        ("set -- faketime -f +11y $@", JOINER, "fail +certificate .* expired"),
-        ("set -- faketime -f +3640d $@", JOINER, "warn +certificate .* expires"),
-        ("true", [*JOINER, "--size=1000TB"], "fail +memory .* 2.0 PB needed"),
+        ("chmod 644 keys/worker/tls.pem", NEW_WORKER, "fail +permissions"),
+        ("set -- faketime -f +11y $@", NEW_WORKER, "fail +certificate .* expired"),
+        ("set -- faketime -f +3640d $@", NEW_WORKER, "warn +certificate .* expires"),
+        ("true", [*NEW_WORKER, "--size=1000TB"], "fail +memory .* 2.0 PB needed"),
         (
             "mount -t tmpfs none /sys/fs/cgroup; echo 1000000000 > /sys/fs/cgroup/memory.max",
-            [*JOINER, "--size=1GB"],
+            [*NEW_WORKER, "--size=1GB"],
             "fail +memory +1.0 GB to be had.*\n.*container",
         ),
         (
             "mount -t tmpfs -o size=64m none /dev/shm",
-            [*JOINER, "--size=40MB"],
+            [*NEW_WORKER, "--size=40MB"],
             "fail +shared memory .* 80.0 MB needed",
         ),
         (
@@ -127,11 +127,11 @@ def test_nodes_that_are_down_or_of_another_cluster_are_named(
             ["store", "--name=store-1", "--size=40MB"],
             "fail +disk .* 200.0 MB needed",
         ),
-        ("mkdir data; mount -t tmpfs -r none data", JOINER, "fail +disk .* can't write"),
-        ("true", [*JOINER, "--address=192.0.2.1"], "fail +address +can't listen"),
+        ("mkdir data; mount -t tmpfs -r none data", NEW_WORKER, "fail +disk .* can't write"),
+        ("true", [*NEW_WORKER, "--address=192.0.2.1"], "fail +address +can't listen"),
         (
             "echo 127.0.1.1 w.lab > hosts; mount --bind hosts /etc/hosts",
-            [*JOINER, "--address=w.lab"],
+            [*NEW_WORKER, "--address=w.lab"],
             "fail +address +w.lab is 127.0.1.1",
         ),
         (

@@ -238,15 +238,15 @@ def both_relays_lose_disks(rng: Random) -> Fault:
     return _emptied(FLEET.within(region, "relay") + rng.choice([[], workers[::2]]))
 
 
-def many_joiners(rng: Random) -> Fault:
+def many_new_workers(rng: Random) -> Fault:
     workers = FLEET.having("worker")
     return _emptied(rng.sample(workers, len(workers) * 2 // 3))
 
 
-def slow_join(loses_donor: bool, rng: Random) -> Fault:
-    joiner, how = _one(rng, "worker"), rng.choice(["kill", "freeze"]) if loses_donor else None
-    inject = partial(peers.joining_slowly, joiner=joiner, donor_fault=how)
-    return Fault([joiner], Damage(down=Names([joiner])), inject)
+def slow_join(loses_peer: bool, rng: Random) -> Fault:
+    new_worker, how = _one(rng, "worker"), rng.choice(["kill", "freeze"]) if loses_peer else None
+    inject = partial(peers.joining_slowly, new_worker=new_worker, peer_fault=how)
+    return Fault([new_worker], Damage(down=Names([new_worker])), inject)
 
 
 def of_busiest(fault: Callable[[str], Fault], _: Random) -> Fault:
@@ -267,14 +267,16 @@ def _lying(lie: str, worker: str) -> Fault:
     return Fault([worker], Damage(down=Names([worker])), inject)
 
 
-def _parted_from_peers(worker: str) -> Fault:
+def _partitioned_from_peers(worker: str) -> Fault:
     """It still reaches its relays, which go on listing it, and nobody is excused."""
     others = [name for name in FLEET.having("worker") if name != worker]
     inject = partial(network.severed, victim=worker, peers=others, ways=["in", "out"])
     return Fault([worker], Damage(severed=_pairs([worker], others)), inject)
 
 
-def _feeder(fault: Callable[[str], Fault], needs: Need | None = None, alone: bool = False) -> Kind:
+def _on_a_peer(
+    fault: Callable[[str], Fault], needs: Need | None = None, alone: bool = False
+) -> Kind:
     return Kind(partial(of_busiest, fault), needs, alone=alone, in_crowd=True)
 
 
@@ -359,12 +361,12 @@ KINDS: dict[str, Kind] = {
     "operator_rolls_back": Kind(
         lambda _: of_trainer(operators.rolled_back, down=False), alone=True
     ),
-    "kill_feeder": _feeder(lambda worker: _killed([worker])),
-    "freeze_feeder": _feeder(lambda worker: _frozen([worker])),
-    "throttle_feeder": _feeder(_throttled, "root"),
-    "feeder_parted_from_peers": _feeder(_parted_from_peers, "root"),
-    **{f"feeder_{lie}": _feeder(partial(_lying, lie), alone=True) for lie in liar.LIES},
-    "many_joiners": Kind(many_joiners, in_crowd=True),
+    "kill_feeder": _on_a_peer(lambda worker: _killed([worker])),
+    "freeze_feeder": _on_a_peer(lambda worker: _frozen([worker])),
+    "throttle_feeder": _on_a_peer(_throttled, "root"),
+    "feeder_parted_from_peers": _on_a_peer(_partitioned_from_peers, "root"),
+    **{f"feeder_{lie}": _on_a_peer(partial(_lying, lie), alone=True) for lie in liar.LIES},
+    "many_joiners": Kind(many_new_workers, in_crowd=True),
     "slow_join": Kind(partial(slow_join, False), "root", alone=True, in_crowd=True),
     "donor_lost": Kind(partial(slow_join, True), "root", alone=True, in_crowd=True),
     **{

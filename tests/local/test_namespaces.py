@@ -117,7 +117,7 @@ def test_a_link_can_be_cut_one_way_and_healed(world: World) -> None:
     assert world.hears("store", "relay")
 
 
-def test_hosts_can_be_parted_one_way_and_joined_again(world: World) -> None:
+def test_hosts_can_be_partitioned_one_way_and_joined_again(world: World) -> None:
     world.network.block(["relay"], ["worker", "store"])
     assert not world.hears("relay", "worker", timeout_s=0.3)
     assert not world.hears("relay", "store", timeout_s=0.3)

@@ -52,9 +52,9 @@ def test_a_worker_that_fell_far_behind_counts_in_every_version_that_it_missed(
     assert two.version == 2 and two.served_s == pytest.approx(200, abs=1)
 
 
-def test_joiners_and_those_counted_before_are_not_counted(tmp_path: Path) -> None:
-    joiner, moved = served("joiner", 3, 1, connected_s=3), served("moved", 3, 1, told=3)
-    _, three = spreads(tmp_path, joiner, moved, served("own", 3, 9), served("own", 3, 9))
+def test_new_workers_and_those_counted_before_are_not_counted(tmp_path: Path) -> None:
+    new_worker, moved = served("new_worker", 3, 1, connected_s=3), served("moved", 3, 1, told=3)
+    _, three = spreads(tmp_path, new_worker, moved, served("own", 3, 9), served("own", 3, 9))
     assert (three.workers, three.last_worker) == (1, "own")
 
 

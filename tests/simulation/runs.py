@@ -119,24 +119,27 @@ def one_bad_peer(world: World, shape: Shape, how: str = "") -> Counter[str]:
 
 
 def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
-    """One relay gives false advice, or half the workers lie. All are still in time, joiners too."""
+    """One relay gives false advice, or half the workers lie. All are still in time, new workers
+    too."""
     with _calm_crowd(world, shape) as (fleet, _):
         how = how or world.rng.choice((*FALSE_ADVICE, *FALSE_ADVICE, *PEER_LIES, SYBIL))
-        joiner, *others = world.rng.sample(fleet.workers, len(fleet.workers))
+        new_worker, *others = world.rng.sample(fleet.workers, len(fleet.workers))
         if how in FALSE_ADVICE:
             fleet.false_advice[world.rng.choice(fleet.relays)] = how
         else:
             fleet.peer_lies = dict.fromkeys(others[::2], how)
             others = others[1::2]
-        fleet.kill(joiner)
-        fleet.start(joiner)
+        fleet.kill(new_worker)
+        fleet.start(new_worker)
         head = fleet.ledger.head
-        fleet.ledger.active[joiner] = 0
+        fleet.ledger.active[new_worker] = 0
         lag_s = worst_lag_s(fleet, others, 90)
         flights = max(map(fleet.open_requests, fleet.workers))
     world.require(flights <= 300, f"8: with {how!r}, a worker has {flights} requests open")
     world.require(lag_s <= 30, f"6: with {how!r}, a worker is {lag_s:.0f} s late")
-    world.require(fleet.ledger.active[joiner] >= head, f"6: with {how!r}, {joiner} can't join")
+    world.require(
+        fleet.ledger.active[new_worker] >= head, f"6: with {how!r}, {new_worker} can't join"
+    )
     fleet.ledger.counts.update(["faults", f"{how}: under {5 * math.ceil(lag_s / 5)} s"])
     return fleet.ledger.counts
 

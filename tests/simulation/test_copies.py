@@ -56,12 +56,12 @@ def _stop_trainer(
     fleet.keyframe_pieces.clear()
 
 
-def _join(fleet: Crowd, joiners: list[str]) -> None:
-    for joiner in joiners:
-        fleet.kill(joiner)
-        fleet.start(joiner)
-        fleet.ledger.active[joiner] = 0
-    joined = fleet.world.run_until(lambda: all(map(fleet.ledger.active.get, joiners)), 90)
+def _join(fleet: Crowd, new_workers: list[str]) -> None:
+    for new_worker in new_workers:
+        fleet.kill(new_worker)
+        fleet.start(new_worker)
+        fleet.ledger.active[new_worker] = 0
+    joined = fleet.world.run_until(lambda: all(map(fleet.ledger.active.get, new_workers)), 90)
     fleet.world.require(joined, "6: a worker can't join")
 
 
@@ -95,15 +95,17 @@ def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:
     assert keyframe_pieces_from_relays(_ask_for_a_keyframe_and_leave) == 0
 
 
-def _join_at_a_compaction(fleet: Crowd, joiners: int = 3) -> None:
-    """Long rollouts keep many donors from that version for some seconds yet."""
+def _join_at_a_compaction(fleet: Crowd, new_workers: int = 3) -> None:
+    """Long rollouts keep many peers from that version for some seconds yet."""
     _stop_trainer(fleet, past_compaction=0)
-    _join(fleet, fleet.workers[:joiners])
+    _join(fleet, fleet.workers[:new_workers])
 
 
-@pytest.mark.parametrize("joiners", [3, 13])  # So many have to feed each other.
-def test_joiners_take_a_version_that_has_just_been_compacted_from_their_peers(joiners: int) -> None:
-    assert keyframe_pieces_from_relays(partial(_join_at_a_compaction, joiners=joiners)) == 0
+@pytest.mark.parametrize("new_workers", [3, 13])  # So many have to feed each other.
+def test_new_workers_take_a_version_that_has_just_been_compacted_from_their_peers(
+    new_workers: int,
+) -> None:
+    assert keyframe_pieces_from_relays(partial(_join_at_a_compaction, new_workers=new_workers)) == 0
 
 
 def _join_at_a_compaction_among_liars(fleet: Crowd) -> None:
@@ -113,27 +115,27 @@ def _join_at_a_compaction_among_liars(fleet: Crowd) -> None:
     _join(fleet, fleet.workers[:1])
 
 
-def test_a_joiner_whose_donors_all_withhold_that_version_takes_it_from_a_relay() -> None:
+def test_a_new_worker_whose_peers_all_withhold_that_version_takes_it_from_a_relay() -> None:
     assert keyframe_pieces_from_relays(_join_at_a_compaction_among_liars) > 0
 
 
-def _join_as_donors_leave(fleet: Crowd, how: str) -> None:
-    """About half of them. The relays still list those that froze when the joiner first asks."""
+def _join_as_peers_leave(fleet: Crowd, how: str) -> None:
+    """About half of them. The relays still list those that froze when the new worker first asks."""
     _stop_trainer(fleet, past_compaction=2)
     fleet.world.run(15)
-    joiner, *others = fleet.workers
+    new_worker, *others = fleet.workers
     relays = {name: worker._watcher._relays.addresses[0] for name, worker in fleet._workers.items()}
     for name in others:
-        if relays[name] == relays[joiner] and how == "die":
+        if relays[name] == relays[new_worker] and how == "die":
             fleet.kill(name)
-        elif relays[name] == relays[joiner]:
+        elif relays[name] == relays[new_worker]:
             fleet.processes[name].freezes += 1
-    _join(fleet, [joiner])
+    _join(fleet, [new_worker])
 
 
 @pytest.mark.parametrize("how", ["die", "freeze"])
-def test_a_joiner_that_loses_half_of_its_donors_finds_the_others(how: str) -> None:
-    assert keyframe_pieces_from_relays(partial(_join_as_donors_leave, how=how)) == 0
+def test_a_new_worker_that_loses_half_of_its_peers_finds_the_others(how: str) -> None:
+    assert keyframe_pieces_from_relays(partial(_join_as_peers_leave, how=how)) == 0
 
 
 def _find_the_chain_broken(
@@ -159,7 +161,7 @@ def _find_the_chain_broken(
     fleet.world.require(fleet.keyframe_pieces.total() >= needy, "too few needed the keyframe")
 
 
-def test_a_donor_that_needs_the_keyframe_itself_does_not_wait_to_have_built_it() -> None:
+def test_a_peer_that_needs_the_keyframe_itself_does_not_wait_to_have_built_it() -> None:
     """Some have built it from the delta, so its pieces may come from them or from a relay."""
     keyframe_pieces_from_relays(_find_the_chain_broken)
 
@@ -184,11 +186,11 @@ def test_workers_that_all_need_the_keyframe_do_not_wait_for_each_other() -> None
 
 def _join_among_peers_that_refuse_every_other_piece(fleet: Crowd, after_s: float) -> None:
     """Each delivery restores a peer's credit, and each refusal comes only after a wait."""
-    joiner, tamper, asked = fleet.workers[0], fleet._tamper, Counter[str]()
+    new_worker, tamper, asked = fleet.workers[0], fleet._tamper, Counter[str]()
 
     def refuse_by_turns(end: Socket, message: object) -> Iterable[object]:
-        is_for_joiner = end.name in fleet.workers and end.other.name == joiner
-        if is_for_joiner and isinstance(message, Block) and message.series.compacted:
+        is_for_new_worker = end.name in fleet.workers and end.other.name == new_worker
+        if is_for_new_worker and isinstance(message, Block) and message.series.compacted:
             asked[end.name] += 1
             if asked[end.name] % 2:
                 fleet.world.after(after_s, end.process, fleet._forger.refuse, end, message)
@@ -197,11 +199,11 @@ def _join_among_peers_that_refuse_every_other_piece(fleet: Crowd, after_s: float
 
     fleet.world.run(15)
     with patch.object(fleet, "_tamper", refuse_by_turns):
-        _join(fleet, [joiner])
+        _join(fleet, [new_worker])
     fleet.world.require(asked, "no peer was asked for a snapshot")
 
 
 @pytest.mark.parametrize("after_s", [0.9, 14])  # just before it is overdue, or disconnected
-def test_a_joiner_is_in_time_though_its_peers_refuse_every_other_piece(after_s: float) -> None:
+def test_a_new_worker_is_in_time_though_its_peers_refuse_every_other_piece(after_s: float) -> None:
     scenario = partial(_join_among_peers_that_refuse_every_other_piece, after_s=after_s)
     keyframe_pieces_from_relays(scenario)

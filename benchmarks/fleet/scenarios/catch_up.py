@@ -100,8 +100,8 @@ def relay_disks(run: Run) -> Figures:
     run.each(relays, cluster.wipe)
     run.each(relays, run.start)
     afterwards = _publish_until(run, "new relays", lambda: run.head >= last)
-    joiner = _last_region(run)[-1:]
-    figures = _joins({"after_the_loss": _join(run, "a new worker", joiner, gone=joiner)})
+    new_worker = _last_region(run)[-1:]
+    figures = _joins({"after_the_loss": _join(run, "a new worker", new_worker, gone=new_worker)})
     figures["limits"]["time_to_fleet_with_new_relays_s"] = limit(
         afterwards["others_s"]["worst"], 30
     )

@@ -54,7 +54,7 @@ def steady(run: Run) -> Figures:
 
 def for_compactions(profile: Profile) -> Profile:
     """Every third version is compacted while somebody is joining, and long rollouts delay
-    donors."""
+    peers."""
     busy = replace(undisturbed(profile), churn=0.03, versions=14, rest_s=0.1)
     return busy.with_settings(keyframe_every=3, drain_s=Settings().drain_s)
 

@@ -115,11 +115,11 @@ def _last(pairs: list[tuple[Account, Spread]]) -> tuple[Account, Spread] | None:
 def _stages(
     publication: Publication, pairs: list[tuple[Account, Spread]], names: Mapping[str, str]
 ) -> list[Stage]:
-    ended_s, feeder = dict(publication.ended_s), None
+    ended_s, sender = dict(publication.ended_s), None
     nodes, commit_s = dict.fromkeys(ended_s, "publisher"), ended_s.get("commit", 0.0)
     if last := _last(pairs):
         account, spread = last
-        feeder = spread.feeder and names.get(spread.feeder, spread.feeder)
+        sender = spread.sender and names.get(spread.sender, spread.sender)
         # Each of the region's relays takes some of the pieces across.
         crossings = [
             (other.relay, {"cross": its.relay_s["cross"]})
@@ -140,7 +140,7 @@ def _stages(
             printable(nodes[stage]),
             round(ended_s[stage], 4),
             round(took_s, 4),
-            printable(describe(stage, feeder)),
+            printable(describe(stage, sender)),
         )
         for stage, took_s in charged(ended_s).items()
     ]

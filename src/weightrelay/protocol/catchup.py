@@ -66,10 +66,12 @@ class Move(NamedTuple):
 
 
 class Unclaimed:
-    """The spans that a joiner has yet to begin, and which it takes next. Sets of them are bitmaps.
+    """The spans that a bootstrapping worker has yet to begin, and which it takes next. Sets of them
+    are bitmaps.
 
-    Joiners that all took spans in the same order would want the same one from the few nodes that
-    hold it, and would have nothing to give each other. So each goes round from its own `start`.
+    Bootstrapping workers that all took spans in the same order would want the same one from the few
+    nodes that hold it, and would have nothing to give each other. So each goes round from its own
+    `start`.
     """
 
     def __init__(self, numbers: Iterable[int], start: int) -> None:
@@ -81,8 +83,8 @@ class Unclaimed:
 
     def claim(self, from_peers: int, from_keyframe: int) -> int:
         """It prefers a span that a peer offers to one of the keyframe, which a relay may have to
-        send. If neither is offered it takes the lowest, as every other joiner does: a piece that a
-        relay has seeded spreads only through the workers that want it."""
+        send. If neither is offered it takes the lowest, as every other bootstrapping worker does: a
+        piece that a relay has seeded spreads only through the workers that want it."""
         choices = self._bits & from_peers or self._bits & from_keyframe
         number = lowest(choices >> self._start << self._start or choices or self._bits)
         self._bits &= ~(1 << number)

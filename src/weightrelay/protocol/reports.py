@@ -78,7 +78,7 @@ class Report(_Record, frozen=True):
     condition: Condition
     # When each stage of its version ended.
     ago_s: Annotated[dict[Word, Age], msgspec.Meta(max_length=8)] = {}
-    feeder: Address | None = None  # of that version's last piece
+    sender: Address | None = None  # of that version's last piece
     told_version: Natural = 0  # the last that it has told a relay of
 
 
@@ -152,7 +152,7 @@ class Spread(msgspec.Struct, array_like=True):
     relay_s: Stages = {}
     workers: Natural = 0  # that were connected at the commit, and have served it or a later one
     last_worker: Word | None = None
-    feeder: Address | None = None  # the last worker's,
+    sender: Address | None = None  # the last worker's,
     worker_s: Stages = {}  # and its stages
 
     @property
@@ -179,8 +179,8 @@ def charged(ended_s: Mapping[str, float]) -> dict[str, float]:
     return took_s
 
 
-def describe(stage: str, feeder: str | None) -> str:
-    source = f" from {feeder}" if feeder and stage == "receive" else ""
+def describe(stage: str, sender: str | None) -> str:
+    source = f" from {sender}" if sender and stage == "receive" else ""
     return STAGES.get(stage, stage) + source
 
 

@@ -151,7 +151,7 @@ class WorkerRegistry:
             stages_s = charged(entry.ended_s(self._watcher.committed_at_s[version]))
             took_s = round(sum(stages_s.values()), 2)
             stage = max(stages_s, key=stages_s.__getitem__)
-            slowest = describe(stage, entry.report.feeder)[:MAX_TEXT]
+            slowest = describe(stage, entry.report.sender)[:MAX_TEXT]
         return Row(entry.condition, entry.address, int(entry.silent_s), took_s, slowest)
 
     # The versions.
@@ -164,7 +164,7 @@ class WorkerRegistry:
             if is_new and ended_at_s and self._was_connected(entry, version):
                 spread.workers += 1
                 if max(ended_at_s.values()) > spread.served_s:
-                    spread.last_worker, spread.feeder = entry.condition.name, entry.report.feeder
+                    spread.last_worker, spread.sender = entry.condition.name, entry.report.sender
                     spread.worker_s = ended_at_s
                 self._record(spread)
 
@@ -172,15 +172,15 @@ class WorkerRegistry:
         return entry.connected_at_s <= self._watcher.committed_at_s.get(version, -math.inf)
 
     def _is_owed(self, entry: _Entry, version: int) -> bool:
-        is_joiner = entry.condition.version == 0 and version > 1
-        lacks = entry.condition.version < version and not is_joiner
+        is_bootstrapping = entry.condition.version == 0 and version > 1
+        lacks = entry.condition.version < version and not is_bootstrapping
         return lacks and self._was_connected(entry, version)
 
     def _record(self, spread: Spread) -> None:
         if (committed_at_s := self._watcher.committed_at_s.get(spread.version)) is None:
             return
         spread.link_bytes, crossed_at_s = self._traffic.crossed(spread.version)
-        if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for joiners.
+        if spread.link_bytes and crossed_at_s <= spread.served_s:  # Later ones are for new workers.
             spread.relay_s["cross"] = crossed_at_s
         relay_s, worker_s = (
             {stage: round(at_s - committed_at_s, 4) for stage, at_s in times.items()}

@@ -202,7 +202,7 @@ class Swarm:
         """The standby buffer now holds this span of this version, and no longer of any other.
 
         The snapshot piece that it was made from goes, or these would soon push every delta out of
-        the cache, and the other joiners need those to follow the head.
+        the cache, and the other bootstrapping workers need those to follow the head.
         """
         self._evict([it for it in self._taken if is_compacted(it) and locate(it)[1] == index + 1])
         for attempt in self._snapshots:

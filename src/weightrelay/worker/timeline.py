@@ -14,7 +14,7 @@ _VERSIONS = 8
 class Timeline:
     def __init__(self) -> None:
         self._ended_at_s = Recent[int, dict[str, float]](_VERSIONS)
-        self._feeders = Recent[int, str](_VERSIONS)
+        self._senders = Recent[int, str](_VERSIONS)
         self._told_version = 0
         self._connected_at_s = now_s()
 
@@ -30,10 +30,10 @@ class Timeline:
         """Only the first time counts: a version that is repaired is built and loaded again."""
         self._of(version).setdefault(stage, now_s())
 
-    def mark_received(self, version: int, feeder: str) -> None:
+    def mark_received(self, version: int, sender: str) -> None:
         """Here the last time counts, until the swap. What comes after that is only for peers."""
         if "build" not in self._of(version):
-            self._of(version)["receive"], self._feeders[version] = now_s(), feeder
+            self._of(version)["receive"], self._senders[version] = now_s(), sender
 
     def since_s(self, version: int, stage: str) -> float:
         return now_s() - self._of(version).get(stage, now_s())
@@ -45,7 +45,7 @@ class Timeline:
         ago_s = {stage: now_s() - at_s for stage, at_s in self._ended_at_s.get(version, {}).items()}
         self._told_version = version
         try:
-            yield Report(condition, ago_s, self._feeders.get(version), told_version)
+            yield Report(condition, ago_s, self._senders.get(version), told_version)
         except Unavailable as error:
             if not isinstance(error, Declined):
                 self._told_version = told_version

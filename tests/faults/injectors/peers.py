@@ -1,4 +1,4 @@
-"""Workers that others depend on, and joiners."""
+"""Workers that others depend on, and new workers."""
 
 import time
 from collections.abc import Iterator, Sequence
@@ -54,38 +54,40 @@ def others_keep_up(rig: Rig, but: Sequence[str]) -> None:
 
 
 @contextmanager
-def joining_slowly(rig: Rig, joiner: str, donor_fault: str | None) -> Iterator[None]:
+def joining_slowly(rig: Rig, new_worker: str, peer_fault: str | None) -> Iterator[None]:
     """Its NIC makes the join last several versions. It must end before anything is healed."""
     bits = 8 * _KEYFRAME_SHARE * rig.publishes.of(Publishing)[-1].weights_bytes
-    with throttled(rig, joiner, bits / _SLOW_JOIN_S):
-        with killed(rig, [joiner]):
-            rig.local.wipe(joiner)
+    with throttled(rig, new_worker, bits / _SLOW_JOIN_S):
+        with killed(rig, [new_worker]):
+            rig.local.wipe(new_worker)
             before = rig.sent_bytes(FLEET.having("worker"))
         head = rig.publishes.head
-        with _donor_lost(rig, joiner, donor_fault, before):
+        with _peer_lost(rig, new_worker, peer_fault, before):
             yield
-            rig.converge([joiner])
+            rig.converge([new_worker])
     confirm(rig.publishes.head >= head + 2, "the join did not outlast a version")
 
 
 @contextmanager
-def _donor_lost(rig: Rig, joiner: str, how: str | None, before: dict[str, int]) -> Iterator[None]:
+def _peer_lost(
+    rig: Rig, new_worker: str, how: str | None, before: dict[str, int]
+) -> Iterator[None]:
     """A fault of its own, as nobody can know beforehand who will give."""
     if how is None:
         yield
         return
-    donor = _busiest_donor(rig, before)
-    confirm(rig.local.status(joiner)["version"] == 0, "it had joined already")
-    damage = Damage(down=Names([donor]))
-    name = rig.recorder.fault(f"{how}_donor", [donor], **excuses(FLEET, damage, Damage()))
-    with (killed if how == "kill" else frozen)(rig, [donor]):
+    peer = _busiest_peer(rig, before)
+    confirm(rig.local.status(new_worker)["version"] == 0, "it had joined already")
+    damage = Damage(down=Names([peer]))
+    name = rig.recorder.fault(f"{how}_donor", [peer], **excuses(FLEET, damage, Damage()))
+    with (killed if how == "kill" else frozen)(rig, [peer]):
         rig.recorder.step(name, "struck")
         yield
         rig.recorder.step(name, "healing")
     rig.recorder.step(name, "healed")
 
 
-def _busiest_donor(rig: Rig, before: dict[str, int]) -> str:
+def _busiest_peer(rig: Rig, before: dict[str, int]) -> str:
     """A snapshot is many times a delta."""
     enough_bytes = rig.publishes.of(Publishing)[-1].weights_bytes / 16
 

@@ -3,8 +3,8 @@
 Each span is taken from a peer's snapshot of the head at that moment, so nothing comes twice however
 many versions the whole takes, and neither the relay nor the link is involved. A span that no peer
 announces is built from the newest keyframe and its chain instead. Finished spans are announced at
-once, and each joiner takes them in an order of its own, so workers that start together feed each
-other. They follow the head by deltas.
+once, and each bootstrapping worker takes them in an order of its own, so workers that start
+together feed each other. They follow the head by deltas.
 """
 
 import secrets

@@ -167,7 +167,7 @@ class Builder:
         self._buffers.swap(target)
         self.swap_pause_s = now_s() - swapped_s
         self._watcher.timeline.mark(target.version, "build")
-        if not former_version and target.version > 1:  # A joiner counts as connected from here.
+        if not former_version and target.version > 1:  # A new worker counts as connected from here.
             self._watcher.timeline.mark_connected()
         start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
         self._swarm.on_swap(target, former_version)

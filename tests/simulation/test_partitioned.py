@@ -28,6 +28,6 @@ def _part(seed: int, reached: int) -> str | None:
 
 @pytest.mark.parametrize("seed", [1, 2, 3])
 @pytest.mark.parametrize("reached", [0, 1])
-def test_a_worker_that_is_parted_from_its_peers_keeps_up(seed: int, reached: int) -> None:
+def test_a_worker_that_is_partitioned_from_its_peers_keeps_up(seed: int, reached: int) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
         assert pool.apply(_part, [seed, reached]) is None
