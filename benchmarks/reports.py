@@ -31,7 +31,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report
 from weightrelay.protocol.signed_head import HeadQuery
-from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 
 POLL_S = 0.01
 FAULT_S = 8.0
@@ -107,7 +107,7 @@ async def cost(local: LocalCluster, head_hash: str) -> None:
 
     async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
         for reports in (False, True, False, True):
-            crowd = together(
+            crowd = gather_or_cancel(
                 *(
                     pretend(client, relay, number, head_hash if reports else None)
                     for number, relay in enumerate(local.cluster.relays * WORKERS_PER_RELAY)

@@ -362,7 +362,7 @@ def _take_outbox(subscription: Subscription) -> tuple[list[Message], int]:
     return [message for message, _ in taken], BATCH_BYTES + sum(size for _, size in taken)
 
 
-def each(tasks: Iterable[Task], width: int) -> Task:
+def run_bounded(tasks: Iterable[Task], width: int) -> Task:
     waiting, running = iter(tasks), list[Task]()
     while True:
         running = [task for task in running if next(task, True) is None]

@@ -8,7 +8,7 @@ from operator import or_
 from benchmarks.fanout import jobs
 from benchmarks.fanout.events import Queue
 from benchmarks.fanout.jobs import attempt
-from benchmarks.fanout.node import Node, Subscription, Task, World, each
+from benchmarks.fanout.node import Node, Subscription, Task, World, run_bounded
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.catchup import Unclaimed
@@ -291,8 +291,8 @@ class Worker(Node):
         while True:
             if not self.version:
                 unclaimed = Unclaimed(spans, self.world.random.choice(spans))
-                filling = each((self._join_span(unclaimed) for _ in spans), self._width)
-                yield from each([filling, self._follow_head()], 2)
+                filling = run_bounded((self._join_span(unclaimed) for _ in spans), self._width)
+                yield from run_bounded([filling, self._follow_head()], 2)
             while self.version and self.head <= self.version:
                 yield from self._pre_apply_pending_version()
             target, is_next = self.head, self.version and self.head == self.version + 1
@@ -300,12 +300,12 @@ class Worker(Node):
             yield from self._take_manifests(chain)
             if is_next:
                 pieces = [it for it in self.versions.pieces[target] if it not in self._pre_applied]
-                yield from each(map(self._pre_apply, pieces), self._width)
+                yield from run_bounded(map(self._pre_apply, pieces), self._width)
             else:
                 wanted = ItemSet(p for v in chain if self.version for p in self.versions.pieces[v])
                 for series in wanted.series:
                     self.prefetched[series] = wanted[series] & ~self.held[series]
-                yield from each((self._advance(span, target) for span in spans), self._width)
+                yield from run_bounded((self._advance(span, target) for span in spans), self._width)
                 for series in wanted.series:
                     self.prefetched[series] = 0
             self._swap(target)
@@ -314,7 +314,7 @@ class Worker(Node):
         following = attempt(self.version + 1)
         pieces = [p for p in self._untaken if isinstance(p, PieceName) and p.attempt == following]
         if pieces:
-            yield from each(map(self._pre_apply, pieces[: self._width]), self._width)
+            yield from run_bounded(map(self._pre_apply, pieces[: self._width]), self._width)
         else:
             yield
 
@@ -390,7 +390,7 @@ class Worker(Node):
             if followed < self.head and self._built:
                 followed = self.head
                 yield from self._take_manifests(range(min(self._built.values()) + 1, followed + 1))
-                yield from each(
+                yield from run_bounded(
                     (self._advance(s, followed) for s in list(self._built)), self._width
                 )
             yield

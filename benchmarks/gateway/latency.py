@@ -19,7 +19,7 @@ import numpy as np
 
 from benchmarks.gateway.lab import Lab, running
 from weightrelay.config import EngineSettings, Settings
-from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 
 _BUSY_TOKEN_INTERVAL_S = 0.02
 
@@ -99,7 +99,7 @@ async def _measure(lab: Lab, straight_url: str, case: Case, count: int) -> np.nd
 
     async with aiohttp.ClientSession(connector=connector, headers=lab.headers) as session:
         others = [keep_busy(session) for _ in range(case.other_streams)]
-        await first_of(ask_all(session), together(asyncio.Event().wait(), *others))
+        await first_of(ask_all(session), gather_or_cancel(asyncio.Event().wait(), *others))
     for prompt, answer in answers:
         events = [event.removeprefix(b"data: ") for event in answer.split(b"\n\n")]
         parts = [msgspec.json.decode(event) for event in events if event.startswith(b"{")]

@@ -22,7 +22,7 @@ from benchmarks.gateway.lab import WORKER, Lab, running
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.standin_engine import StandinEngine
 
@@ -139,7 +139,7 @@ async def _load(
             rollouts.append(rollout)
 
     async with client:
-        slots = together(*(roll_out(random.Random(seed + slot)) for slot in range(SLOTS)))
+        slots = gather_or_cancel(*(roll_out(random.Random(seed + slot)) for slot in range(SLOTS)))
         lags_s: list[float] = []
         await first_of(slots, asyncio.to_thread(_train, lab, swaps, lags_s))
     return rollouts, max(lags_s)

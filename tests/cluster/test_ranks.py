@@ -166,7 +166,11 @@ def test_only_the_trainer_s_keys_can_join_and_only_once(
     local, leader = launch(settings=QUICK), f"127.0.0.1:{port}"
     ranks = start(local, 2)
     as_store = Probe(leader, Keyring(local.cluster, Role.STORE).client_context(Role.TRAINER))
-    for method, path in [("POST", "/join"), ("PUT", "/letters/g/1/1/1"), ("GET", "/endings/g/1/1")]:
+    for method, path in [
+        ("POST", "/join"),
+        ("PUT", "/messages/g/1/1/1"),
+        ("GET", "/endings/g/1/1"),
+    ]:
         assert send(as_store, method, path).status == 403
     with pytest.raises(weightrelay.Unavailable, match="has had a rank 1"):
         weightrelay.Publisher(local.config_path, ranks=weightrelay.Ranks(1, 2, leader, 1.0))

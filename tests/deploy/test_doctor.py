@@ -21,7 +21,7 @@ from weightrelay.errors import Declined
 from weightrelay.local.network import ShapedProxy
 from weightrelay.net.filler import measure_bits_per_s
 from weightrelay.net.keyring import Keyring, Role
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.tasks import gather_or_cancel
 
 NEW_WORKER = ("worker", "--region=eu")
 
@@ -83,7 +83,9 @@ def test_a_node_is_measured_by_one_of_its_own_callers_at_a_time(
 
     async def measure(*names: str) -> None:
         role = Role(local.hosts[names[0]].role)
-        await together(*(measure_bits_per_s(local.address(n), worker, role, 1e6) for n in names))
+        await gather_or_cancel(
+            *(measure_bits_per_s(local.address(n), worker, role, 1e6) for n in names)
+        )
 
     for names in (["us-relay-1", "us-relay-1"], ["store-1"]):
         with pytest.raises(Declined):

@@ -204,8 +204,8 @@ BROKEN = {
         [
             Patch(
                 "worker/building/builder.py",
-                "await each(pieces, pre_apply, width=len(pieces))\n",
-                "await each(pieces, pre_apply, width=len(pieces));"
+                "await map_bounded(pieces, pre_apply, width=len(pieces))\n",
+                "await map_bounded(pieces, pre_apply, width=len(pieces));"
                 " pending = await self._swarm.manifest(pieces[0][0].name.attempt);"
                 " route = await find_route(self._swarm, base, pending);"
                 " await self._pre_apply_the_rest(route, standby);"

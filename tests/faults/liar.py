@@ -22,7 +22,7 @@ from weightrelay.net.channel import Channel
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import ItemSet, Series
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.uploader import Subscriber, in_blocks
 from weightrelay.worker.peers import Peers
 from weightrelay.worker.swarm import Swarm
@@ -59,7 +59,7 @@ class Liar(Swarm):
         )
 
     async def run(self) -> None:
-        await together(super().run(), forever("claim pieces", self._claim))
+        await gather_or_cancel(super().run(), forever("claim pieces", self._claim))
 
     async def _claim(self) -> None:
         await self.changes.next()

@@ -18,7 +18,7 @@ from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.runtime.tasks import cancel
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -38,7 +38,7 @@ class Region:
 
     def __init__(self) -> None:
         self.state = LogState("test")
-        self.changes = Changes()
+        self.changes = Notifier()
         self.blobs = self
         self.asked: list[tuple[int, int]] = []  # the version and index of each delta's piece
         self.pending: set[int] = set()  # the versions of which a piece is still awaited
@@ -103,7 +103,7 @@ class Region:
 @contextlib.asynccontextmanager
 async def level_at_version_2() -> AsyncIterator[Region]:
     region: Any = Region()
-    link = Mock(**{"fetcher.changes": Changes(), "scheduler.announced_series.return_value": []})
+    link = Mock(**{"fetcher.changes": Notifier(), "scheduler.announced_series.return_value": []})
     prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region)
     running = asyncio.create_task(prefetcher.run())
     try:

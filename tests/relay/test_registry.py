@@ -12,7 +12,7 @@ from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 
 EVERYTHING: Any = SimpleNamespace(match_info={"up_to": "99", "count": "99"})
 
@@ -22,7 +22,7 @@ def spreads(folder: Path, *reports: Report, head: int = 3) -> list[Spread]:
 
     async def hear() -> list[Spread]:
         commits = {v: now_s() - 10 * (1 + head - v) for v in range(2, head + 1)}
-        watcher = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Changes())
+        watcher = SimpleNamespace(committed_at_s=commits, first_version=1, changes=Notifier())
         watcher.state = SimpleNamespace(version=head)
         registry = WorkerRegistry(folder, cast(Any, watcher), Traffic())
         await first_of(registry.follow(), asyncio.sleep(0))

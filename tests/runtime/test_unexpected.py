@@ -17,7 +17,7 @@ from weightrelay.net.server import make_app
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import run_and_drain
-from weightrelay.runtime.tasks import SingleFlight, cancel, together
+from weightrelay.runtime.tasks import SingleFlight, cancel, gather_or_cancel
 from weightrelay.runtime.unexpected import report_loop_error
 
 
@@ -82,7 +82,7 @@ def test_a_node_outlives_an_error_outside_its_loops() -> None:
 
     async def scenario() -> None:
         with pytest.raises(BadConfig):
-            await run_and_drain(Mock(run=lambda: together(fail(errors.pop(0)))))
+            await run_and_drain(Mock(run=lambda: gather_or_cancel(fail(errors.pop(0)))))
 
     assert len(errors_in(scenario)) == 1
 
@@ -105,7 +105,7 @@ def test_a_bug_that_nobody_waits_for_is_reported_and_a_failure_is_not() -> None:
 def test_an_error_that_reaches_its_caller_is_left_to_it() -> None:
     async def scenario() -> None:
         with contextlib.suppress(KeyError):
-            await together(fail(), asyncio.sleep(9))
+            await gather_or_cancel(fail(), asyncio.sleep(9))
 
     assert errors_in(scenario) == []
 

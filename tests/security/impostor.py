@@ -23,7 +23,7 @@ from weightrelay.protocol.announcements import ItemSet, PeerList, PendingVersion
 from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
 from weightrelay.protocol.signed_head import Batch, HeadQuery
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import cancel, together
+from weightrelay.runtime.tasks import cancel, gather_or_cancel
 from weightrelay.storage.paths import path_of
 from weightrelay.storage.stores import ask_head
 from weightrelay.transfer.fetcher import Fetcher
@@ -69,7 +69,7 @@ class _LivelyUploader(Uploader):
                 if subscriber.outbox:
                     await connection.send(subscriber.take_outbox())
 
-        await together(super()._answer(connection, subscriber), keep_talking())
+        await gather_or_cancel(super()._answer(connection, subscriber), keep_talking())
 
 
 class Impostor:
@@ -126,7 +126,7 @@ class Impostor:
         scheduler = Scheduler()
         fetcher = Fetcher(self._client, scheduler, accept, sources_show_all=True)
         fetcher.on_message = on_message
-        await together(
+        await gather_or_cancel(
             fetcher.follow(lambda now: addresses_of(now.stores), SERVER),
             forever("send heartbeats", fetcher.tick),
             forever("copy announcements", copy_announcements),

@@ -14,7 +14,7 @@ from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -34,7 +34,7 @@ class Region:
         self.taken = Counter[int]()  # whole, by span
         self.starts: list[int] = []  # the version that each of those was taken at
         self.peers_hold: Callable[[int], bool] = lambda version: version >= self.version - 1
-        self.changes = Changes()
+        self.changes = Notifier()
         self.commit()
 
     @property

@@ -34,7 +34,7 @@ from weightrelay.protocol.reports import (
     Spreads,
     printable,
 )
-from weightrelay.runtime.tasks import each, together
+from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
 
@@ -63,7 +63,7 @@ class StatusCollector:
         fleet_status.regions = [
             RegionReport(name=name) for name in dict.fromkeys(r.region for r in cluster.relays)
         ]
-        await together(
+        await gather_or_cancel(
             self._collect_log(fleet_status, ages_s),
             *(self._collect_region(fleet_status, region) for region in fleet_status.regions),
         )
@@ -166,7 +166,9 @@ class StatusCollector:
         async def ask(name: str) -> None:
             said[name] = await self._ask.condition(name, roster.addresses[name], good_for_s)
 
-        await each(list(roster.addresses) if is_small else roster.to_ask(has_relay), ask, width=256)
+        await map_bounded(
+            list(roster.addresses) if is_small else roster.to_ask(has_relay), ask, width=256
+        )
         reports = []
         for name, address in roster.addresses.items():
             report = roster.report(name, said.get(name), cluster.settings.lease_s)

@@ -24,8 +24,8 @@ from weightrelay.net.server import serving
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.metrics import REGISTRIES
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import together
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.waiting import Notifier
 
 _COLLECT_PAUSE_S = 0.25
 _HISTORY_PAUSE_S = 2.0
@@ -45,14 +45,14 @@ async def run_monitor(cluster: Cluster, address: str) -> None:
 class Monitor:
     def __init__(self, cluster: Cluster, collector: StatusCollector) -> None:
         self._cluster, self._collector = cluster, collector
-        self._changes = Changes()
+        self._changes = Notifier()
         self._watched_at_s = -math.inf
         self._collected_at_s = -math.inf  # when it began, as nothing in it is older than that
         self.found: FleetStatus | None = None
         self.history: list[VersionRecord] = []
 
     async def run(self) -> None:
-        await together(
+        await gather_or_cancel(
             forever("collect the fleet's status", self._collect),
             forever("read the history", self._read_history),
         )

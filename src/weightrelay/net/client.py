@@ -22,7 +22,7 @@ from weightrelay.net.transport import connect, make_control_socket, make_socket
 from weightrelay.net.upload import BlockingConnection
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, mark_seen
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
 Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
@@ -40,7 +40,7 @@ class Client:
         """`node` is the one that this process runs, if any."""
         self.keys = keys
         self.cluster = cluster  # with the members of the moment
-        self.member_changes = Changes()
+        self.member_changes = Notifier()
         self._node = node
         self._roles = _roles_in(cluster)
         self._pool = _ConnectionPool(make_socket)

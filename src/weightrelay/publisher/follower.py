@@ -8,7 +8,7 @@ from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.messages import Offer, Order, Ready, Recall, Uploaded
 from weightrelay.publisher.ranks.place import LEADER
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors

@@ -20,7 +20,7 @@ from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.previous import Options, Previous
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.letters import Offer, Order, Ready, Recall, Upload, Uploaded
+from weightrelay.publisher.ranks.messages import Offer, Order, Ready, Recall, Upload, Uploaded
 from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
@@ -28,7 +28,7 @@ from weightrelay.publisher.surprises import surprise
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
@@ -155,7 +155,9 @@ class Leader:
 
         async def everywhere() -> list[T]:
             ranked = zip(self._group.followers, orders, strict=True)
-            await together(*(self._group.send(r, messages.encode(Order(it))) for r, it in ranked))
+            await gather_or_cancel(
+                *(self._group.send(r, messages.encode(Order(it))) for r, it in ranked)
+            )
             return [await obey(), *await self._replies(kind)]
 
         return await self._unless_one_fails(everywhere())

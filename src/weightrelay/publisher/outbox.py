@@ -9,7 +9,7 @@ import contextlib
 from collections import defaultdict
 from collections.abc import AsyncIterator, Mapping
 
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.layout import Layout
 
 _ROOM_BYTES, _ROOM_SHARE = 32 << 20, 0.03
@@ -30,7 +30,7 @@ class Outbox:
         self._cost = _DELTA_COST if delta else _KEYFRAME_COST
         self._coded = defaultdict[int, dict[int, list[bytes]]](dict)  # by piece and first chunk
         self._line = asyncio.Lock()  # Room is given in the order that it was asked for.
-        self._changes = Changes()
+        self._changes = Notifier()
 
     @contextlib.asynccontextmanager
     async def room_to_code(self, span: range) -> AsyncIterator[None]:

@@ -5,7 +5,7 @@ import asyncio
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, cut_range, cut_slices, encode_piece
 from weightrelay.protocol.manifest import PieceInfo
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Layout
@@ -24,7 +24,9 @@ class Packer:
         """Stores a delta's range as one piece or several. Empties `coded`, as `put_run` does."""
         sizes_bytes = [len(coded[chunk]) for chunk in sorted(coded)]
         runs = cut_range(self._layout, number, min(coded), sizes_bytes)
-        await together(*(self.put_run(indexes, chunks, coded) for indexes, chunks in runs.items()))
+        await gather_or_cancel(
+            *(self.put_run(indexes, chunks, coded) for indexes, chunks in runs.items())
+        )
 
     async def put_run(self, indexes: range, chunks: range, coded: dict[int, bytes]) -> None:
         """Stores the chunks as one piece, or as slices if there are several indexes. Takes them out
@@ -41,4 +43,4 @@ class Packer:
                 index, range(0) if index > indexes[0] else chunks, data
             )
 
-        await together(*map(put, indexes, slices))
+        await gather_or_cancel(*map(put, indexes, slices))

@@ -13,7 +13,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import each
+from weightrelay.runtime.tasks import map_bounded
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.difference import Difference, some_of
@@ -104,7 +104,9 @@ class Previous:
             await retry(lambda: self._supply.chunk(manifest, chunk.index, out), self._timeout_s)
 
         try:
-            await each(layout.chunks[layout.weights.chunk_count :], fetch, width=_CHUNKS_AT_ONCE)
+            await map_bounded(
+                layout.chunks[layout.weights.chunk_count :], fetch, width=_CHUNKS_AT_ONCE
+            )
         except (Missing, Corrupt) as error:
             raise Missing(
                 f"the files of version {manifest.version} are lost: give them again, or say"

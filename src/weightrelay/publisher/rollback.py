@@ -17,7 +17,7 @@ from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import each
+from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_kept, find_route
 from weightrelay.storage.rebuild import Rebuilder, Slot
@@ -72,7 +72,7 @@ class _Undo:
         pending_base = head.attempt if head.layout == good.layout else None
         self.stores.announce(PendingVersion(attempt, pending_base, len(runs)))
         with ThreadPoolExecutor(self.threads) as pool:
-            await each(range(len(runs)), put, width=self.threads)
+            await map_bounded(range(len(runs)), put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}
         pieces = [packer.stored[index] for index in sorted(packer.stored)]
         manifest = Manifest.make(

@@ -15,13 +15,13 @@ from weightrelay.publisher.outbox import Outbox
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.ranks.edges import Edges
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.letters import Codings, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.messages import Codings, Ready, Recall, Uploaded
 from weightrelay.publisher.ranks.ownership import Assignment, Task
 from weightrelay.publisher.tensors import Readable, Tensors
 from weightrelay.runtime import progress
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import each, together
+from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.rebuild import Rebuilder
@@ -76,13 +76,13 @@ class Share:
                 if task.packer == self._group.rank:
                     await self._pack(packer, task, codings)
                 else:
-                    letter = messages.encode(Codings(codings))
-                    await self._group.send(task.packer, letter, f"piece-{task.index}")
+                    message = messages.encode(Codings(codings))
+                    await self._group.send(task.packer, message, f"piece-{task.index}")
 
         # Every rank works in the order of the chunks, so the lowest unfinished one is never stuck.
-        await together(
+        await gather_or_cancel(
             self._code(tensors, outbox, uploaded),
-            each(self._assignment.tasks, dispatch, width=_PIECES_AT_ONCE),
+            map_bounded(self._assignment.tasks, dispatch, width=_PIECES_AT_ONCE),
         )
         self._holds = attempt
         return uploaded
@@ -90,8 +90,8 @@ class Share:
     async def _pack(self, packer: Packer, task: Task, codings: dict[int, list[bytes]]) -> None:
         """Joins this rank's codings and its helpers', and stores them."""
         for helper in task.helpers:
-            letter = await self._group.receive(helper, f"piece-{task.index}")
-            codings |= messages.decode(letter, Codings).by_first_chunk
+            message = await self._group.receive(helper, f"piece-{task.index}")
+            codings |= messages.decode(message, Codings).by_first_chunk
         coded = {
             i: one for start in list(codings) for i, one in enumerate(codings.pop(start), start)
         }
@@ -125,7 +125,7 @@ class Share:
             stage.done_bytes += self._layout.span_bytes(span)
 
         loans = [] if is_second_try else edges.loans()
-        await together(each(jobs, code, width=2 * self._threads + 1), *loans)
+        await gather_or_cancel(map_bounded(jobs, code, width=2 * self._threads + 1), *loans)
         tensors.release()
 
     def _advance(
@@ -174,7 +174,7 @@ class Share:
                 self._base.close_slot(slot, head.chunk_hash(slot.chunk.index))
                 stage.done_bytes += slot.chunk.size_bytes
 
-        await each(groups, fill, width=self._threads + 2)
+        await map_bounded(groups, fill, width=self._threads + 2)
 
     def _drop_all_but(self, head: Manifest) -> list[list[Chunk]]:
         """Returns the head's chunks that are then lacking, a span at a time."""

@@ -30,7 +30,7 @@ from weightrelay.protocol.signed_head import (
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.stores import ask_head
 
 _MIN_GAP_S = 0.02
@@ -57,7 +57,7 @@ class HeadWatcher:
         self.state = LogState(cluster.cluster)
         self.first_version = 0  # the head when this relay first read the log
         self.committed_at_s = Recent[int, float](OPEN_VERSIONS)  # by this relay's clock
-        self.changes = Changes()
+        self.changes = Notifier()
         self.on_link_restored: Callable[[], None] = lambda: None
 
     @property

@@ -22,7 +22,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
 
 # With the headers of TLS, TCP, IP and Ethernet, in packets of 1500 bytes.
@@ -56,7 +56,7 @@ class Link:
         # Under a limit, a full queue of requests would arrive as one burst at the link's own rate.
         depth = min(1 + self._limit_bits_per_s / _BITS_PER_S_PER_REQUEST, ACROSS_LINK.depth)
         stores = ACROSS_LINK._replace(depth=int(depth))
-        await together(
+        await gather_or_cancel(
             forever("check deadlines", self.fetcher.tick),
             self.fetcher.follow(lambda now: addresses_of(now.stores), stores),
             self.fetcher.follow(self._siblings, SERVER, heartbeat_s=TIMING.relay_heartbeat_s),

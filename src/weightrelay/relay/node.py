@@ -26,8 +26,8 @@ from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.seeder import Seeder
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.stopping import Errands
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.stopping import OpenRequests
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
@@ -43,7 +43,7 @@ class Relay:
         self._node, self._client = node, client
         settings = cluster.settings
         self._watcher = HeadWatcher(cluster, node, client)
-        self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
+        self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         self._link = Link(cluster, node, client, self._keep)
         self._cache = PieceCache(
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
@@ -57,7 +57,7 @@ class Relay:
         )
         self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
         self._prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
-        held, read = self._cache.held, self._errands.counted_blocks(self._cache.blocks)
+        held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
@@ -67,7 +67,7 @@ class Relay:
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
 
     async def run(self) -> None:
-        await together(
+        await gather_or_cancel(
             forever("read the head", self._watcher.read_once),
             forever("wait for a commit notification", self._watcher.await_notification),
             self._link.run(),
@@ -80,7 +80,7 @@ class Relay:
 
     async def drain(self) -> None:
         """Sends its workers to a sibling, and passes on what has already crossed the link."""
-        await self._errands.drain(self._stop_timeout_s)
+        await self._open_requests.drain(self._stop_timeout_s)
 
     def status(self, ready: bool) -> dict[str, object]:
         return {
@@ -93,7 +93,7 @@ class Relay:
         }
 
     async def check_ready(self) -> None:
-        self._errands.check_staying()
+        self._open_requests.check_staying()
         # Reads of the head may queue behind pieces.
         if self._link.scheduler.oldest_crossing() == math.inf:
             self._watcher.check_ready()
@@ -135,6 +135,6 @@ class Relay:
         # The report is taken first: the worker counts it as told even if it is then refused.
         with self._registry.attending(query.address, query.report):
             if not query.urgent:  # One in a hurry may have no other relay.
-                self._errands.check_staying()
+                self._open_requests.check_staying()
             answer = await self._watcher.answer(query)
         return web.Response(body=messages.encode(answer))

@@ -21,7 +21,7 @@ from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import SingleFlight, each, first_of, together
+from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
@@ -49,7 +49,7 @@ class Prefetcher:
         self._caught_up: Entry | None = None
 
     async def run(self) -> None:
-        await together(
+        await gather_or_cancel(
             forever("fetch deltas", lambda: self._on_change(self._fetch_deltas)),
             forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
             forever("collect garbage", lambda: self._on_change(self._cache.collect)),
@@ -124,7 +124,7 @@ class Prefetcher:
         newest = await named_manifest(self._cache, head)
         announced = self._link.scheduler.announced_series()
         attempts = [s.attempt for s in announced if not s.compacted and version < s.version]
-        await together(*(fetch_ahead(it) for it in attempts if it.version < head.version))
+        await gather_or_cancel(*(fetch_ahead(it) for it in attempts if it.version < head.version))
         return await manifests_after(self._cache, version, newest)
 
     def _end_pending_versions(self) -> None:
@@ -167,7 +167,7 @@ class Prefetcher:
                 await self._fetch([step], _WIDTH)
             items: list[Item] = [series.attempt, *step.pieces()]
             named = set(series.items(needed))
-            await together(*(self._cache.obtain(item) for item in items if item in named))
+            await gather_or_cancel(*(self._cache.obtain(item) for item in items if item in named))
 
     # Fetching.
 
@@ -182,7 +182,7 @@ class Prefetcher:
         missing = {step: await in_thread(None, blobs.missing_pieces, step) for step in steps}
         names = in_building_order(missing)
         with contextlib.suppress(_NotInRegion):
-            await each(names, obtain or self._cache.obtain, width=min(width, len(names)))
+            await map_bounded(names, obtain or self._cache.obtain, width=min(width, len(names)))
             for step in steps:
                 self._fetched.add(Series(step.manifest.attempt, step.compacted))
                 if obtain is None and not step.compacted:

@@ -14,7 +14,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, first_of
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 
 R = TypeVar("R")
 
@@ -44,14 +44,14 @@ async def run_and_drain(node: Drains) -> None:
         await cancel([running])
 
 
-class Errands:
+class OpenRequests:
     """The requests that a node sees through before it stops."""
 
     def __init__(self) -> None:
         self._open = 0
         self._done_at_s = -math.inf
         self._is_draining = False
-        self._changes = Changes()
+        self._changes = Notifier()
 
     def counted(
         self, handler: Callable[[web.Request], Awaitable[R]]

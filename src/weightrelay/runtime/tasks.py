@@ -11,7 +11,7 @@ T = TypeVar("T")
 K = TypeVar("K", bound=Hashable)
 
 
-async def together(*coroutines: Awaitable[object]) -> None:
+async def gather_or_cancel(*coroutines: Awaitable[object]) -> None:
     """Runs them all. The first error cancels the rest, and is raised once they have ended."""
     tasks = [asyncio.ensure_future(coroutine) for coroutine in coroutines]
     try:
@@ -30,15 +30,17 @@ async def first_of(*coroutines: Awaitable[T]) -> T:
         await cancel(tasks)
 
 
-async def each(items: Iterable[T], work: Callable[[T], Awaitable[object]], *, width: int) -> None:
+async def map_bounded(
+    items: Iterable[T], work: Callable[[T], Awaitable[object]], *, width: int
+) -> None:
     """Works through `items` in order, `width` at a time."""
     remaining = iter(items)
 
-    async def lane() -> None:
+    async def work_through() -> None:
         for item in remaining:
             await work(item)
 
-    await together(*(lane() for _ in range(width)))
+    await gather_or_cancel(*(work_through() for _ in range(width)))
 
 
 async def cancel(tasks: Iterable[asyncio.Future[Any]]) -> None:

@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator, Callable
 
 
-class Changes:
+class Notifier:
     """Wakes whoever waits for a condition to become true."""
 
     def __init__(self) -> None:
@@ -26,19 +26,19 @@ class Changes:
         return bool(condition())
 
 
-class Budget:
+class ByteSemaphore:
     """Bounds the bytes in flight, first come first served. One oversized claim may go alone."""
 
     def __init__(self, limit_bytes: int) -> None:
         self._limit_bytes = limit_bytes
         self._used_bytes = 0
-        self._line = asyncio.Lock()
-        self._changes = Changes()
+        self._queue = asyncio.Lock()
+        self._changes = Notifier()
 
     @contextlib.asynccontextmanager
     async def claim(self, size_bytes: int) -> AsyncIterator[None]:
         size_bytes = min(size_bytes, self._limit_bytes)
-        async with self._line:
+        async with self._queue:
             await self._changes.until(lambda: self._used_bytes + size_bytes <= self._limit_bytes)
             self._used_bytes += size_bytes
         try:

@@ -26,7 +26,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.tasks import SingleFlight, together
+from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
@@ -316,7 +316,7 @@ class PieceCache:
         route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
         _, moves = trace(route, manifest.layout.chunks[index].key, ())
         names = [move.step.piece(number) for move in moves for number in move.piece_indexes]
-        await together(*(self.obtain(name, self._repair_upstream) for name in names))
+        await gather_or_cancel(*(self.obtain(name, self._repair_upstream) for name in names))
         return web.Response(body=await self._compactor.code_chunk(route, manifest, index))
 
 

@@ -14,7 +14,7 @@ from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import progress
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import each
+from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.storage.chain import find_kept
@@ -62,7 +62,7 @@ async def export(
                 await in_thread(pool, write, slots)
                 stage.done_bytes += target.layout.span_bytes(span)
 
-            await each(target.spans, make, width=_THREADS)
+            await map_bounded(target.spans, make, width=_THREADS)
     return target
 
 

@@ -10,7 +10,7 @@ from weightrelay.protocol.log import LogState, check_follows, gone_backwards
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import Trouble
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.runtime.writing import replace_file
 
 _MARK_WAIT_S = 2.0
@@ -21,7 +21,7 @@ class HighWaterMark:
         self._path = folder / "seen"
         self._trouble = Trouble("save the log's state")
         self._saving = asyncio.Lock()
-        self.changes = Changes()
+        self.changes = Notifier()
         self.seen = self._load() or LogState(cluster_name)
         self._saved: LogState | None = self.seen
         # How far the bucket says that the log went. A store with an empty disk has only that to

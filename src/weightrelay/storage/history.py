@@ -13,7 +13,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import HISTORY_VERSIONS, Publication, Spread
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.runtime.writing import replace_file
 
 T = TypeVar("T", Publication, Spread)
@@ -29,7 +29,7 @@ class VersionHistory(Generic[T]):
         self._path = folder / "history"
         self._accounts: dict[int, T] = {}
         self._is_saved = True
-        self._changes = Changes()
+        self._changes = Notifier()
         with contextlib.suppress(Corrupt, OSError):
             data = self._path.read_bytes()
             self._accounts = messages.unseal(data, dict[int, kind], str(self._path))  # type: ignore[valid-type]

@@ -15,9 +15,9 @@ from weightrelay.codec.piece import Piece, join_slices
 from weightrelay.errors import WrongBase
 from weightrelay.protocol.catchup import Move, Route, Step, trace
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.runtime.tasks import each, together
+from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import Budget
+from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.chain import Supply
 from weightrelay.weights.layout import Chunk
 
@@ -46,7 +46,7 @@ async def fetch_slices(supply: Supply, step: Step, indexes: range) -> list[Piece
     async def fetch(index: int) -> None:
         slices[index] = await supply.piece(step, index)
 
-    await together(*map(fetch, indexes))
+    await gather_or_cancel(*map(fetch, indexes))
     return [slices[index] for index in indexes]
 
 
@@ -54,7 +54,7 @@ class Rebuilder:
     def __init__(self, supply: Supply, pool: Executor) -> None:
         self._supply = supply
         self._pool = pool
-        self._memory = Budget(_PIECES_IN_MEMORY_BYTES)
+        self._memory = ByteSemaphore(_PIECES_IN_MEMORY_BYTES)
 
     async def fill(self, route: Route, target: Manifest, slots: Sequence[Slot]) -> list[Slot]:
         """On return, what is in every slot has been hashed, and is the target's.
@@ -83,7 +83,7 @@ class Rebuilder:
             for index in indexes
         )
         async with self._memory.claim(int(size_bytes)):
-            await each(wanted, fetch, width=min(4, len(wanted)))
+            await map_bounded(wanted, fetch, width=min(4, len(wanted)))
             bad = await in_thread(self._pool, apply)
             pieces.clear()
         for slot in bad:

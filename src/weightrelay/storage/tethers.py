@@ -23,7 +23,7 @@ from weightrelay.net.transport import make_socket
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel, first_of, mark_seen, together
+from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel, mark_seen
 from weightrelay.storage.etcd import Sighting, sight
 
 _ASK_EVERY_S = 1.0
@@ -42,7 +42,7 @@ class Tethers:
     async def keep(self) -> None:
         while True:
             members, keeping = self._client.cluster.etcd, [it.keep() for it in self._tethers]
-            await first_of(together(*keeping), self._until_replaced(members))
+            await first_of(gather_or_cancel(*keeping), self._until_replaced(members))
 
     async def _until_replaced(self, members: list[str]) -> None:
         while members == self._client.cluster.etcd:

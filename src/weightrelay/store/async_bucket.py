@@ -11,7 +11,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
 from weightrelay.storage.cache import PieceCache
 
@@ -27,10 +27,10 @@ class AsyncBucket:
         self._bucket = bucket = Bucket(cluster)
         self.blobs, self.marks = BucketBlobStore(bucket), BucketHighWaterMarks(bucket)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
-        self.writing = _AdaptiveBudget(bucket.timeout_s)
-        self.reading = _AdaptiveBudget(bucket.timeout_s)
+        self.writing = _AdaptiveByteSemaphore(bucket.timeout_s)
+        self.reading = _AdaptiveByteSemaphore(bucket.timeout_s)
         self.trouble: str | None = None  # the last failure, until a probe has passed
-        self._changes = Changes()
+        self._changes = Notifier()
 
     async def ask(self, work: Callable[..., T], *args: object) -> T:
         """`work` uses `blobs` or `marks`."""
@@ -60,7 +60,7 @@ async def fetch_from_bucket(
         raise Missing(f"the bucket has no good {item}: {error}") from None
 
 
-class _AdaptiveBudget:
+class _AdaptiveByteSemaphore:
     """Bounds the bytes in flight to what the bucket takes in good time.
 
     Otherwise a slow one would share itself among so many requests that all of them timed out.
@@ -70,7 +70,7 @@ class _AdaptiveBudget:
         self._good_s = timeout_s / 4
         self._limit_bytes = self._used_bytes = 0
         self._line = asyncio.Lock()
-        self._changes = Changes()
+        self._changes = Notifier()
 
     @contextlib.asynccontextmanager
     async def claim(self, size_bytes: int) -> AsyncIterator[None]:

@@ -19,7 +19,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.retention import is_garbage
-from weightrelay.runtime.tasks import each
+from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache, scrub
 from weightrelay.storage.disk import BlobStore
@@ -73,7 +73,7 @@ class DurableDisk(DurableStore):
         return await in_thread(None, lambda: [it for step in steps for it in missing_items(step)])
 
     async def fill(self, items: list[Item]) -> None:
-        await each(items, self._cache.obtain, width=self.width)
+        await map_bounded(items, self._cache.obtain, width=self.width)
 
     async def sync(self, steps: Sequence[Step]) -> None:
         await in_thread(None, self._cache.blobs.sync, [step.manifest.attempt for step in steps])
@@ -127,11 +127,11 @@ class DurableBucket(DurableStore):
         async def look(step: Step) -> None:
             lacking[step] = await self._bucket.ask(self.blobs.missing_items, step)
 
-        await each(steps, look, width=self.width)
+        await map_bounded(steps, look, width=self.width)
         return [item for step in steps for item in lacking[step]]
 
     async def fill(self, items: list[Item]) -> None:
-        await each(items, self.uploads.have_uploaded, width=self.width)
+        await map_bounded(items, self.uploads.have_uploaded, width=self.width)
 
     async def sync(self, steps: Sequence[Step]) -> None:
         """Whatever a bucket lists, it has promised to keep."""

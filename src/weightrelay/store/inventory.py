@@ -8,7 +8,7 @@ from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.messages import Inventory
-from weightrelay.runtime.tasks import each
+from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.checks import open_manifest
 from weightrelay.store.durable import DurableStore
@@ -31,4 +31,6 @@ async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory)
 
     attempts = await in_thread(durable.pool, blobs.attempts)
     inventory.attempts.extend(attempts)
-    await each(attempts, lambda attempt: in_thread(durable.pool, add, attempt), width=durable.width)
+    await map_bounded(
+        attempts, lambda attempt: in_thread(durable.pool, add, attempt), width=durable.width
+    )

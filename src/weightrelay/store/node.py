@@ -27,10 +27,10 @@ from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import SERVER, Scheduler
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.stopping import Errands
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.stopping import OpenRequests
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import Budget
+from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
@@ -97,20 +97,20 @@ class Store:
             self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
         durable = self._bucket or self._disk
         self._replicator = Replicator(cluster, client, cache, log, reader, durable)
-        self._errands = Errands()
-        read = self._errands.counted_blocks(cache.blocks)
+        self._open_requests = OpenRequests()
+        read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
         self._for_relays = LinkUploader(cache.held, read)
         self._pending_version: PendingVersion | None = None
         self._history = VersionHistory(folder, Publication)
-        self._writing = Budget(_WRITING_BYTES)
+        self._writing = ByteSemaphore(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
         metrics.SHORTFALL_BYTES.set_function(self._shortfall_bytes)
 
     async def run(self) -> None:
         disk, replicator = self._disk, self._replicator
-        await together(
+        await gather_or_cancel(
             forever("read the log", self._reader.poll),
             self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
             forever("check deadlines", self._fetcher.tick),
@@ -127,7 +127,7 @@ class Store:
 
     async def _keep_bucket(self, bucket: DurableBucket) -> None:
         rest_s = _BUCKET_PAUSES * self._settings.scrub_pause_s
-        await together(
+        await gather_or_cancel(
             self._on_change(
                 "collect the bucket's garbage", bucket, self._replicator.collect, rest_s
             ),
@@ -138,7 +138,7 @@ class Store:
 
     async def drain(self) -> None:
         """Sees a publish through. Readers go to another store when this one hangs up."""
-        await self._errands.drain(self._settings.stop_timeout_s)
+        await self._open_requests.drain(self._settings.stop_timeout_s)
 
     async def _scrub(self) -> None:
         await self._high_water.scrub()
@@ -180,15 +180,15 @@ class Store:
         return self._replicator.shortfall_bytes(self._high_water.seen)
 
     async def check_ready(self) -> None:
-        self._errands.check_staying()
+        self._open_requests.check_staying()
         self._reader.check_ready()
 
     def routes(self) -> Routes:
-        errand = self._errands.counted
+        counted = self._open_requests.counted
         return {
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
                 *self._cache.routes(),
-                web.get("/pieces/{attempt}/{leaf}", errand(self._get_piece)),
+                web.get("/pieces/{attempt}/{leaf}", counted(self._get_piece)),
                 web.post("/head", self._head_server.post_head),
                 web.get(
                     r"/notifications/{version:[0-9]{1,19}}", self._head_server.get_notification
@@ -199,7 +199,7 @@ class Store:
                 web.get(HISTORY_PATH, self._get_history),
             ],
             (Role.TRAINER, Role.STORE): [
-                web.post("/replicate", errand(self._replicate)),
+                web.post("/replicate", counted(self._replicate)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
             (Role.RELAY,): [web.get("/subscribe/relay", self._for_relays.handle)],
@@ -209,11 +209,11 @@ class Store:
             ],
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
-                web.post("/room", errand(self._make_room)),
+                web.post("/room", counted(self._make_room)),
                 web.put("/pending", self._put_pending_version),
                 web.put("/history", self._put_publication),
-                web.put("/pieces/{attempt}/{leaf}", errand(self._put_piece)),
-                web.put("/manifests/{attempt}", errand(self._put_manifest)),
+                web.put("/pieces/{attempt}/{leaf}", counted(self._put_piece)),
+                web.put("/manifests/{attempt}", counted(self._put_manifest)),
             ],
         }
 

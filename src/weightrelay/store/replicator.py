@@ -19,7 +19,7 @@ from weightrelay.protocol.log import (
 from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import SingleFlight, each
+from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import find_route, named_manifest
@@ -122,7 +122,7 @@ class Replicator:
             await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
             raise
         missing = await in_thread(None, self._blobs.missing_pieces, step)
-        await each(missing, self._cache.obtain, width=COMPACTION_THREADS)
+        await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
         size_bytes = await in_thread(None, self._blobs.size_bytes, step)
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state = await self._reader.read()

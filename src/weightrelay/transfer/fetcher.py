@@ -36,8 +36,8 @@ from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler, State
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import cancel, first_of, together
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.paths import limit_of
 
 T = TypeVar("T")
@@ -114,7 +114,7 @@ class Fetcher(Generic[T]):
         self._prefetched.listeners.append(self._update_want)
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
-        self.changes = Changes()  # of what is available
+        self.changes = Notifier()  # of what is available
         self.on_message: Callable[[str, PendingVersion | PeerList], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
 
@@ -175,7 +175,7 @@ class Fetcher(Generic[T]):
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
             try:
-                await together(self._listen(address, subscription), _speak(subscription))
+                await gather_or_cancel(self._listen(address, subscription), _speak(subscription))
             except WeightRelayError as error:
                 raise type(error)(f"{address}: {error}") from None
             finally:

@@ -32,8 +32,8 @@ from weightrelay.protocol.announcements import (
 )
 from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
 from weightrelay.runtime import metrics
-from weightrelay.runtime.tasks import together
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.waiting import Notifier
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.
@@ -92,7 +92,7 @@ class Uploader:
         self._read = read
         self._subscribers: dict[Subscriber, None] = {}
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
-        self._changes = Changes()
+        self._changes = Notifier()
         self._pending_version: PendingVersion | None = None
         held.listeners.append(self.announce)
         self._crossing.listeners.append(self.announce)
@@ -126,7 +126,7 @@ class Uploader:
                 # So even an empty node says something.
                 subscriber.send(self._pending_version or Ping())
                 with contextlib.suppress(WeightRelayError, TimeoutError):
-                    await together(
+                    await gather_or_cancel(
                         self._listen(connection, subscriber), self._answer(connection, subscriber)
                     )
             finally:

@@ -23,7 +23,7 @@ from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
 from weightrelay.worker.mapping import MappedFile
@@ -159,7 +159,7 @@ class Buffers:
         self._settings = settings
         self._standby: Buffer | None = None
         self._pin_timer: asyncio.TimerHandle | None = None
-        self.changes = Changes()
+        self.changes = Notifier()
         self.active: Buffer | None = None
         self.damaged = False  # The active buffer has rotted.
         self.on_condemned: Callable[[Buffer], None] = lambda _: None

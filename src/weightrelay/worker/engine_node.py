@@ -8,7 +8,7 @@ from weightrelay.net.client import Client
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.worker.engine import MakeEngine, Setup
 from weightrelay.worker.node import Worker
 from weightrelay.worker.serving.gateway import Gateway
@@ -35,14 +35,14 @@ class EngineWorker(Worker):
         metrics.ACTIVE_VERSION.set_function(lambda: self._loader.version)
 
     async def run(self) -> None:
-        await together(super().run(), forever("load the engine", self._loader.run))
+        await gather_or_cancel(super().run(), forever("load the engine", self._loader.run))
 
     async def close(self) -> None:
         await self._engine.close()
         await super().close()
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
-        await together(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
+        await gather_or_cancel(super()._drain_rollouts(timeout_s), self._loader.drain(timeout_s))
 
     def status(self, ready: bool) -> dict[str, Any]:
         load = self._loader.last
@@ -62,4 +62,4 @@ class EngineWorker(Worker):
         self._loader.check(now_s())
 
     def routes(self) -> Routes:
-        return {**super().routes(), (API_KEY,): self._gateway.routes(self._errands)}
+        return {**super().routes(), (API_KEY,): self._gateway.routes(self._open_requests)}

@@ -21,8 +21,8 @@ from weightrelay.protocol.signed_head import (
     open_answer,
 )
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.tasks import first_of, together
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.timeline import Timeline
 
@@ -59,7 +59,7 @@ class HeadWatcher:
         self.read: Read | None = None
         self.state: LogState | None = None
         self.trouble = "no relay has answered yet"
-        self.changes = Changes()
+        self.changes = Notifier()
         self.timeline = Timeline()
 
     @property
@@ -106,7 +106,7 @@ class HeadWatcher:
             with contextlib.suppress(WeightRelayError):
                 await ask(relay, "POST", "/goodbye", body, timeout_s=_GOODBYE_TIMEOUT_S)
 
-        await together(*map(tell, self._relays.addresses))
+        await gather_or_cancel(*map(tell, self._relays.addresses))
 
     async def _read(self, *, urgent: bool) -> None:
         first = self._relays.addresses[0]

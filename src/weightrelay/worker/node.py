@@ -27,8 +27,8 @@ from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.stopping import Errands, run_and_drain
-from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.stopping import OpenRequests, run_and_drain
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
@@ -104,7 +104,7 @@ class Worker:
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
         self._builder = Builder(settings, self._swarm, self._watcher, high_water, self._buffers)
         self.admission = Admission(self._watcher, self._buffers, self._builder)
-        self._errands, self._stop_timeout_s = Errands(), settings.stop_timeout_s
+        self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
         metrics.ACTIVE_VERSION.set_function(lambda: self._version)
 
@@ -113,7 +113,7 @@ class Worker:
         return self._buffers.version
 
     async def run(self) -> None:
-        await together(
+        await gather_or_cancel(
             forever("read the head", self._watcher.read_in_turn),
             forever("confirm the head", self._watcher.read_when_wanted),
             self._build_until_closed(),
@@ -130,7 +130,7 @@ class Worker:
         """It feeds its peers to the end. Then it hangs up, and they pick others."""
         self.admission.close()
         await self._drain_rollouts(self._stop_timeout_s)
-        await self._errands.drain(_LAST_REPLIES_S)
+        await self._open_requests.drain(_LAST_REPLIES_S)
 
     async def _drain_rollouts(self, timeout_s: float) -> None:
         await self._buffers.drain(timeout_s)
@@ -163,7 +163,7 @@ class Worker:
         rollouts = Rollouts(self._node.name, self.admission)
         return {
             (API_KEY,): [
-                web.post("/rollout", self._errands.counted(rollouts.handle)),
+                web.post("/rollout", self._open_requests.counted(rollouts.handle)),
                 web.route("*", "/v1/{rest:.*}", _lacks_engine),
             ],
             (Role.WORKER,): self._swarm.routes(),

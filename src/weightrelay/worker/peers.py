@@ -24,7 +24,7 @@ from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler, State
 from weightrelay.protocol.tracker import PICKED_PEERS
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel, mark_seen
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
@@ -59,7 +59,7 @@ class Peers(Uploader):
         self._addresses: dict[Subscriber, str] = {}
         self._callers: dict[Subscriber, str] = {}  # those of them that have picked this worker
         self._replacing: set[str] = set()  # the relays whose next list is to replace a peer
-        self._losses = Changes()
+        self._losses = Notifier()
 
     async def keep_enough(self) -> None:
         await self._losses.until(lambda: len(self._picked) < PICKED_PEERS)

@@ -41,9 +41,9 @@ from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import together
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import background_pool, core_count, in_thread
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.checks import check_piece, open_manifest, open_signed_piece, prove_piece
 from weightrelay.storage.remote import Remote
 from weightrelay.transfer.fetcher import Fetcher
@@ -96,7 +96,7 @@ class Swarm:
         self._taken: dict[Item, _Cached] = {}
         self._untaken: dict[Item, _Cached] = {}
         self._taken_bytes = self._untaken_bytes = 0
-        self._arrivals = Changes()
+        self._arrivals = Notifier()
         self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
@@ -107,7 +107,7 @@ class Swarm:
     async def run(self) -> None:
         region, hello = self._node.region, [self._peers.hello]
         try:
-            await together(
+            await gather_or_cancel(
                 self._fetcher.follow(
                     lambda now: addresses_of(now.relays_of(region)), SERVER, hello
                 ),

@@ -2,8 +2,8 @@
 
 place       which rank this process is
 meeting     how the ranks find each other, once
-group       their calls of `publish`, and the passing of letters
-letters     what those say
+group       their calls of `publish`, and the passing of messages
+messages    what those say
 ownership   which rank codes which chunks
 edges       the bytes of a chunk that lies across shards
 """

@@ -1,4 +1,4 @@
-"""The ranks' calls of `publish`, and the letters between them.
+"""The ranks' calls of `publish`, and the messages between them.
 
 Every rank listens, and only for the trainer's own certificate. Calls of `publish` are matched by
 their count, so that a rank that fell behind can't add an older step's weights to a newer version.
@@ -24,18 +24,18 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
-from weightrelay.publisher.ranks.letters import Ending
 from weightrelay.publisher.ranks.meeting import ANSWER_S, HOLD_S, Meeting
+from weightrelay.publisher.ranks.messages import Ending
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
 
 _LINGER_S = 2.0
-_UNREAD_LETTERS = 4  # from each rank, apart from those that are being waited for
+_UNREAD_MESSAGES = 4  # from each rank, apart from those that are being waited for
 _ENDINGS_KEPT = 64
 
 
@@ -44,11 +44,11 @@ class _Call:
     """One call of `publish`, as this rank sees it."""
 
     number: int
-    # Letters that have come or are due, by sender and topic.
+    # Messages that have come or are due, by sender and topic.
     unread: dict[int, dict[str, bytes]] = field(default_factory=lambda: defaultdict(dict))
     awaited: set[tuple[int, str]] = field(default_factory=set)
     delivered: set[tuple[int, str]] = field(default_factory=set)
-    # A letter without a topic takes its number from these counts, by rank.
+    # A message without a topic takes its number from these counts, by rank.
     sent: Counter[int] = field(default_factory=Counter)
     read: Counter[int] = field(default_factory=Counter)
     endings: dict[int, Ending] = field(default_factory=dict)  # of the ranks that are watched
@@ -66,7 +66,7 @@ class Group:
         self._watched = self.followers if self.rank == LEADER else [LEADER]
         self._call = _Call(0)
         self._endings: dict[int, Ending] = {}  # of this rank's own calls
-        self._changes = Changes()
+        self._changes = Notifier()
 
     def joined(self) -> AbstractAsyncContextManager[None]:
         """Enters once every rank has come."""
@@ -100,19 +100,19 @@ class Group:
         blame = "" if ending.reason.startswith("rank ") else f"rank {rank}: "
         raise getattr(errors, ending.error, Uncertain)(blame + ending.reason)
 
-    async def send(self, rank: int, letter: bytes, topic: str | None = None) -> None:
-        """Waits for as long as the rank is alive and has many of this one's letters unread."""
-        address, path = self._route(rank, "letters", self._call.number)
+    async def send(self, rank: int, message: bytes, topic: str | None = None) -> None:
+        """Waits for as long as the rank is alive and has many of this one's messages unread."""
+        address, path = self._route(rank, "messages", self._call.number)
         path += f"/{topic or _next_number(self._call.sent, rank)}"
 
         def post() -> Awaitable[bytearray]:
-            return self._client.transfer(address, "PUT", path, letter)
+            return self._client.transfer(address, "PUT", path, message)
 
         while not await self._keep_asking(rank, post):
             pass
 
     async def receive(self, rank: int, topic: str | None = None) -> bytes:
-        """Letters without a topic come in order. Race it with `ending`: it has no timeout."""
+        """Messages without a topic come in order. Race it with `ending`: it has no timeout."""
         unread, topic = self._call.unread[rank], topic or _next_number(self._call.read, rank)
         self._call.awaited.add((rank, topic))
         self._changes.announce()
@@ -170,7 +170,7 @@ class Group:
             (Role.TRAINER,): [
                 web.post("/join", self._meeting.answer_hello),
                 web.get(f"/endings/{call}", self._get_ending),
-                web.put(f"/letters/{call}/{{topic}}", self._put_letter),
+                web.put(f"/messages/{call}/{{topic}}", self._put_message),
             ]
         }
 
@@ -191,9 +191,9 @@ class Group:
         forgotten = Ending(None, Uncertain.__name__, "it has gone on to later calls")
         return web.Response(body=messages.encode(self._endings.get(number, forgotten)))
 
-    async def _put_letter(self, request: web.Request) -> web.Response:
-        """Empty if there is no room yet. A letter that comes twice, or too late, is dropped."""
-        letter = await read_body(request, MAX_MANIFEST_BYTES)
+    async def _put_message(self, request: web.Request) -> web.Response:
+        """Empty if there is no room yet. A message that comes twice, or too late, is dropped."""
+        message = await read_body(request, MAX_MANIFEST_BYTES)
         number, sender = await self._await_call(request)
         call, topic = self._call, request.match_info["topic"]
 
@@ -201,13 +201,13 @@ class Group:
             return not self._has_ended(number) and (sender, topic) not in call.delivered
 
         def has_room() -> bool:
-            return (sender, topic) in call.awaited or len(call.unread[sender]) < _UNREAD_LETTERS
+            return (sender, topic) in call.awaited or len(call.unread[sender]) < _UNREAD_MESSAGES
 
         if not await self._changes.until(lambda: has_room() or not is_wanted(), HOLD_S):
             return web.Response()
         if is_wanted():
             call.delivered.add((sender, topic))
-            call.unread[sender][topic] = letter
+            call.unread[sender][topic] = message
             self._changes.announce()
         return web.Response(body=b"taken")
 

@@ -18,7 +18,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.address import Address
 from weightrelay.publisher.ranks.place import LEADER, Ranks
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.waiting import Changes
+from weightrelay.runtime.waiting import Notifier
 
 # A rank holds a request for no longer than this, so that silence can be told from waiting.
 HOLD_S = 1.0
@@ -43,7 +43,7 @@ class Meeting:
         self._cluster, self._client, self._ranks = cluster, client, ranks
         self._followers = range(1, ranks.count)
         self._hellos: dict[int, Hello] = {}
-        self._changes = Changes()
+        self._changes = Notifier()
 
     @contextlib.asynccontextmanager
     async def joined(self, service: Service) -> AsyncIterator[None]:

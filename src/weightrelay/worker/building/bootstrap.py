@@ -17,7 +17,7 @@ from weightrelay.errors import Unavailable, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.runtime.tasks import each, first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
 from weightrelay.worker.buffers import Buffer, Buffers
@@ -52,7 +52,9 @@ class Bootstrap:
 
         async def take_all() -> None:
             nonlocal is_full
-            await each(lacking, lambda _: self._take_one(standby, unclaimed), width=self._width)
+            await map_bounded(
+                lacking, lambda _: self._take_one(standby, unclaimed), width=self._width
+            )
             is_full = True
             self._watcher.changes.announce()
 
@@ -62,7 +64,7 @@ class Bootstrap:
             ):
                 await self._advance(standby)
 
-        await together(take_all(), follow())
+        await gather_or_cancel(take_all(), follow())
         return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
 
     def forget(self) -> None:
@@ -171,7 +173,9 @@ class Bootstrap:
         except WrongBase:  # A restore has gone on from another version.
             self._built.clear()
             raise
-        await each(numbers, partial(self._build_span, standby, route, target), width=self._width)
+        await map_bounded(
+            numbers, partial(self._build_span, standby, route, target), width=self._width
+        )
 
     async def _build_span(
         self, standby: Buffer, route: Route, target: Manifest, number: int

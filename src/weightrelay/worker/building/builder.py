@@ -21,7 +21,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import each, first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.high_water_mark import HighWaterMark
@@ -119,7 +119,7 @@ class Builder:
             pieces = self._swarm.take_pending_pieces(base.attempt, _WIDTH)
             pre_apply = partial(self._pre_apply_piece, active=active, standby=standby)
             with contextlib.suppress(Corrupt):
-                await each(pieces, pre_apply, width=len(pieces))
+                await map_bounded(pieces, pre_apply, width=len(pieces))
         await asyncio.Event().wait()
 
     async def _pre_apply_piece(self, slices: list[Piece], active: Buffer, standby: Buffer) -> None:
@@ -139,7 +139,7 @@ class Builder:
         is_small = standby.layout.span_bytes(piece.span) <= _ONE_THREAD_BYTES
         within = slice(piece.span.start, piece.span.stop)
         spans = [piece.span] if is_small else plan_spans(standby.layout, within)
-        await together(*(in_thread(self._pool, apply, span) for span in spans))
+        await gather_or_cancel(*(in_thread(self._pool, apply, span) for span in spans))
 
     # After it.
 
@@ -194,7 +194,7 @@ class Builder:
         due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
         spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
         build = partial(self._build, standby, route, target)
-        await each(spans, build, width=min(len(spans), _WIDTH))
+        await map_bounded(spans, build, width=min(len(spans), _WIDTH))
 
     async def _pre_apply_the_rest(self, route: Route, standby: Buffer) -> None:
         """One delta is taken piece by piece, as its pending version was. By spans, few pieces would
@@ -211,7 +211,7 @@ class Builder:
                 slices = await fetch_slices(self._swarm, step, step.pieces_of(chunks.start))
                 await self._pre_apply_piece(slices, active, standby)
 
-        await each(dict.fromkeys(step.piece_chunks.values()), take, width=_WIDTH)
+        await map_bounded(dict.fromkeys(step.piece_chunks.values()), take, width=_WIDTH)
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]

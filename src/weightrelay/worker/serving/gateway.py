@@ -18,7 +18,7 @@ from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.net.bodies import read_body
 from weightrelay.net.refusals import STATUS_OF, openai_error
-from weightrelay.runtime.stopping import Errands
+from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import Engine, Json, Load, Request, Route
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import Loader, Turn, describe
@@ -54,11 +54,14 @@ class Gateway:
         self._created = int(time.time())
         self._request_count = self._bodies_bytes = 0
 
-    def routes(self, errands: Errands) -> list[web.RouteDef]:
+    def routes(self, open_requests: OpenRequests) -> list[web.RouteDef]:
         return [
-            web.post("/v1/completions", errands.counted(partial(self._complete, "completions"))),
             web.post(
-                "/v1/chat/completions", errands.counted(partial(self._complete, "chat/completions"))
+                "/v1/completions", open_requests.counted(partial(self._complete, "completions"))
+            ),
+            web.post(
+                "/v1/chat/completions",
+                open_requests.counted(partial(self._complete, "chat/completions")),
             ),
             web.get("/v1/models", self._list_models),
             web.get("/v1/models/{model:.+}", self._show_model),

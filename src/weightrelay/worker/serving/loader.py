@@ -18,7 +18,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.tasks import first_of, together
+from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.head_watcher import HeadWatcher
@@ -169,7 +169,9 @@ class Loader:
     # What the engine sees.
 
     async def run(self) -> None:
-        await together(forever("check a version", self._preflight.check_next), self._keep_loading())
+        await gather_or_cancel(
+            forever("check a version", self._preflight.check_next), self._keep_loading()
+        )
 
     async def _keep_loading(self) -> None:
         retry_s = _RETRY_S

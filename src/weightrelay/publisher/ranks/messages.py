@@ -37,7 +37,7 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
-    """Either of rank 0's letters, since a follower can't know which comes next."""
+    """Either of rank 0's messages, since a follower can't know which comes next."""
 
     what: Recall | Upload
 
