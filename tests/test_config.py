@@ -1,0 +1,25 @@
+from pathlib import Path
+
+import pytest
+
+from weightrelay.config import Settings, parse_cluster
+from weightrelay.errors import BadConfig
+
+CLUSTER = """
+cluster = "test"
+etcd = ["a:1"]
+stores = [{name = "a", address = "a:2"}, {name = "b", address = "b:2"}]
+[settings]
+"""
+
+
+def test_the_lease_is_read_and_written_as_lease_s() -> None:
+    cluster = parse_cluster(CLUSTER + "lease_s = 6", Path("cluster.toml"))
+    assert cluster.settings == Settings(cutoff_s=6)
+    assert (cluster.settings.lease_s, cluster.settings.min_publish_interval_s) == (6, 2)
+    assert "lease_s = 6" in cluster.to_toml()
+
+
+def test_its_old_key_is_refused_and_not_ignored() -> None:
+    with pytest.raises(BadConfig, match="unknown field `cutoff_s`"):
+        parse_cluster(CLUSTER + "cutoff_s = 6", Path("cluster.toml"))
