@@ -1,6 +1,6 @@
 """Collects the fleet's status in a loop, and serves what it last found. It can only look.
 
-A version spreads in seconds, so it surveys quickly, but only while a page is asking.
+A version spreads in seconds, so it asks often, but only while a page is asking.
 """
 
 import asyncio
