@@ -2,7 +2,7 @@
 
 One page for each decision: the problem, the options with their numbers, the choice, and what went
 wrong. A page tells what was true when it was written. [The documents](../docs/architecture.md) tell what
-is true now.
+is true now, and [words](words.md) translates the older pages' words and paths.
 
 **The codec**
 
