@@ -422,5 +422,45 @@ def test_a_sibling_is_waited_for_as_long_as_the_link_explains_it() -> None:
     assert seconds_until_it_crosses(MB // 10, every_s=400) is None
 
 
-def test_a_relay_that_has_never_crossed_keeps_copying_from_its_sibling() -> None:
-    assert seconds_until_it_crosses(None, every_s=4) is None
+def crossings_of_a_relay_with_no_share(link_bytes_per_s: int, series: Series) -> list[float]:
+    """When it requests each piece over the link, while its sibling sends one every 4 s."""
+    node, times_s = Node(owned=0), []
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=0, crossing=ALL)
+    node.want(bits(*range(1, 1000)), series)
+    for step in range(1, 200):
+        node.wait(4)
+        node.scheduler.announced("sibling", series, bits(step), ALL)
+        for source, position in sorted(node.requests()):
+            if source == "store":
+                times_s.append(node.now_s)
+                node.wait(16 * MB // link_bytes_per_s, store=link_bytes_per_s)
+                node.now_s += 0.01
+            node.deliver(source, position, series, 16 * MB)
+    return times_s
+
+
+def test_a_relay_that_has_never_crossed_measures_the_link_with_only_one_piece() -> (
+    None
+):
+    assert len(crossings_of_a_relay_with_no_share(MB, V1)) == 1
+    assert crossings_of_a_relay_with_no_share(MB, SNAPSHOT) == []
+
+
+def test_a_relay_that_has_never_crossed_still_finds_out_a_sibling_that_dawdles() -> None:
+    assert crossings_of_a_relay_with_no_share(1000 * MB, V1)[1] < 4 * TIMING.stall_s
+
+
+@pytest.mark.parametrize(("crossing", "stalls"), [(bits(1), 3), (0, 1)])
+def test_a_sibling_gets_time_for_a_large_piece_that_it_has_requested(
+    crossing: int, stalls: int
+) -> None:
+    node = Node(owned=0)
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=0, crossing=crossing)
+    node.want(bits(1))
+    node.scheduler.sized(V1, MB)
+    node.wait(stalls * TIMING.stall_s - TIMING.tick_s)
+    assert node.requests() == []
+    node.wait(TIMING.tick_s)
+    assert node.requests() == [("store", 1)]

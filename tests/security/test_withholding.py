@@ -4,12 +4,14 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Iterator
 
+import numpy as np
 import pytest
 
 from tests.cluster.kit import Trainer, files_of
 from tests.conftest import Launch
 from tests.security.impostor import Exchange, Lie, take_over
 from tests.waiting import wait_until
+from weightrelay import Publisher
 from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
@@ -59,7 +61,7 @@ async def poison(exchange: Exchange) -> bytes:
 @pytest.fixture(scope="module")
 def trainer(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trainer]:
     with LocalCluster(tmp_path_factory.mktemp("withholding"), 1, 2, Settings(cutoff_s=3)) as local:
-        trainer = Trainer(local, size_bytes=60_000_000)
+        trainer = Trainer(local, size_bytes=120_000_000)
         with trainer.publisher:
             trainer.assert_served(trainer.publish().number)
             yield trainer
@@ -100,3 +102,12 @@ def test_a_sibling_on_a_slow_link_is_not_taken_for_one_that_withholds(launch: La
         version = trainer.publish()
     trainer.assert_served(version.number)
     assert sum(local.network.link_bytes("us")) < 1.1 * version.size_bytes
+
+
+def test_a_lone_piece_crosses_a_slow_link_once(launch: Launch) -> None:
+    """It takes 8 s, in which its owner has nothing to pass on, and the other relay has no share."""
+    local = launch(settings=Settings(), network=ShapedProxy(1e6))
+    with Publisher(local.config_path) as publisher:
+        version = publisher.publish({"w": np.random.default_rng(1).integers(0, 256, 1 << 20, "u1")})
+    local.wait_for_version(version.number, timeout_s=100)
+    assert sum(local.network.link_bytes("us")) < 1.2 * version.size_bytes

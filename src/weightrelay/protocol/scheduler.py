@@ -119,6 +119,10 @@ class _Pace:
             middle = bisect_left(list(accumulate(sizes)), sum(sizes) / 2)
             self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
 
+    @property
+    def is_known(self) -> bool:
+        return self._s_per_byte < math.inf
+
     def replies_in(self, duration_s: float) -> float:
         """How many usual replies come in this time. Before any have been timed, no limit."""
         reply_s = self._s_per_byte * self._reply_bytes
@@ -161,6 +165,8 @@ class _Want:
     is_awaited: bool = False  # Otherwise it is only being fetched ahead of need, and can't stall.
     stalls_at_s: float = math.inf
     stalled: int = 0  # the items that were wanted when it stalled
+    awaited_since_s: float = math.inf
+    largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
 
 
 class Scheduler:
@@ -183,7 +189,12 @@ class Scheduler:
         want.bits, want.is_awaited = bits, is_awaited
         want.stalled &= bits
         if is_awaited and want.stalls_at_s == math.inf:
-            want.stalls_at_s = now_s + self._timing.stall_s
+            want.awaited_since_s, want.stalls_at_s = now_s, now_s + self._timing.stall_s
+
+    def sized(self, series: Series, size_bytes: int) -> None:
+        """An item that is wanted of this series is about this large."""
+        if want := self._wants.get(series):
+            want.largest_bytes = max(want.largest_bytes, size_bytes)
 
     def connected(self, name: str, kind: Kind) -> None:
         self._sources[name] = _Source(name, kind)
@@ -221,7 +232,8 @@ class Scheduler:
     def delivered(self, name: str, item: Item, size_bytes: int, now_s: float) -> None:
         """The item has passed its check."""
         source, (series, position) = self._sources[name], locate(item)
-        self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
+        if position or not source.kind.is_across_link:  # A manifest times only the round trip.
+            self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
         self._replied(source, item, now_s)
         if source.kind is PEER:  # Or a request could wait out one deadline after another.
@@ -474,10 +486,28 @@ class Scheduler:
                 want.stalls_at_s = math.inf
             elif crossing_version <= series.version:  # The link is what it is waiting for.
                 want.stalls_at_s = max(want.stalls_at_s, now_s + self._timing.stall_s)
-            elif now_s >= want.stalls_at_s:
+            elif (late_s := now_s - self._crossing_time_s(series, want)) >= want.stalls_at_s:
                 want.stalled, want.stalls_at_s = want.bits, now_s + self._timing.stall_s
                 stalled.append(series)
+            elif late_s >= want.awaited_since_s + self._timing.stall_s:
+                self._measure_link(series, want)
         return stalled
+
+    def _crossing_time_s(self, series: Series, want: _Want) -> float:
+        """On a slow link, another relay has nothing to show until its first piece has crossed. It
+        is given the time for that, but not so much that a false claim could hold the region up."""
+        near = (it for it in self._sources.values() if not it.kind.is_across_link)
+        if not (want.largest_bytes and any(it.crossing[series] & want.bits for it in near)):
+            return 0.0
+        return min(self._link_pace.allowance_s(want.largest_bytes), 2 * self._timing.stall_s)
+
+    def _measure_link(self, series: Series, want: _Want) -> None:
+        """A relay that has never used the link can't tell whether the link is slow or another relay
+        is dawdling. So it crosses for one item: the last, which the other would reach last."""
+        if not (self._link_pace.is_known or series.compacted or want.stalled):
+            stores = (it for it in self._sources.values() if it.kind.is_across_link)
+            unrequested = self._unrequested(series) & _union([s.announced[series] for s in stores])
+            want.stalled = 1 << unrequested.bit_length() >> 1
 
 
 def _preference(source: _Source) -> tuple[int, int, int]:

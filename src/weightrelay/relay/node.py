@@ -48,7 +48,7 @@ class Relay:
         self._cache = PieceCache(
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
-            lambda item, _: self._link.fetcher.fetch(item),
+            self._link.fetcher.fetch,
             lambda: self._watcher.state,
             may_compact=lambda state, version: (
                 not is_sent(state, version, settings.send_keyframe_every)

@@ -120,12 +120,13 @@ class Fetcher(Generic[T]):
 
     # Items.
 
-    async def fetch(self, item: Item) -> T:
+    async def fetch(self, item: Item, size_bytes: int = 0) -> T:
         """Returns what `accept` made of it. However many await it, it is fetched once."""
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
         waiters = self._waiters.setdefault(item, _Waiters(self._clock_s()))
         waiters.futures.append(future)
         self._awaited.add(item)
+        self._scheduler.sized(locate(item)[0], size_bytes)
         try:
             return await future
         finally:
