@@ -28,7 +28,7 @@ with its handshakes, and 0.07 s after. Whoever surveys pays for that on the link
 
 The command takes 0.7 s on a healthy cluster, 2.7 to 3.1 s with a frozen store or no etcd, and 4.7 s
 with a whole region frozen: its relays time out, and then a sample of its workers. A surveyor that is
-kept doesn't wait twice for the same node (`monitor/answers.py`).
+kept doesn't wait twice for the same node (`monitor/questions.py`).
 
 ## Time without a common clock
 

@@ -24,7 +24,6 @@ from weightrelay.publisher.ranks.messages import Offer, Order, Ready, Recall, Up
 from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
-from weightrelay.publisher.surprises import surprise
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
@@ -32,6 +31,7 @@ from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
+_NEARLY_ALL = 0.8  # A step of RL changes a few weights in a hundred.
 
 
 class Leader:
@@ -83,7 +83,7 @@ class Leader:
         version = Version.of(manifest, changed)
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
-        if base and (advice := surprise(base, manifest, changed, self._share.has_head_layout)):
+        if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}
             )
@@ -191,3 +191,24 @@ def _check_scales(layout: Layout, holdings: list[list[Holding]]) -> None:
 def _in_order(parts: list[dict[int, T]]) -> list[T]:
     merged = {index: item for part in parts for index, item in part.items()}
     return [merged[index] for index in sorted(merged)]
+
+
+def _surprise(base: Entry, new: Manifest, changed: float, has_same_layout: bool) -> str | None:
+    """What is odd about a delta and the likely cause, to follow the words "version N"."""
+    if new.hash == base.hash:
+        return (
+            "changes nothing. Unless the trainer has just resumed, check that the optimizer has"
+            " stepped, at a learning rate above zero, that these are the tensors it trains and not"
+            " a copy, and that it keeps FP32 masters: BF16 rounds small updates away"
+        )
+    if changed < _NEARLY_ALL:
+        return None
+    wide_bytes = sum(it.size_bytes for it in new.layout.tensors if it.dtype.mantissa_bits > 10)
+    if not has_same_layout:
+        cause = f"Its tensors' names, dtypes or shapes are not those of version {base.version}"
+    elif 2 * wide_bytes > new.layout.size_bytes:
+        cause = "FP32 shows every update, however small: publish with dtype=torch.bfloat16"
+    else:
+        cause = "Is it another checkpoint, many steps later, or the learning rate too high?"
+    share = new.size_bytes / new.layout.size_bytes
+    return f"changes {changed:.0%} of the weights, and takes {share:.0%} of their size. {cause}"

@@ -6,6 +6,7 @@ docs/bucket.md.
 """
 
 import asyncio
+import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from concurrent.futures import Executor
@@ -13,15 +14,17 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Item
-from weightrelay.errors import Unavailable
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.errors import Corrupt, Missing, Unavailable
+from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.messages import Inventory
 from weightrelay.protocol.retention import is_garbage
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache, scrub
+from weightrelay.storage.checks import open_manifest
 from weightrelay.storage.disk import BlobStore
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
@@ -156,3 +159,25 @@ class DurableBucket(DurableStore):
 
         await scrub(self.blobs, self.pool, check)
         await asyncio.sleep(pause_s)
+
+
+async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory) -> None:
+    """Adds what the durable store holds. One that doesn't answer raises, and isn't taken to hold
+    less."""
+    blobs = durable.blobs
+
+    def add(attempt: Attempt) -> None:
+        with contextlib.suppress(Missing, Corrupt):
+            manifest = open_manifest(keys, attempt, blobs.read(attempt))
+            if not blobs.missing_pieces(Step(manifest)):
+                inventory.whole.append(attempt)
+            step = Step(manifest, compacted=manifest.base is not None)
+            if not blobs.missing_pieces(step):
+                size_bytes = blobs.size_bytes(step)
+                inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.compacted))
+
+    attempts = await in_thread(durable.pool, blobs.attempts)
+    inventory.attempts.extend(attempts)
+    await map_bounded(
+        attempts, lambda attempt: in_thread(durable.pool, add, attempt), width=durable.width
+    )

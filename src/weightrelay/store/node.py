@@ -41,9 +41,8 @@ from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
-from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore
+from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
-from weightrelay.store.inventory import take_stock
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
