@@ -440,9 +440,7 @@ def crossings_of_a_relay_with_no_share(link_bytes_per_s: int, series: Series) ->
     return times_s
 
 
-def test_a_relay_that_has_never_crossed_measures_the_link_with_only_one_piece() -> (
-    None
-):
+def test_a_relay_that_has_never_crossed_measures_the_link_with_only_one_piece() -> None:
     assert len(crossings_of_a_relay_with_no_share(MB, V1)) == 1
     assert crossings_of_a_relay_with_no_share(MB, SNAPSHOT) == []
 
