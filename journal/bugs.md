@@ -513,12 +513,17 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A stalled worker waited for a second stall** if the relay had to fetch what it asked for. It is now helped as soon as the first of that arrives.
 - **After an outage a relay fetched the missed manifests one round trip at a time.** It looked at what the stores had announced before they had announced anything.
 - **A subscription outlived its certificate.** Roles were checked only as a request began. They are now checked at every message.
+- **A relay that had never used the link waited for a sibling that dawdled**: 69 s for 120 MB. It judges a sibling by the link's pace, and had none, so any
+  piece within 5 s counted as progress. It now crosses for one piece to measure the link, and was served in 9 to 16 s. A review of the replaced tests found this and the next.
+- **A lone piece crossed a slow link twice**, as its owner had nothing to show for 8 s. A relay that has announced a request is now given the time that the piece needs, up to 10 s more.
+- **Workers that reached no peer were over 30 s late** if there were 50 or more of them, since a relay only doubled the number that it helped ([mesh](mesh.md)).
 
 These are left. Each costs only time or copies, and none has broken the 30 s.
 
 - If a region has missed so much that a compacted keyframe is smaller than the deltas, both relays may compact it anyway. Each then waits for pieces that the other owns and
   doesn't want yet, until it stalls. And a relay that reads the log later than its workers ignores their first request for that keyframe. Each cost one stall of 5 s in one of 30
   simulated outages (`_long_cut` in `tests/simulation/test_heal.py`, seeds 21 and 23).
+- Two relays that were cut off from each other find each other in 1 to 3.6 s, where it was 1.6 s at most. Both may cross meanwhile.
 - Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
 - By reading: five lying workers that read slowly could still make a relay choke the rest.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.

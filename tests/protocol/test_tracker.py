@@ -85,12 +85,12 @@ def test_of_many_that_stall_two_are_unchoked_and_the_rest_are_sent_to_each_other
 
 
 def test_workers_that_cannot_reach_each_other_are_all_unchoked_within_a_few_rounds() -> None:
-    tracker, counts = region(30), []
+    tracker, counts = region(300), []
     for round_ in range(4):
-        for worker in set(range(30)) - unchoked(tracker):
+        for worker in set(range(300)) - unchoked(tracker):
             tracker.help(worker, 1, round_ * STALL_S)
         counts.append(len(unchoked(tracker)))
-    assert counts == [2, 6, 14, 30]
+    assert counts == [2, 18, 146, 300]
 
 
 def test_a_relay_that_has_been_idle_has_saved_up_no_help() -> None:

@@ -4,7 +4,7 @@ import multiprocessing
 
 import pytest
 
-from tests.simulation.crowd import Crowd
+from tests.simulation.crowd import Crowd, worst_lag_s
 from tests.simulation.fleet import Shape
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
@@ -31,3 +31,18 @@ def _part(seed: int, reached: int) -> str | None:
 def test_a_worker_that_is_partitioned_from_its_peers_keeps_up(seed: int, reached: int) -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
         assert pool.apply(_part, [seed, reached]) is None
+
+
+def _isolate_all(seed: int) -> tuple[float, str | None]:
+    with Crowd.running(world := World(seed), Shape(1, 100, 15, 15, 20, step_s=60)) as fleet:
+        fleet.has_rollouts = False
+        Schedule(fleet).settle()
+        world.run(5)
+        fleet.network.troubles += [Trouble(fleet.workers, fleet.workers)]
+        return worst_lag_s(fleet, fleet.workers, 150), world.violation
+
+
+def test_a_hundred_workers_that_reach_no_peer_are_still_served_within_30_seconds() -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        lag_s, violation = pool.apply(_isolate_all, [2])
+    assert (lag_s < 30, violation) == (True, None), lag_s

@@ -30,6 +30,8 @@ OWNER_SEEDS = 2
 
 _LISTED_PEERS = 6
 _LEAST_UNCHOKED = 2
+# So that four rounds reach 300 workers that have no peers at all, within 30 s.
+_QUOTA_GROWTH = 8
 _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 
 
@@ -63,12 +65,12 @@ class _Round(Generic[W]):
 
     began_s: float
     quota: int = _LEAST_UNCHOKED
-    refused: Container[W] = ()  # in the round before. For these the quota is twice as large.
+    refused: Container[W] = ()  # in the round before. For these the quota is larger.
     stalled: dict[W, bool] = field(default_factory=dict)  # each with whether it was admitted
     unhelped: int = 0  # how many of those were unchoked already
 
     def admit(self, worker: W) -> bool:
-        quota = 2 * self.quota if worker in self.refused else self.quota
+        quota = _QUOTA_GROWTH * self.quota if worker in self.refused else self.quota
         return self.stalled.setdefault(worker, sum(self.stalled.values()) < quota)
 
     def next(self, now_s: float, stall_s: float) -> "_Round[W]":
@@ -128,7 +130,7 @@ class Tracker(Generic[W]):
         """For a stalled worker that needs something that the relay holds. Returns peers for it.
 
         Usually many stall for the same reason, and the first two can feed the rest. If the rest go
-        on stalling they can't reach those, so the quota doubles. But if many that are unchoked
+        on stalling they can't reach those, so the quota grows. But if many that are unchoked
         stall too, it is the relay that can't keep up, so it chokes them all and starts again. Only
         a worker that `is_owed` replies counts for that, or a few that lie could deny the rest help.
         """
