@@ -524,6 +524,8 @@ These are left. Each costs only time or copies, and none has broken the 30 s.
   doesn't want yet, until it stalls. And a relay that reads the log later than its workers ignores their first request for that keyframe. Each cost one stall of 5 s in one of 30
   simulated outages (`_long_cut` in `tests/simulation/test_heal.py`, seeds 21 and 23).
 - Two relays that were cut off from each other find each other in 1 to 3.6 s, where it was 1.6 s at most. Both may cross meanwhile.
+- By reading: a relay's takeover (3 s) and stall (5 s) don't shrink with `lease_s`, so with a lease of 3 s workers may refuse rollouts meanwhile.
+- By reading: a relay remembers one stalled series for each worker, so a second may wait for another stall. And it seeds and lists a frozen worker for up to 20 s.
 - Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
 - By reading: five lying workers that read slowly could still make a relay choke the rest.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.

@@ -4,6 +4,10 @@ A node that wants pieces subscribes to a few others, which are its sources. A so
 it holds, and the subscriber requests only that. Every request is answered at once, with the item or
 with a refusal, and nobody fetches on a subscriber's behalf. So a source that is silent has failed.
 
+An *item* is a manifest or a piece. A *series* is the items of one attempt to publish: either its
+own pieces, or its *compacted* ones, which hold the whole version with no base. A compacted piece
+that a worker encodes out of its buffer is also called a snapshot piece.
+
 Sets of items are bitmaps, one for each series, and are held as Python integers.
 """
 

@@ -3,19 +3,21 @@
 Workers, relays, stores and the fan-out simulator all run this class. It does no I/O and reads no
 clock: events and the time go in, and requests come out. journal/mesh.md says why it is like this.
 
-1. Only what a source has announced is requested from it, so its silence means failure.
+1. Only what a source has announced is requested from it, so its silence means failure. (All
+   stores get the same pieces, so a busy store may also be asked for what another has announced.)
 2. The least busy source is asked for the lowest missing item that it has announced.
 3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
    are asked for what it owes, and it gets no new request until it replies. If it never does, it is
    disconnected. Bytes may be mere padding, so in the region no request is waited on for ever.
-4. The link is dear, so a relay asks a store only for the items that it owns, and that no other
-   relay of its region holds or is fetching. It uses one store until that has a full queue, since
-   pieces that share the link would all arrive late, and the region could pass on none meanwhile.
-5. A round trip over the link is dear too. For a delta that is being published, a relay places a
+4. An item should cross the link between regions once. So a relay asks a store only for the items
+   that it owns, and that no other relay of its region holds or is fetching. It uses one store until
+   that has a full queue, since pieces that share the link would all arrive late.
+5. A round trip over the link takes long. For a delta that is being published, a relay places a
    *standing request* for its items, and the store sends each as it arrives. An item is owed, and
    rule 3 applies, from the moment that any store announces it.
-6. If a series is awaited and nothing of it arrives for a while, the series has *stalled*, and the
-   node falls back. A relay then ignores rule 4, and a worker asks its relays for help.
+6. A series is *awaited* once a node needs it, which is after its commit. If no item of its version
+   or an earlier one, and no snapshot piece, then arrives for a while, the series has *stalled*.
+   A relay then ignores rule 4, and a worker asks its relays for help.
 """
 
 import math
@@ -43,9 +45,9 @@ class Timing:
     tick_s: float = 0.25
     # A source in the node's own region that owes a reply may be silent for this long,
     deadline_s: float = 1.0
-    # and a store beyond the link for this long. So may another relay, before it counts as down.
+    # and a store beyond the link for this long. A relay whose heartbeat is this late is down.
     link_deadline_s: float = 2.5
-    # A series has stalled when nothing of it has arrived for this long.
+    # The wait of rule 6. For workers it is only an upper limit: see `worker_timing`.
     stall_s: float = 5.0
     # Subscribers send a heartbeat this often, and give a new connection this long to open.
     heartbeat_s: float = 5.0
@@ -62,7 +64,10 @@ TIMING = Timing()
 
 
 def worker_timing(min_publish_interval_s: float) -> Timing:
-    """A worker may be only three versions behind, so where they come fast it falls back sooner."""
+    """A worker may be only three versions behind, so it waits no longer than one version may take.
+
+    That interval is a third of `lease_s`, and so 5 s by default. A relay's `Tracker` uses it too.
+    """
     return Timing(stall_s=min(max(min_publish_interval_s, TIMING.deadline_s), TIMING.stall_s))
 
 
@@ -94,9 +99,7 @@ class State(Enum):
     OVERDUE = "has missed its deadline"
 
 
-class Overdue(NamedTuple):
-    """What a tick has found."""
-
+class TickResult(NamedTuple):
     to_disconnect: list[str]
     stalled: list[Series]
 
@@ -168,6 +171,11 @@ class _Want:
     awaited_since_s: float = math.inf
     largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
 
+    @property
+    def is_pending(self) -> bool:
+        """Its pieces aren't all known yet, so the bits come from ALL, which is negative."""
+        return self.bits < 0
+
 
 class Scheduler:
     def __init__(
@@ -230,13 +238,14 @@ class Scheduler:
         source.deadline_s = self._deadline_for(source, now_s)
 
     def delivered(self, name: str, item: Item, size_bytes: int, now_s: float) -> None:
-        """The item has passed its check."""
+        """The source has sent the item, and it was not found to be wrong."""
         source, (series, position) = self._sources[name], locate(item)
         if position or not source.kind.is_across_link:  # A manifest times only the round trip.
             self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
         self._replied(source, item, now_s)
-        if source.kind is PEER:  # Or a request could wait out one deadline after another.
+        # A peer earns time only for its bytes, so small replies can't keep renewing its deadline.
+        if source.kind is PEER:
             source.deadline_s = min(source.deadline_s, earned_until_s)
         source.refusals = 0
         if want := self._wants.get(series):
@@ -252,8 +261,8 @@ class Scheduler:
             source.announced.discard(item)
         self._replied(source, item, now_s)
 
-    def tick(self, now_s: float) -> Overdue:
-        return Overdue(self._check_deadlines(now_s), self._check_stalls(now_s))
+    def tick(self, now_s: float) -> TickResult:
+        return TickResult(self._check_deadlines(now_s), self._check_stalls(now_s))
 
     # Decisions.
 
@@ -378,7 +387,7 @@ class Scheduler:
         stores = [it for it in self._sources.values() if it.kind.is_across_link and it.is_reliable]
         if not source.owed and any(store.owed and self._has_room(store) for store in stores):
             return 0
-        # The trainer writes to all stores, and a busy one's own word queues behind its pieces.
+        # A busy store's announcements arrive late, behind its pieces, so the others' count too.
         announcers = stores if source.owed and source.is_reliable else [source]
         announced = _union([store.announced[series] for store in announcers])
         announced &= source.announced[series] | ~source.lacking[series]
@@ -398,7 +407,7 @@ class Scheduler:
         """
 
         def urgency(series: Series) -> tuple[bool, int, int, int]:
-            turn = series.version if self._wants[series].bits < 0 else 0
+            turn = series.version if self._wants[series].is_pending else 0
             return series.compacted, turn, lowest(offered[series]), series.version
 
         series = min((series for series in offered if offered[series]), key=urgency, default=None)
@@ -475,7 +484,7 @@ class Scheduler:
                 want.stalls_at_s = max(want.stalls_at_s, earned_until_s)
 
     def _check_stalls(self, now_s: float) -> list[Series]:
-        """A clock is only stopped here, so it runs on from one awaited item to the next."""
+        """A stall's timer is stopped only here, so it survives short gaps between awaited items."""
         crossing_version = self.oldest_crossing()
         stalled = []
         for series, want in list(self._wants.items()):

@@ -6,7 +6,7 @@ and announces each new piece to only one or two workers (super-seeding).
 
 That leaves the workers whose peers can't or won't supply them. They report that they have stalled.
 The relay then *unchokes* a few, which means that it announces to them all that it holds so far,
-and it introduces the others to those few.
+and it introduces the stalled workers to each other.
 """
 
 import math
@@ -25,13 +25,14 @@ MAX_WORKERS = 20_000
 # Each worker picks this many peers, and is picked by as many on average.
 PICKED_PEERS = 3
 # A piece enters the region's mesh at this many workers from the relay that owns it, and at one
-# from each other relay. With the copy for that other relay, each of two relays sends two copies.
+# from each other relay. The owner also sends it to that relay, so on average each sends two copies.
 OWNER_SEEDS = 2
 
 _LISTED_PEERS = 6
 _LEAST_UNCHOKED = 2
-# So that four rounds reach 300 workers that have no peers at all, within 30 s.
-_QUOTA_GROWTH = 8
+# The quota grows by the first factor, so that 300 workers with no peers at all are served within
+# 30 s. It grows by the second if an unchoked worker has stalled, since the relay may be overloaded.
+_FAST_GROWTH, _SLOW_GROWTH = 8, 2
 _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 
 
@@ -70,7 +71,8 @@ class _Round(Generic[W]):
     unhelped: int = 0  # how many of those were unchoked already
 
     def admit(self, worker: W) -> bool:
-        quota = _QUOTA_GROWTH * self.quota if worker in self.refused else self.quota
+        growth = _SLOW_GROWTH if self.unhelped else _FAST_GROWTH
+        quota = growth * self.quota if worker in self.refused else self.quota
         return self.stalled.setdefault(worker, sum(self.stalled.values()) < quota)
 
     def next(self, now_s: float, stall_s: float) -> "_Round[W]":

@@ -28,7 +28,7 @@ class Seeder(Uploader):
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
         # What each stalled worker last asked for that had not arrived yet.
-        self._unhelped: dict[Subscriber, tuple[Series, int]] = {}
+        self._waiting_for: dict[Subscriber, tuple[Series, int]] = {}
         held.listeners.append(self._on_change)
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
@@ -39,7 +39,7 @@ class Seeder(Uploader):
     def _on_change(self, series: Series) -> None:
         if not self._held[series]:
             self._tracker.forget(series)
-        for subscriber, (asked, needed) in list(self._unhelped.items()):
+        for subscriber, (asked, needed) in list(self._waiting_for.items()):
             if asked == series and needed & self._held[series]:
                 self._help(subscriber, series)
 
@@ -52,14 +52,14 @@ class Seeder(Uploader):
             self._refresh_if_few()
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
-            self._unhelped[subscriber] = series, needed
+            self._waiting_for[subscriber] = series, needed
             if needed & self._held[series]:
                 self._help(subscriber, series)
             if lacking := needed & ~self._held[series]:
                 self._on_lacking(series, lacking)
 
     def _help(self, subscriber: Subscriber, series: Series) -> None:
-        del self._unhelped[subscriber]
+        del self._waiting_for[subscriber]
         is_owed = bool(subscriber.deltas or subscriber.snapshots)
         peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
         subscriber.send(PeerList(peers))
@@ -67,7 +67,7 @@ class Seeder(Uploader):
 
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._tracker.leave(subscriber)
-        self._unhelped.pop(subscriber, None)
+        self._waiting_for.pop(subscriber, None)
         self._refresh_if_few()
 
     def _refresh_if_few(self) -> None:

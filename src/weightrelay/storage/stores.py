@@ -1,7 +1,7 @@
 """The stores as one: ask them all, and go on when two different machines have agreed.
 
-Two addresses may lead to one store, so an answer counts for the store that it names. One of the
-release before names none, and is taken to be the store that was asked.
+Two addresses may lead to one store, so an answer counts for the store that it names. One that
+names none is taken to be the store that was asked.
 """
 
 import asyncio

@@ -62,7 +62,7 @@ class _Subscription:
     outbox: list[FromSubscriber]
     pinged_at_s: float = field(default_factory=now_s)
     has_work: asyncio.Event = field(default_factory=asyncio.Event)
-    given_up: str | None = None  # why it is to be disconnected
+    given_up: asyncio.Future[str] = field(default_factory=asyncio.Future)  # why it is to end
     arrived_bytes: int = 0  # on the connection, when they were last counted
     framed_bytes: int = 0  # likewise, when the last whole frame was read
     credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
@@ -176,7 +176,9 @@ class Fetcher(Generic[T]):
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
             try:
-                await gather_or_cancel(self._listen(address, subscription), _speak(subscription))
+                await gather_or_cancel(
+                    self._listen(address, subscription), _speak(subscription), _end(subscription)
+                )
             except WeightRelayError as error:
                 raise type(error)(f"{address}: {error}") from None
             finally:
@@ -415,16 +417,19 @@ class Fetcher(Generic[T]):
 
 
 async def _speak(subscription: _Subscription) -> None:
-    while not subscription.given_up:
+    while True:
         if batch := subscription.outbox:
             subscription.outbox = []
             await subscription.channel.send(batch)
         else:
             subscription.has_work.clear()
             await subscription.has_work.wait()
-    raise Unavailable(subscription.given_up)
+
+
+async def _end(subscription: _Subscription) -> None:
+    raise Unavailable(await subscription.given_up)
 
 
 def _give_up(subscription: _Subscription, reason: str) -> None:
-    subscription.given_up = reason
-    subscription.has_work.set()
+    if not subscription.given_up.done():
+        subscription.given_up.set_result(reason)

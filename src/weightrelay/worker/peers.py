@@ -7,6 +7,7 @@ peers has two. A peer that fails is simply replaced: nobody has a place that oth
 import asyncio
 import statistics
 from collections.abc import Callable
+from itertools import product
 from typing import Any
 
 from aiohttp import web
@@ -31,7 +32,8 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 # The more peers a worker has, the sooner it gets each piece and the more copies it sends. The first
 # workers to start are on every list, so they would send most of them.
 _MOST_PEERS = 2 * PICKED_PEERS
-# One more than its share, so that newcomers find room. That one takes the place of a pick.
+# A caller is a peer that has picked this worker. One more than the average is accepted, so that
+# newcomers find room, and one of this worker's own picks is then dropped.
 _MOST_CALLERS = PICKED_PEERS + 1
 _MOST_SUBSCRIBERS = 32
 
@@ -106,9 +108,9 @@ class Peers(Uploader):
                 self._subscribe(address)
 
     def _drop_one(self, relay: str) -> None:
-        """The oldest pick from that relay's lists that is not sending something."""
-        for address, lister in self._picked.items():
-            if lister == relay and self._scheduler.state_of(address) is not State.SENDING:
+        """Of the picks from that relay's lists, the oldest that is overdue, or else idle."""
+        for state, (address, lister) in product([State.OVERDUE, State.IDLE], self._picked.items()):
+            if lister == relay and self._scheduler.state_of(address) is state:
                 del self._picked[address]
                 self._subscriptions[address].cancel()
                 return

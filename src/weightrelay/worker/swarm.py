@@ -114,7 +114,7 @@ class Swarm:
                 forever("check deadlines", self._fetcher.tick),
                 forever("announce pieces", self._peers.send_announcements),
                 forever("find peers", self._peers.keep_enough),
-                forever("drop what the log has", self._abandon_the_deleted),
+                forever("abandon deleted versions", self._abandon_the_deleted),
             )
         finally:
             await self._peers.close()
@@ -242,9 +242,12 @@ class Swarm:
     # Fetching.
 
     def _ask_relays_if_urgent(self, item: Item) -> None:
-        """Without a pending version, an item spreads only through the workers that are building it,
-        and its seeds may be pinned. A compacted keyframe has no seeds at all. A stall would bring
-        either, but a worker that is already behind would have to refuse rollouts by then."""
+        """Reports a stall at once, if waiting for one would make this worker refuse rollouts.
+
+        That is for items that may not spread by themselves. A compacted keyframe has no seeds, and
+        the seeds of a version that was never announced as pending may be too busy to fetch it.
+        A worker that is too far behind to serve has nothing to lose, and so waits like any other.
+        """
         (series, position), version = locate(item), self._buffers.version
         has_pending_version = any(
             Series(pending.attempt) == series for pending in self._live_pending_versions()
