@@ -518,7 +518,7 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A lone piece crossed a slow link twice**, as its owner had nothing to show for 8 s. A relay that has announced a request is now given the time that the piece needs, up to 10 s more.
 - **Workers that reached no peer were over 30 s late** if there were 50 or more of them, since a relay only doubled the number that it helped ([mesh](mesh.md)).
 
-These are left. Each costs only time or copies, and none has broken the 30 s.
+These are left. Each costs only time or copies.
 
 - If a region has missed so much that a compacted keyframe is smaller than the deltas, both relays may compact it anyway. Each then waits for pieces that the other owns and
   doesn't want yet, until it stalls. And a relay that reads the log later than its workers ignores their first request for that keyframe. Each cost one stall of 5 s in one of 30
@@ -526,6 +526,8 @@ These are left. Each costs only time or copies, and none has broken the 30 s.
 - Two relays that were cut off from each other find each other in 1 to 3.6 s, where it was 1.6 s at most. Both may cross meanwhile.
 - By reading: a relay's takeover (3 s) and stall (5 s) don't shrink with `lease_s`, so with a lease of 3 s workers may refuse rollouts meanwhile.
 - By reading: a relay remembers one stalled series for each worker, so a second may wait for another stall. And it seeds and lists a frozen worker for up to 20 s.
+- A relay that has just started times the link by one piece, which includes a round trip. A lying sibling that claims everything and sends a piece every second or two
+  still looks as quick as that. The trees had the same gap, at a piece every 10 s. This one can break the 30 s, and takes a restart and a liar at once.
 - Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
 - By reading: five lying workers that read slowly could still make a relay choke the rest.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.

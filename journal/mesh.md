@@ -32,7 +32,7 @@ two copies, where the trees sent 3.2.
 reason, and then all 300 would. So the relay unchokes two, introduces the rest to them, and raises the number only for those that stall again.
 It first doubled it, which was too slow where workers reach no peer at all: the last of 200 had a version after 35 to 40 s. With a factor of eight that
 is 20 to 25 s. We feared for a cold region, but a simulated one of 100 got quicker (114 to 85 s, and 3.1 to 1.9 copies, with one seed), and five other cases hardly moved.
-An overloaded relay took on 18 workers with it, though, where its test allows 8. So the factor stays two in a round in which an unchoked worker has stalled. The cold region still took 85 s.
+An overloaded relay took on 18 workers with it, though, where its test allows 8. So the factor stays two in a round in which two unchoked workers have stalled. The cold region still took 85 s.
 
 **Relays announce what they have requested over the link**, and not only what they hold. Ownership alone made a relay that had just come back cross for
 pieces that its sibling had already taken on.

@@ -462,3 +462,15 @@ def test_a_sibling_gets_time_for_a_large_piece_that_it_has_requested(
     assert node.requests() == []
     node.wait(TIMING.tick_s)
     assert node.requests() == [("store", 1)]
+
+
+def test_a_link_that_was_timed_on_a_tiny_piece_does_not_excuse_a_sibling_for_hours() -> None:
+    node = Node(owned=bits(99))
+    node.connect("store", ACROSS_LINK)
+    node.learn_pace("store", 300)
+    node.connect("sibling", SERVER, held=bits(1), crossing=ALL)
+    node.want(bits(1, 2))
+    assert node.requests() == [("sibling", 1)]
+    node.deliver("sibling", 1, size_bytes=16 * MB)
+    node.wait(3 * TIMING.stall_s)
+    assert node.requests() == [("store", 2)]

@@ -123,3 +123,11 @@ def test_workers_that_only_say_they_have_stalled_do_not_get_the_others_choked() 
         for worker in [*range(10), *(set(range(10, 20)) - unchoked(tracker))]:
             tracker.help(worker, 1, round_ * STALL_S, is_owed=False)
     assert len(unchoked(tracker)) == 20
+
+
+def test_one_worker_that_always_stalls_does_not_slow_the_help_for_the_others() -> None:
+    tracker = region(300)
+    for round_ in range(4):
+        for worker in [0, *(set(range(1, 300)) - unchoked(tracker))]:
+            tracker.help(worker, 1, round_ * STALL_S)
+    assert len(unchoked(tracker)) == 300

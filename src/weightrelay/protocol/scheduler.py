@@ -126,6 +126,10 @@ class _Pace:
     def is_known(self) -> bool:
         return self._s_per_byte < math.inf
 
+    @property
+    def usual_allowance_s(self) -> float:
+        return _SLOWDOWN * self._reply_bytes * self._s_per_byte
+
     def replies_in(self, duration_s: float) -> float:
         """How many usual replies come in this time. Before any have been timed, no limit."""
         reply_s = self._s_per_byte * self._reply_bytes
@@ -475,7 +479,10 @@ class Scheduler:
         A relay knows how fast the link is. It counts a delivery for what that would have taken to
         cross, so that another relay can't hold it up by passing on a piece now and then.
         """
-        earned_s = self._link_pace.allowance_s(size_bytes)
+        pace = self._link_pace  # If it was timed on small replies, it overstates a large one.
+        earned_s = min(
+            pace.allowance_s(size_bytes), pace.usual_allowance_s + self._timing.deadline_s
+        )
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():
             counts = is_compacted(item) or attempt_of(item).version <= series.version

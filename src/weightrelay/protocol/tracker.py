@@ -31,7 +31,7 @@ OWNER_SEEDS = 2
 _LISTED_PEERS = 6
 _LEAST_UNCHOKED = 2
 # The quota grows by the first factor, so that 300 workers with no peers at all are served within
-# 30 s. It grows by the second if an unchoked worker has stalled, since the relay may be overloaded.
+# 30 s. It grows by the second if unchoked workers have stalled, since the relay may be overloaded.
 _FAST_GROWTH, _SLOW_GROWTH = 8, 2
 _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 
@@ -71,7 +71,7 @@ class _Round(Generic[W]):
     unhelped: int = 0  # how many of those were unchoked already
 
     def admit(self, worker: W) -> bool:
-        growth = _SLOW_GROWTH if self.unhelped else _FAST_GROWTH
+        growth = _SLOW_GROWTH if self.unhelped > 1 else _FAST_GROWTH
         quota = growth * self.quota if worker in self.refused else self.quota
         return self.stalled.setdefault(worker, sum(self.stalled.values()) < quota)
 
