@@ -531,6 +531,8 @@ These are left. Each costs only time or copies.
 - Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
 - By reading: five lying workers that read slowly could still make a relay choke the rest.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.
+- **A worker that fell 2 behind while it was waiting for a piece did not ask for help.** It judged that only when the wait began. If the piece's
+  seeds were pinned, it sat out a stall and then a pin of its own, and was 4 behind for a moment. It now judges again at each new head.
 
 ## The two that the trees left open
 

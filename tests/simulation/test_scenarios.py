@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import multiprocessing
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
 from unittest.mock import patch
@@ -15,9 +15,12 @@ from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Shape
 from tests.simulation.roles import RealFleet
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
-from tests.simulation.wire import Reply, Request
+from tests.simulation.wire import Reply, Request, Socket
 from tests.simulation.world import Trouble, World
+from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Missing
+from weightrelay.protocol.announcements import Series, Stalled
+from weightrelay.protocol.scheduler import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.stores import Stores, ask_head
@@ -314,3 +317,29 @@ def _ask_for_a_deleted_manifest(fleet: RealFleet) -> bool:
 
 def test_a_worker_does_not_begin_to_wait_for_what_has_been_deleted() -> None:
     assert play(_ask_for_a_deleted_manifest)
+
+
+def _wait_s_before_asking_for_help(fleet: RealFleet) -> float:
+    """It begins to await an item that nobody announces while it is 1 behind, and falls 2 behind."""
+    world, ledger, worker = fleet.world, fleet.ledger, fleet.workers[0]
+    world.run_until(lambda: ledger.active[worker] == ledger.head, 60)
+    fleet.starved.append(worker)
+    world.run_until(lambda: ledger.head > ledger.active[worker], 60)
+    world.run(fleet.shape.lease_s / 3 - 2)
+    assert ledger.head == ledger.active[worker] + 1
+    unannounced, began_s, asked_s = Attempt(ledger.head, 0, 0), world.now_s, []
+
+    def note(end: Socket, message: object) -> Iterable[object]:
+        if isinstance(message, Stalled) and message.series == Series(unannounced):
+            asked_s.append(world.now_s)
+        return [message]
+
+    with patch.object(fleet, "_tamper", note):
+        wait = fleet._workers[worker]._swarm.manifest(unannounced)
+        world.after(0, fleet.processes[worker], fleet._spawn, wait)
+        world.run_until(lambda: asked_s, 30)
+    return asked_s[0] - began_s
+
+
+def test_a_worker_that_falls_2_behind_while_it_waits_asks_for_help_before_it_stalls() -> None:
+    assert 1 < play(_wait_s_before_asking_for_help) < TIMING.stall_s - 1

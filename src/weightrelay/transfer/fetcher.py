@@ -135,6 +135,10 @@ class Fetcher(Generic[T]):
                 del self._waiters[item]
                 self._awaited.discard(item)
 
+    @property
+    def awaited(self) -> list[Item]:
+        return list(self._waiters)
+
     def prefetch(self, series: Series, bits: int) -> None:
         """Fetches these items once each, when they are announced. It replaces the last call's."""
         self._prefetched[series] = bits

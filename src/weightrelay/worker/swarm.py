@@ -114,7 +114,7 @@ class Swarm:
                 forever("check deadlines", self._fetcher.tick),
                 forever("announce pieces", self._peers.send_announcements),
                 forever("find peers", self._peers.keep_enough),
-                forever("abandon deleted versions", self._abandon_the_deleted),
+                forever("follow the log", self._follow_the_log),
             )
         finally:
             await self._peers.close()
@@ -248,6 +248,8 @@ class Swarm:
         the seeds of a version that was never announced as pending may be too busy to fetch it.
         A worker that is too far behind to serve has nothing to lose, and so waits like any other.
         """
+        if self.is_within_reach(item):
+            return
         (series, position), version = locate(item), self._buffers.version
         has_pending_version = any(
             Series(pending.attempt) == series for pending in self._live_pending_versions()
@@ -263,8 +265,7 @@ class Swarm:
             return self._mark_taken(item)
         if self._watcher.state and attempt_of(item).version < self._watcher.state.floor:
             raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
-        if not self.is_within_reach(item):
-            self._ask_relays_if_urgent(item)
+        self._ask_relays_if_urgent(item)
         opened = await self._fetcher.fetch(item)
         if self._cached(item):
             self._mark_taken(item)
@@ -334,8 +335,9 @@ class Swarm:
             if pending.attempt not in live:
                 self._fetcher.prefetch(Series(pending.attempt), 0)
 
-    async def _abandon_the_deleted(self) -> None:
-        """Nobody will announce what is older than the oldest keyframe, or a restore has dropped."""
+    async def _follow_the_log(self) -> None:
+        """Nobody will announce what is older than the oldest keyframe, or a restore has dropped.
+        And a new head can make urgent what is already awaited."""
         before = self._watcher.state
         await self._watcher.changes.until(lambda: self._watcher.state is not before)
         state = self._watcher.state
@@ -343,6 +345,8 @@ class Swarm:
         is_restored = before is not None and state.epoch != before.epoch
         self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)
         self._end_pending_versions()
+        for item in self._fetcher.awaited:
+            self._ask_relays_if_urgent(item)
 
     # The cache.
 
