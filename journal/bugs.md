@@ -533,6 +533,8 @@ These are left. Each costs only time or copies.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.
 - **A worker that fell 2 behind while it was waiting for a piece did not ask for help.** It judged that only when the wait began. If the piece's
   seeds were pinned, it sat out a stall and then a pin of its own, and was 4 behind for a moment. It now judges again at each new head.
+- **A relay that woke up downloaded half of a dense delta that the other relay held.** It had begun that version while it was pending, so it asked
+  for all of the next one first. The first stalled, which looked like withholding. Both now count as one chain, and are taken by position.
 
 ## The two that the trees left open
 

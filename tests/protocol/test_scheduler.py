@@ -126,6 +126,16 @@ def test_a_chain_comes_in_building_order_then_a_pending_version_and_then_a_snaps
     assert [locate(item) for _, item in node.scheduler.requests(0.0)] == order
 
 
+def test_a_version_that_was_wanted_while_pending_does_not_wait_for_a_later_one() -> None:
+    node = Node()
+    node.connect("relay", SERVER, held=bits(1, 2))
+    node.want(ALL, V1)
+    node.want(bits(1, 2), V2)
+    node.want(ALL, V3, is_awaited=False)
+    order = [(V1, 1), (V2, 1), (V1, 2), (V2, 2), (V3, 1), (V3, 2)]
+    assert [locate(item) for _, item in node.scheduler.requests(0.0)] == order
+
+
 # 3. A source that owes replies must keep sending.
 
 

@@ -408,10 +408,14 @@ class Scheduler:
 
         A worker takes each span through a whole chain before it begins the next span. So among the
         deltas of a chain the position counts first, and the worker can build as they arrive.
+        A version that was wanted while pending is part of the chain once a later one is.
         """
+        chain = (it for it, want in self._wants.items() if not (want.is_pending or it.compacted))
+        chain_end = max((series.version for series in chain), default=0)
 
         def urgency(series: Series) -> tuple[bool, int, int, int]:
-            turn = series.version if self._wants[series].is_pending else 0
+            is_ahead = self._wants[series].is_pending and series.version > chain_end
+            turn = series.version if is_ahead else 0
             return series.compacted, turn, lowest(offered[series]), series.version
 
         series = min((series for series in offered if offered[series]), key=urgency, default=None)
