@@ -519,7 +519,8 @@ class Scheduler:
         near = (it for it in self._sources.values() if not it.kind.is_across_link)
         if not (want.largest_bytes and any(it.crossing[series] & want.bits for it in near)):
             return 0.0
-        return min(self._link_pace.allowance_s(want.largest_bytes), 2 * self._timing.stall_s)
+        usual_s = self._link_pace.allowance_s(want.largest_bytes) / _SLOWDOWN
+        return 2 * min(usual_s, self._timing.stall_s)
 
     def _measure_link(self, series: Series, want: _Want) -> None:
         """A relay that has never used the link can't tell whether the link is slow or another relay
