@@ -25,6 +25,7 @@ from tests.fuzz.examples import INPUTS, examples
 from tests.fuzz.mutator import Mutator
 from tests.fuzz.targets import LAYOUT, REPORT, forged_manifest, in_json, packed
 from tests.fuzz.values import distort
+from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
@@ -241,7 +242,14 @@ def test_no_subscriber_harms_a_node(fleet: Fleet, name: str, role: Role) -> None
         with contextlib.suppress(ConnectionError):
             asyncio.run(asyncio.wait_for(subscribe(Mutator(data)), 60))
 
+    def has_reached_a_reply() -> bool:
+        send()
+        return Block in heard
+
     send()
+    if (name, role) == (RELAY, Role.WORKER) and Block not in heard:
+        # A relay unchokes two workers in a round, and it may hang up on both before it replies.
+        wait_until(has_reached_a_reply, "a reply to a fuzzed worker")
     assert Block in heard
     fleet.assert_unharmed()
 
