@@ -68,6 +68,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [slice](slice.md): the whole path at full speed, and what it says of 140 GB
 - [fleet900](fleet900.md): 900 workers on one machine
 - [separate-machines](separate-machines.md): real machines, and real power cuts
+- [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [soak](soak.md): whether anything grows over 500 versions
 
 **Trying to break it**

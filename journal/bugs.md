@@ -515,8 +515,12 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
 - **A subscription outlived its certificate.** Roles were checked only as a request began. They are now checked at every message.
 - **A relay that had never used the link waited for a sibling that dawdled**: 69 s for 120 MB. It judges a sibling by the link's pace, and had none, so any
   piece within 5 s counted as progress. It now crosses for one piece to measure the link, and was served in 9 to 16 s. A review of the replaced tests found this and the next.
-- **A lone piece crossed a slow link twice**, as its owner had nothing to show for 8 s. A relay that has announced a request is now given the time that the piece needs, up to 10 s more.
+- **A lone piece crossed a slow link twice**, as its owner had nothing to show for 8 s. A relay that has announced a request is now given twice the time that the piece needs, up to 10 s more.
 - **Workers that reached no peer were over 30 s late** if there were 50 or more of them, since a relay only doubled the number that it helped ([mesh](mesh.md)).
+- **A worker judged only once whether a wait was urgent.** It was one version behind then and two behind 40 ms later, so it waited out a stall and refused briefly
+  (`ambush:1 --seed 9130015`). It now judges again whenever the head moves.
+- **A relay that woke took half of a dense delta over the link again.** It copied a later version from its sibling first, so the earlier one stalled. A version that
+  was wanted while it was pending no longer comes after later ones.
 
 These are left. Each costs only time or copies.
 
@@ -528,6 +532,10 @@ These are left. Each costs only time or copies.
 - By reading: a relay remembers one stalled series for each worker, so a second may wait for another stall. And it seeds and lists a frozen worker for up to 20 s.
 - A relay that has just started times the link by one piece, which includes a round trip. A lying sibling that claims everything and sends a piece every second or two
   still looks as quick as that. The trees had the same gap, at a piece every 10 s. This one can break the 30 s, and takes a restart and a liar at once.
+- A relay that wakes treats all that was published since its process started as new. If its sibling dies while it is copying those versions, they cross the link unasked, ahead
+  of the next version, which took 48 s with dense deltas. What a sibling has announced whole should cross only if a worker asks for it.
+- A lying relay costs each version a stall of its own, so two in a row on a very slow link can exceed 30 s.
+- Dense deltas in a row arrive late ([mesh](mesh.md#dense-deltas-in-a-row-not-solved)).
 - Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
 - By reading: five lying workers that read slowly could still make a relay choke the rest.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.

@@ -55,13 +55,36 @@ about half of their time was not spent on versions at all. Each process started 
 peers now send a heartbeat every 30 s and not every 5, and a worker no longer announces to a peer what that peer has announced itself. So part of the gain in this table
 is not the mesh's, and the trees would have had it too.
 
+## Against the trees
+
+[The benchmarks](../docs/benchmarks.md) have the runs. On separate machines the tail that we set out to cure is gone: 290 new workers served after 46 s and not 164,
+a relay sent 2 copies meanwhile and not 9.9, and 300 workers take 1.14 times as long as 10, and not 1.46. `fleet900` gained less than we aimed for, 0.87 of the trees' median against 0.8,
+and its link carries 1% more, which was over the limit already. Our guess, which the table above supports, is that what remains there is the workers' CPU: half of them serve only after 5.7 s with either design.
+`standin` is 4% slower, all of it in `publish`.
+
+## Dense deltas in a row: not solved
+
+Four deltas that each need 15.5 s of the link are published 11 s apart. The link stays full and the last is on time, but the middle ones arrive with it. The logs show
+why. Up to six connections share the link very unevenly, and one of them delivered a piece only every 4 to 6 s. A request can't be taken back, or taken over by the other
+relay, so its pieces waited for 25 to 44 s while the other connections carried later versions. We tried three rules, each in four runs, and kept none.
+
+| Seconds for each of the four; about 26, 32, 37 and 43 are allowed | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| As it is (two runs) | 28 to 30 | 53 to 56 | 41 to 45 | 33 to 34 |
+| A second store may owe only as many pieces as it has just sent | 23 to 43 | 39 to 57 | 42 to 47 | 30 to 36 |
+| A version that nobody awaits yet stays off the link while an earlier one is owed | 18 to 28 | 38 to 53 | 49 to 51 | 36 to 38 |
+| So does one that is awaited, if it was wanted while pending | 22 to 23 | 30 to 38 | 56 to 62 | 45 to 51 |
+
+Strict order helps the first two, and then costs the last two more, presumably because the link idles while a starved connection speeds up. In one of those last runs a delta of 20% also cost the link 1.24
+times its size. Ordering can't cure a starved connection. The next thing to try is a request that can be cancelled, so that a quick connection takes over from a slow one.
+
 ## What it costs
 
 - **A frozen store or relay is noticed later**: a version took 5.2 and 8.8 s where it had taken 4.0 and 7.2 ([transport](transport.md)).
 - **A relay's four copies hold for the faults that we promise to survive, and not for all.** [The simulation](mesh-simulation.md) has the cases: many workers with no
   peer at all, half the workers withholding, and a cold region whose relays are empty too.
 - **It is not as small as we hoped.** The aim was 1,300 lines and 12 durations. The durations are ten, in one record, and one more in the relay's prefetcher. The pure
-  decisions take about 860 lines. But with the connections, the worker's cache and bootstrapping it is about 2,700, against 2,838 for the trees. Small
+  decisions and their messages take about 920 lines. But with the connections, the worker's cache and bootstrapping it is about 2,800, against 2,838 for the trees. Small
   questions still use hedged requests, which have 200 lines and six durations of their own.
 - **Three exceptions have crept in**, and each marks a place where "both relays want every piece, and every piece has a seed" is false: a relay owns the pieces that it needs for
   a repair, a worker that is behind asks at once for a piece that nobody seeds, and a relay owns nothing until its siblings have heard of it. If a fourth is needed, relays

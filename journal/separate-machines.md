@@ -177,7 +177,7 @@ took 213. Relays stopped timing a version after eight more. They now go on for 6
 
 ## 900 workers
 
-At 049bf51, with seed 3653856074. [The figures](../docs/benchmarks.md#the-whole-fleet-on-separate-machines) are in the
+At 049bf51, with seed 3653856074. [The figures](trees-measured.md#the-whole-fleet-on-separate-machines) are in the
 benchmarks. The healthy median was 3.8 s, against an aim of 5. **A region that had been cut off missed the 30 s**, which we have
 since mended, and shown with [one region of 300](#one-region-again).
 
