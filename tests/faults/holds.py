@@ -1,6 +1,6 @@
 """Lets the harness stop a publish at a known point, which no signal could be timed to hit.
 
-It wraps the publisher's calls to the stores, in the recording trainer's process alone.
+It wraps the publisher's calls to the stores and to other ranks, in the recording trainer alone.
 """
 
 import asyncio
@@ -10,6 +10,7 @@ import threading
 
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.protocol.messages import Replicate
+from weightrelay.publisher.ranks.group import Group
 from weightrelay.storage.stores import Stores
 
 # Every second piece and the manifest are held back; or all is sent, and only the commit is.
@@ -37,20 +38,29 @@ def _flags(*numbers: signal.Signals) -> list[threading.Event]:
 
 def install() -> None:
     half_way, before_commit, released = _flags(HALF_WAY, BEFORE_COMMIT, RELEASE)
-    put, replicate = Stores.put, Stores.replicate
-    sent: list[Item] = []
+    put, replicate, send = Stores.put, Stores.replicate, Group.send
+    sent: list[Item | str] = []
 
     async def hold() -> None:
         print(HELD, flush=True)
         while not released.is_set():
             await asyncio.sleep(0.01)
 
-    async def held_put(stores: Stores, item: Item, data: bytes) -> None:
+    async def hold_half_way(item: Item | str) -> None:
         if half_way.is_set():
             sent.append(item)
             if isinstance(item, Attempt) or len(sent) % 2 == 0:
                 await hold()
+
+    async def held_put(stores: Stores, item: Item, data: bytes) -> None:
+        await hold_half_way(item)
         await put(stores, item, data)
+
+    async def held_send(group: Group, rank: int, message: bytes, topic: str | None = None) -> None:
+        """A rank may store no piece itself, and only send its chunks to the ranks that do."""
+        if topic and topic.startswith("piece-"):
+            await hold_half_way(topic)
+        await send(group, rank, message, topic)
 
     async def held_replicate(stores: Stores, wish: Replicate) -> None:
         if before_commit.is_set():
@@ -60,5 +70,6 @@ def install() -> None:
                 flag.clear()
         await replicate(stores, wish)
 
+    Group.send = held_send  # type: ignore[method-assign, assignment]
     Stores.put = held_put  # type: ignore[method-assign, assignment]
     Stores.replicate = held_replicate  # type: ignore[method-assign, assignment]

@@ -75,7 +75,7 @@ def pre_applied_memory_rotted(rig: Rig, worker: str, seed: int) -> Iterator[None
 def rank_lost(rig: Rig, for_good: bool) -> Iterator[None]:
     """One of three, half way through its pieces. A dead one is followed by two ranks."""
     try:
-        pid, _ = _restart_with(rig, 3)  # Of a 10 MB model, the last rank stores no piece.
+        pid, _ = _restart_with(rig, 3)
         with _held(rig, pid, holds.HALF_WAY):
             began_s = now()
             if for_good:
