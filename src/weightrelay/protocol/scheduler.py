@@ -315,7 +315,7 @@ class Scheduler:
     def fall_due(self, now_s: float) -> list[tuple[str, Series, int]]:
         """The items of standing requests that have just become owed. The caller tells the store."""
         due = []
-        stores = [source for source in self._sources.values() if source.kind.is_across_link]
+        stores = self._stores()
         for store, series in product(stores, self._wants):
             if bits := store.standing[series] & _union([it.announced[series] for it in stores]):
                 for item in series.items(bits):
@@ -332,7 +332,7 @@ class Scheduler:
 
     def oldest_crossing(self) -> float:
         """The oldest version of which a store owes something over the link, or infinity."""
-        stores = (source for source in self._sources.values() if source.kind.is_across_link)
+        stores = self._stores()
         return min((it.version for s in stores for it in s.requested.series), default=math.inf)
 
     def state_of(self, name: str) -> State:
@@ -368,6 +368,13 @@ class Scheduler:
 
     # Choosing.
 
+    def _stores(self) -> list[_Source]:
+        """The sources across the link."""
+        return [source for source in self._sources.values() if source.kind.is_across_link]
+
+    def _in_region(self) -> list[_Source]:
+        return [source for source in self._sources.values() if not source.kind.is_across_link]
+
     def _has_room(self, source: _Source) -> bool:
         """A request can't be taken back. If a store's queue were long in seconds, and its share of
         the link small, the next version would overtake the pieces in it."""
@@ -388,7 +395,7 @@ class Scheduler:
     def _may_ask(self, source: _Source, series: Series) -> int:
         if not source.kind.is_across_link:
             return source.announced[series]
-        stores = [it for it in self._sources.values() if it.kind.is_across_link and it.is_reliable]
+        stores = [store for store in self._stores() if store.is_reliable]
         if not source.owed and any(store.owed and self._has_room(store) for store in stores):
             return 0
         # A busy store's announcements arrive late, behind its pieces, so the others' count too.
@@ -399,7 +406,7 @@ class Scheduler:
 
     def _own_share(self, series: Series) -> int:
         """What this relay owns, and no other relay holds or is fetching."""
-        near = (it for it in self._sources.values() if not it.kind.is_across_link)
+        near = self._in_region()
         taken = [it.announced[series] | it.crossing[series] for it in near if it.is_reliable]
         return self._owned(series) & ~_union(taken)
 
@@ -444,7 +451,7 @@ class Scheduler:
 
     def _update_crossing(self, series: Series) -> None:
         """A standing request names indexes that may never be used, so it counts while wanted."""
-        stores = [source for source in self._sources.values() if source.kind.is_across_link]
+        stores = self._stores()
         standing = [store.standing[series] for store in stores if series in self._wants]
         self.crossing[series] = _union([*(store.requested[series] for store in stores), *standing])
 
@@ -516,7 +523,7 @@ class Scheduler:
     def _crossing_time_s(self, series: Series, want: _Want) -> float:
         """On a slow link, another relay has nothing to show until its first piece has crossed. It
         is given the time for that, but not so much that a false claim could hold the region up."""
-        near = (it for it in self._sources.values() if not it.kind.is_across_link)
+        near = self._in_region()
         if not (want.largest_bytes and any(it.crossing[series] & want.bits for it in near)):
             return 0.0
         usual_s = self._link_pace.allowance_s(want.largest_bytes) / _SLOWDOWN
@@ -526,7 +533,7 @@ class Scheduler:
         """A relay that has never used the link can't tell whether the link is slow or another relay
         is dawdling. So it crosses for one item: the last, which the other would reach last."""
         if not (self._link_pace.is_known or series.compacted or want.stalled):
-            stores = (it for it in self._sources.values() if it.kind.is_across_link)
+            stores = self._stores()
             unrequested = self._unrequested(series) & _union([s.announced[series] for s in stores])
             want.stalled = 1 << unrequested.bit_length() >> 1
 
