@@ -14,12 +14,16 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [choosing](choosing.md): which coding a chunk gets
 - [keyframes](keyframes.md): coding with no base
 - [threads](threads.md): many threads, and the GIL
+- [kernel-speed](kernel-speed.md): a faster hash and coder, and vectors for arm64
 
 **Publishing, and keeping it safe**
 
+- [ranges](ranges.md): dealing the model over groups of stores, and over many relays
 - [log](log.md): the log as one record in etcd
 - [last-store](last-store.md): when one store may vouch for the log alone
 - [ranks](ranks.md): many ranks and one commit, and a publish that doesn't block
+- [ranks-at-scale](ranks-at-scale.md): what 20 and 64 ranks send each other for 140 GB
+- [many-tensors](many-tensors.md): a version that costs what changed, among 89,088 tensors
 - [trainers](trainers.md): taking weights as trainers have them
 - [files](files.md): carrying the configuration and tokenizer
 - [disks](disks.md): sharing a small disk between publishing and compaction
@@ -46,8 +50,11 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 - [pins](pins.md): two buffers, long rollouts, and 30 seconds
 - [buffers](buffers.md): allocating and freeing them without a stall, in room for only two
+- [parts](parts.md): a worker that keeps and fetches only some of the tensors
+- [replicas](replicas.md): hosts that each hold a part, and swap together
 - [gateway](gateway.md): what becomes of running rollouts at a swap
 - [vllm](vllm.md), and the other [engines](engines.md): loading them so that a tag can't be wrong
+- [stages](stages.md): one vLLM server across hosts, each stage loaded from its own part
 - [example](example.md): online RL on a small real model
 
 **Running it**
@@ -57,6 +64,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [page](page.md): the monitor's page
 - [deploy](deploy.md): joining, stopping and checking a host
 - [operations](operations.md): what the drills measured, and what they broke
+- [operating-groups](operating-groups.md): laying out, starting and watching dozens of stores
 - [mistakes](mistakes.md): one mistaken publish must not reach every engine
 - [first-use](first-use.md): the README followed to the letter, and each stumble
 
@@ -68,6 +76,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [slice](slice.md): the whole path at full speed, and what it says of 140 GB
 - [fleet900](fleet900.md): 900 workers on one machine
 - [separate-machines](separate-machines.md): real machines, and real power cuts
+- [full-size](full-size.md): 140 GB, and where each second goes
+- [small-case](small-case.md): whether the design for large models slowed a small cluster
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [soak](soak.md): whether anything grows over 500 versions
 

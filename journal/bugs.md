@@ -521,6 +521,11 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   (`ambush:1 --seed 9130015`). It now judges again whenever the head moves.
 - **A relay that woke took half of a dense delta over the link again.** It copied a later version from its sibling first, so the earlier one stalled. A version that
   was wanted while it was pending no longer comes after later ones.
+- **Dense deltas in a row arrived with the last of them**, after up to 56 s, since a starved connection kept its requests ([mesh](mesh.md#dense-deltas-in-a-row)).
+- **A relay said that a committed manifest was not held**, while the announcement was waiting to cross a full link. It no longer concludes that while deltas are crossing.
+- **A relay that woke, and then lost its sibling, brought old deltas over the link** ahead of the next version, which took 48 s. It had two reasons to. All that was published since it started counted as new, and
+  curing only that left 47 s, because its compaction fetched the same deltas. What a sibling held whole when it failed is now old, and a compaction that lacks deltas waits for new versions.
+  In three runs of the same faults the worst version was served 26.4 to 27.9 s after `publish` returned, with 26 s on the wire. One of them reported a frozen peer as costing 3.9 s, but its calm version had spent 4.1 s longer inside `publish`.
 
 These are left. Each costs only time or copies.
 
@@ -532,17 +537,15 @@ These are left. Each costs only time or copies.
 - By reading: a relay remembers one stalled series for each worker, so a second may wait for another stall. And it seeds and lists a frozen worker for up to 20 s.
 - A relay that has just started times the link by one piece, which includes a round trip. A lying sibling that claims everything and sends a piece every second or two
   still looks as quick as that. The trees had the same gap, at a piece every 10 s. This one can break the 30 s, and takes a restart and a liar at once.
-- A relay that wakes treats all that was published since its process started as new. If its sibling dies while it is copying those versions, they cross the link unasked, ahead
-  of the next version, which took 48 s with dense deltas. What a sibling has announced whole should cross only if a worker asks for it.
 - A lying relay costs each version a stall of its own, so two in a row on a very slow link can exceed 30 s.
-- Dense deltas in a row arrive late ([mesh](mesh.md#dense-deltas-in-a-row-not-solved)).
+- By reading: a lying relay that announces a whole version and hangs up makes the other wait for a worker to ask for it, which costs one more stall.
 - Many false greetings from one worker made others 25 to 30 s late in one simulated run of 16.
 - By reading: five lying workers that read slowly could still make a relay choke the rest.
 - By reading: a wait that begins just after a `restore` may last until the oldest kept version passes it.
 - **A worker that fell 2 behind while it was waiting for a piece did not ask for help.** It judged that only when the wait began. If the piece's
   seeds were pinned, it sat out a stall and then a pin of its own, and was 4 behind for a moment. It now judges again at each new head.
 - **A relay that woke up downloaded half of a dense delta that the other relay held.** It had begun that version while it was pending, so it asked
-  for all of the next one first. The first stalled, which looked like withholding. Both now count as one chain, and are taken by position.
+  for all of the next one first. The first stalled, which looked like withholding. A version that was wanted while pending now comes before later ones.
 
 ## The two that the trees left open
 
@@ -554,3 +557,37 @@ Both broke promise 6 in the simulation, and neither gave a wrong answer. Both we
   draws another run whenever the code changes, so `test_scenarios.py` plays the bug itself, with each relay asked first.
 - **A worker that was parted from all its peers but one feeder fell behind** when versions came every 1.3 s, in 4 seeds of 9. Each feeder
   carried only its own stripes. In the mesh any one peer has every piece, and `test_partitioned.py` has the case.
+
+## By simulating groups and replicas
+
+- **A tensor that was dropped and came back stopped compaction for good** (`make simulate ARGS='groups:1 --seed 102'`). A store compacts a piece only if it holds
+  the older keyframe's pieces for the same chunks. But a tensor that comes back counts as new, and may join another group, so its old piece was on other stores.
+  Nothing needs that piece, since the tensor was sent again without a base. The store now asks only for what the rebuild will read (`test_compaction.py`).
+- **With more than two relays, a piece of a sent keyframe could cross twice** (`spread:1 --seed 135` and `154`, 2 of 150). Each relay holds its next piece back for up to 5 s while a delta
+  is being published. With two relays both wait at the same place, but with more each has its own queue. So one awaited a piece that its other owner had not reached, took that for
+  withholding after 5 s, and crossed at the same moment as the owner. A relay now awaits only its own pieces, and copies the rest once they are in the region (`test_sent_keyframe.py`).
+  The price is that if a relay restarts meanwhile, the rest of its share crosses only when a worker needs it.
+
+## By using groups and replicas from the documents
+
+Two clusters of nine stores, four relays and replicas of three hosts took 117 versions, with dense, mixture-of-experts, tied and layerless models, layers
+that came and went, rollbacks and wiped nodes. Every host's bytes and every export were exact. These were found beside that path:
+
+- **A keyframe that replaced a failed delta raised `KeyError` on a trainer with replicated ranks.** By then the trainer has its tensors back, so each rank codes the keyframe
+  from its base. But chunks were dealt to ranks by range, and with several groups a delta that has changed the layout has other ranges than a keyframe.
+  They are now always dealt by the keyframe's (`test_ownership.py`).
+- **A second host of a stage took part in every rollout**, so its tokens cancelled the other's, and while it started the replica refused. It now stands by.
+  It is told why, as is a host with the wrong number of stages, which used to say only "not connected".
+- **A vision tower's embeddings and norms were taken for the decoder's**, so the first stage, which runs the tower, lacked `visual.merger.norm`. Only tensors of a module
+  that contains the decoder's layers are now dealt to one stage.
+
+## By the tests, once ranges had made more pieces
+
+- **A relay that had just started let a lingering sibling hold a version for over 30 s.** It timed the link by one piece, which on a fast link is all round trip, and then allowed the sibling six
+  times that for each piece. With 29 pieces the test had passed by their number alone, and with 82 it failed on a busy machine. A short first sample is now followed by four pieces together.
+- **`export` of the head failed if a trainer's keyframe released its chain meanwhile**, which every change in the number of groups can do. It now starts again at the new head.
+- **Stores announced each piece of a compaction to every relay**, although none may ask for it before it is recorded. At 140 GB a compaction cost the link 7% of a delta, and without these it [costs under 2%](full-size.md#the-third-run).
+- **Left: a relay that the stores get two compactions ahead of loses its keyframe**, since it deletes the older one while it is still compacting from it. That takes deltas as large as a keyframe,
+  a second apart. It costs only time: the missing pieces cross the link if a new worker needs them. `test_uneven_deltas.py` met it in one run of eight on a busy machine, and now waits for each compaction.
+- **Left: the tier `hostile` no longer catches the planted bug "a snapshot is awaited for ever"** in its 100 schedules, so `make simulate ARGS=--mutations` fails. We don't know since when. Two tests in `test_bootstrap.py` do catch it.
+- **Left: `up` restarted without its `--stores` drops groups**, and `status` then says that publishing has stopped, although the next publish would send a keyframe.

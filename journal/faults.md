@@ -521,3 +521,28 @@ In the last, a `publish` failed 9 s after the killed bucket had been recorded as
 `make simulate ARGS="--seed 567591 roles:200 service:60 crowd:120 hostile:40 peer:60"` had **one violation**, and a probe found another
 fault. [Both were left open](bugs.md#the-two-that-the-trees-left-open). This reader judged both changes to the harness as strict as before. The clock's excuse was
 compared with the old one over all 262,144 combinations of damage to the stores.
+
+## Groups, relays' shares and replicas
+
+A range with one copy looks like any other to a client, and a repair soon hides it. A replica that mixes versions can still tag its reply
+correctly. The checks that we had would have passed both, so `--spread` ([what it covers](../tests/README.md#fault-campaigns)) adds two sorts of evidence.
+
+- **The trainer lists the stores' disks as soon as `publish` returns.** We could have erased a machine and exported after each publish, but that tests one machine of one version,
+  at several seconds a time. The listing decides chunk by chunk what each disk could decode alone, so it needs no knowledge of how a delta inherits ranges.
+  It is not atomic: a repair may add a copy in the milliseconds between, so a shortfall that brief can be missed. It goes by the files' names, and exports check their contents.
+- **Each host's tokens are computed again from the trainer's weights**, with a second implementation of which stage holds which tensor. Taking the hosts' own lists
+  of tensors would have trusted them. The price is that a change of that rule must be made twice, which has happened once.
+- **Faults are aimed at a swap from outside**: by holding the trainer before its commit, by freezing one host so that the others wait with the version built, and by following the first host's log.
+
+On the shared 32-core VM, at 30 MB, with the package as at commit b8337c5:
+
+| `make faults` with | Faults | Rollouts | Violations |
+|---|---|---|---|
+| `SEED=1701 ARGS="--spread all --size 30MB --jobs 3"` | 86 | 47,712 | 0 |
+| `SEED=1702 ARGS="--spread --bucket --size 30MB --jobs 2"` | 32 | 22,583 | 0 |
+
+Earlier runs, of about 700 faults, found three bugs, which are fixed. `export` of the head failed if a keyframe came meanwhile. A replica cut by name kept a first host
+that the file no longer named. And a host that took over as the first did not say whom it waited for. None saw a mixed rollout, or a range with one copy.
+
+Seven clusters that ran while the load average was over 120 all refused rollouts within the same 90 s, and one pin outlasted its limit. A bare `/status` then took
+7 to 11 s against a lease of 4 s, so we put that down to the lack of cores. CI's campaign later passed with the same seed, in 155 s.

@@ -37,7 +37,7 @@ An overloaded relay took on 18 workers with it, though, where its test allows 8.
 **Relays announce what they have requested over the link**, and not only what they hold. Ownership alone made a relay that had just come back cross for
 pieces that its sibling had already taken on.
 
-**A relay uses one store at a time.** We first asked the least busy store, as among peers. Three connections then shared the link, every piece arrived
+**A relay uses one store at a time**, unless the link is fast. We first asked the least busy store, as among peers. Three connections then shared the link, every piece arrived
 late, and the region could pass on nothing meanwhile.
 
 **Standing requests on the link.** We guessed that announcing and then requesting would do there too, and it didn't. It adds a round trip to every
@@ -62,21 +62,45 @@ a relay sent 2 copies meanwhile and not 9.9, and 300 workers take 1.14 times as 
 and its link carries 1% more, which was over the limit already. Our guess, which the table above supports, is that what remains there is the workers' CPU: half of them serve only after 5.7 s with either design.
 `standin` is 4% slower, all of it in `publish`.
 
-## Dense deltas in a row: not solved
+## Dense deltas in a row
 
-Four deltas that each need 15.5 s of the link are published 11 s apart. The link stays full and the last is on time, but the middle ones arrive with it. The logs show
-why. Up to six connections share the link very unevenly, and one of them delivered a piece only every 4 to 6 s. A request can't be taken back, or taken over by the other
+Four deltas that each need 15.5 s of the link are published 11 s apart. The link stayed full and the last was on time, but the middle ones arrived with it. The logs showed
+why. Up to six connections shared the link very unevenly, and one of them delivered a piece only every 4 to 6 s. A request can't be taken back, or taken over by the other
 relay, so its pieces waited for 25 to 44 s while the other connections carried later versions. We tried three rules, each in four runs, and kept none.
 
 | Seconds for each of the four; about 26, 32, 37 and 43 are allowed | First | Second | Third | Fourth |
 |---|---|---|---|---|
-| As it is (two runs) | 28 to 30 | 53 to 56 | 41 to 45 | 33 to 34 |
+| As it was (two runs) | 28 to 30 | 53 to 56 | 41 to 45 | 33 to 34 |
 | A second store may owe only as many pieces as it has just sent | 23 to 43 | 39 to 57 | 42 to 47 | 30 to 36 |
 | A version that nobody awaits yet stays off the link while an earlier one is owed | 18 to 28 | 38 to 53 | 49 to 51 | 36 to 38 |
 | So does one that is awaited, if it was wanted while pending | 22 to 23 | 30 to 38 | 56 to 62 | 45 to 51 |
 
 Strict order helps the first two, and then costs the last two more, presumably because the link idles while a starved connection speeds up. In one of those last runs a delta of 20% also cost the link 1.24
-times its size. Ordering can't cure a starved connection. The next thing to try is a request that can be cancelled, so that a quick connection takes over from a slow one.
+times its size. Ordering can't cure a starved connection.
+
+A request that can be cancelled would not cure it either, as up to 2 MB of replies are in the kernel by then. What worked is to request little, and to request it late:
+
+- **One window for all stores.** They may owe as many replies as they have sent in the last second, and at least four. So a slow connection holds about a second of its own work, and on a slow link a relay needs only one.
+- **A relay claims what the other has not begun.** Even two connections often shared the link 3 to 1, and each relay owns half of a version. The quicker one now takes from the end of the other's share before it begins the next version.
+- **A standing request covers only each range's first piece.** It had covered a relay's whole share, which left nothing to claim.
+- **Versions that were wanted while pending come in their order**, and manifests come before all pieces.
+
+| Seconds until both relays hold each; about 25, 32, 39 and 45 are allowed | Regions measured | First | Second | Third | Fourth |
+|---|---|---|---|---|---|
+| Before | 3 | 26 to 55 | 26 to 38 | 30 to 46 | 33 to 40 |
+| A window from the median time of a reply, and taking pieces with no claim | 9 | 16 to 42 | 22 to 49 | 30 to 40 | 33 to 40 |
+| A counted window, with no claims | 3 | 18 to 32 | 23 to 39 | 28 to 36 | 33 to 34 |
+| **A counted window and claims** (`make bench-link ARGS=dense_row`) | 9 | 17 to 18 | 22 to 24 | 27 to 29 | 33 to 35 |
+
+With workers, the row met its limits in seven runs of seven. The one whose trainer kept closest to 11 s took 18.2, 23.9, 28.8 and 32.9 s. Three things failed on the way:
+
+- **Timing the replies.** Those that wait behind a lost packet arrive together, so the link looked fast, and relays went back to three stores each.
+- **Taking a piece without claiming it first.** Both relays requested it within 70 ms of each other in three of twelve regions. A claim waits for one tick. That is a margin and not a proof: it lost the race once, in the next case.
+- **Counting the replies to a standing request.** Most ranges of a concentrated delta are empty. Their pieces widened the window to 20, and each relay requested its whole share at once. Of 36 such deltas of 4 MB, four took 8.7 to 9.0 s against a limit of
+  8.66 s, and one of 12 MB cost the link 1.103. Without them in the count, 26 took 5.2 to 7.9 s. Before any of this, eight took 5.4 to 6.2 s, so small deltas have gained nothing.
+
+The price is that a dense delta waits for the stores' announcements, and that a window must open. Deltas of 45 MB and 42% changed, at 200 Mbit/s, took 2.5 to 2.9 s and not 2.2 to 2.5 beside a keyframe. Seven missed deltas used 95% of the link and not 97%. The four failovers took
+0.2 to 1.1 s longer. Each of those is one run. At 10 Gbit/s the machine was too busy to compare: a keyframe came at 3.1 and 4.1 Gbit/s against 4.0 and 3.4, and 1,045 small pieces took 6.8 s on new connections against 4.4 s on used ones.
 
 ## What it costs
 

@@ -2,6 +2,7 @@
 
 No rank of a 70B trainer holds the model, and one process can't code 140 GB in a few seconds. The
 ranks have to share the work, and still give the hash that one process would.
+Edges and packing have changed since: see [ranks-at-scale](ranks-at-scale.md).
 
 Counts and processor times below come from a throwaway script round `make_plan`, on the shapes of
 Llama 70B (141 GB, 134,729 chunks) cut as FSDP2 cuts them, on a shared 32-core Xeon Sapphire Rapids

@@ -117,6 +117,34 @@ fill all of a worker's places. The honest relay's help made up for the second. U
 Bandwidth delays nobody here. So a worker that is early feeds all its peers, and a liar can't read slowly, which on a real
 network would let five of them make a relay choke the others.
 
+## Groups and replicas
+
+With three stores, one copy of each piece was on every store, and a worker was its own replica. So those tiers could not see a commit that skips a group,
+or a rollout on two versions. Three more tiers run the real roles with one to four groups on three or four machines, two to five relays in a region, and a
+model of 8 to 20 tensors whose layers come and go. [tests/README.md](../tests/README.md) lists their faults. The older tiers draw the same schedules as before.
+
+- **Copies are counted for each piece, and a loss excuses only the pieces that it took.** The older ledger asks for one copy of everything once any disk has been harmed.
+  This one counts at each commit, and again whenever a store deletes a file, loses power or is removed. A second machine may be lost once the first is repaired.
+- **Faults wait for their moment.** A compaction or a swap lasts milliseconds here, so a fault at a random time would almost never meet one. They are sprung
+  by a store's write or a host's step instead.
+- **Each node has its own `cluster.toml`**, which reaches it up to 12 s late, and is read by the real code.
+- **A rollout's tokens are made again** from the trainer's bits for each host, and the hosts' tensors must add up to the model.
+
+The tiers found two bugs ([bugs.md](bugs.md#by-simulating-groups-and-replicas)). A schedule takes 4 to 7 s of one core. After the fixes, on a VM whose load average was 50 to 110:
+
+| Run | Seeds from | Violations |
+|---|---|---|
+| `groups:300`, with 115 stores replaced in mid-write, 284 changes of groups, 194 restores and 86 rollbacks | 200 | 2, both the ledger's: it didn't know a version that a restore had adopted |
+| `groups:80` | 2,000 | 0 |
+| `replicas:400`, with 1,596 hosts failed in mid-swap and 21,858 rollouts across hosts | 1,000 | 0 |
+| `replicas:60`, and `replicas:24:30` | 2,000, and 0 | 0 |
+| `spread:250`, `spread:120`, and `spread:24:30` | 120, 1,000, and 0 | 0 |
+
+The first row came before the second fix, and the first, third and `spread:250` before the link's window was merged. Sixteen bugs were planted for these tiers, and all are caught.
+An older one, a pre-applied chunk that is not hashed again, had needed up to 505 of its 600 seeds of `roles`, and was now missed. `groups` has a fault that aims at it, and catches it at seed 16.
+
+These tiers have no bucket, sharded trainer or engine, and no workers that lie. Their relays don't change, and no group is removed too soon.
+
 ## Can it fail?
 
 One run of `--mutations`, just before the fix to `restore`, caught all 31 planted bugs, each on a

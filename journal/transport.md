@@ -95,7 +95,8 @@ The link carried 1.047 or 1.048 times the version in every run. The new code res
   waits for, now arrives sooner. That and the smaller code decided it.
 - **More relays don't help yet, in either design.** Each still takes in every piece, and also sends its share to each of the others, all on one
   event loop. They will share the work only once a relay keeps just its own ranges.
-- A profile of a relay's loop (py-spy and `perf`, Xeon) has no peak to cut: a quarter is decrypting, and copies are about as much.
+- A profile of a relay's loop (py-spy and `perf`, Xeon) has no peak to cut: a quarter is decrypting, and copies are about as much. A second one (EPYC) agreed: 28% Python, 22% the kernel, 21% decrypting
+  and 18% copying, of 2.0 s for 1.33 GB. Not scheduling between a piece's frames saved nothing that we could measure. Frames of 1 MiB as well took the loop to 1.7 to 1.9 s, on an overloaded machine. Neither was kept.
 
 ## Slow links, with no window of our own
 

@@ -12,10 +12,11 @@ from hypothesis import HealthCheck
 from hypothesis import settings as hypothesis_settings
 
 from tests import unexpected
-from weightrelay.config import EngineSettings, Settings
+from weightrelay.config import STORES_PER_GROUP, EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Network
 from weightrelay.local.processes import Processes
+from weightrelay.local.topology import RELAYS_PER_REGION
 
 # Tests share their cores with whole clusters, so how long an example takes says nothing.
 hypothesis_settings.register_profile(
@@ -60,6 +61,9 @@ class Launch(Protocol):
         settings: Settings | None = None,
         network: Network | None = None,
         engine: EngineSettings | None = None,
+        stores: int = STORES_PER_GROUP,
+        relays: int = RELAYS_PER_REGION,
+        hosts_per_replica: int = 1,
     ) -> LocalCluster: ...
 
 
@@ -74,10 +78,21 @@ def launch(tmp_path: Path) -> Iterator[Launch]:
             settings: Settings | None = None,
             network: Network | None = None,
             engine: EngineSettings | None = None,
+            stores: int = STORES_PER_GROUP,
+            relays: int = RELAYS_PER_REGION,
+            hosts_per_replica: int = 1,
         ) -> LocalCluster:
             settings = settings or Settings(cutoff_s=3.0)
             local = LocalCluster(
-                tmp_path / "cluster", regions, workers, settings, network, engine=engine
+                tmp_path / "cluster",
+                regions,
+                workers,
+                settings,
+                network,
+                engine=engine,
+                stores=stores,
+                relays=relays,
+                hosts_per_replica=hosts_per_replica,
             )
             return stack.enter_context(local)
 

@@ -1,20 +1,24 @@
 """BitTorrent's order of requests, for the fan-out simulator. Ours asks for the lowest piece."""
 
-from weightrelay.codec.piece import Item
-from weightrelay.protocol.announcements import Series, locate, positions
-from weightrelay.protocol.scheduler import Scheduler
+from collections.abc import Sequence
+
+from weightrelay.protocol.announcements import Series, positions
+from weightrelay.protocol.scheduler import Scheduler, _Offer, _Source
 
 
 class RarestFirst(Scheduler):
-    def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
+    def _best_offer(
+        self, source: _Source, missing: dict[Series, int], group: Sequence[_Source] = ()
+    ) -> _Offer | None:
         """Of the most urgent series, the item that the fewest sources have announced."""
-        item = super()._most_urgent(offered)
-        if item is None or any(source.kind.is_across_link for source in self._sources.values()):
-            return item
-        series, _ = locate(item)
+        offer = super()._best_offer(source, missing, group)
+        if offer is None or self._stores():
+            return offer
+        series = offer.series
         announced = [source.announced[series] for source in self._sources.values()]
 
         def holders(position: int) -> int:
             return sum(bits >> position & 1 for bits in announced)
 
-        return series.item_at(min(positions(offered[series]), key=holders))
+        offered = missing[series] & source.announced[series]
+        return offer._replace(position=min(positions(offered), key=holders))

@@ -4,6 +4,7 @@ import re
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -31,7 +32,7 @@ class Pair:
     tensors: list[slice]
     # The share of changes that synth was asked for. None for real weights.
     asked: float | None = None
-    # What `weightrelay diff` wrote, less what it writes when nothing changed.
+    # The coded chunks in what `weightrelay diff` wrote.
     net_file_bytes: int | None = None
 
     def repeated(self, times: int) -> "Pair":
@@ -113,10 +114,10 @@ def _net_file_bytes(base: Path, new: Path) -> int | None:
         if any(tensor.dtype != BF16 for tensor in files.layout.tensors):
             return None
     with tempfile.TemporaryDirectory() as folder:
-        delta, empty = Path(folder, "delta"), Path(folder, "empty")
-        deltafile.diff(base, new, delta)
-        deltafile.diff(new, new, empty)
-        return delta.stat().st_size - empty.stat().st_size
+        deltafile.diff(base, new, path := Path(folder, "delta"))
+        with closing(deltafile.DeltaFile(path)) as delta:
+            pieces = map(delta.piece, delta.manifest.pieces)
+            return sum(len(coded) for piece in pieces for coded in piece.coded)
 
 
 def _end_to_end(sizes: list[int]) -> list[slice]:

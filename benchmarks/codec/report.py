@@ -20,7 +20,7 @@ def delta_table(delta: Delta) -> Iterator[str]:
     )
     yield sizes("entropy given the exponent", delta.entropy_bytes)
     if delta.net_file_bytes is not None:
-        yield sizes("our file, less an empty one", delta.net_file_bytes)
+        yield sizes("our file, less its framing", delta.net_file_bytes)
     xor = delta.scores[XOR]
     for name, score in delta.scores.items():
         encode, apply = score.encode_gb_s / xor.encode_gb_s, score.apply_gb_s / xor.apply_gb_s

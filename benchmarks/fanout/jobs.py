@@ -10,11 +10,10 @@ from weightrelay.codec.piece import (
     Attempt,
     Item,
     PieceName,
-    all_spans,
     cut_range,
-    plan_delta_pieces,
 )
 from weightrelay.local.synth_model import model_layout
+from weightrelay.protocol.placement import deal
 from weightrelay.weights.hashing import HASH_BYTES
 
 # "slow" sends at a tenth of its NIC's rate. "withholding" announces pieces and never sends them.
@@ -97,9 +96,9 @@ class Versions:
     def __init__(self, job: Job) -> None:
         self._job, self._layout = job, model_layout(job.model_bytes)
         self._random = random.Random(job.seed)
-        self.spans = all_spans(self._layout)
+        self.spans = list(deal(self._layout).spans.values())
         self.span_bytes = [self._layout.span_bytes(span) for span in self.spans]
-        self._ranges = plan_delta_pieces(self._layout)
+        self._ranges = list(deal(self._layout).chunks.values())
         self._sizes_bytes: dict[Item, int] = {}
         self.covered: dict[PieceName, float] = {}  # the share of the weights in a delta's piece
         self.pieces: dict[int, list[PieceName]] = {1: []}

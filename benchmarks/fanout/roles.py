@@ -14,7 +14,7 @@ from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.catchup import Unclaimed
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.scheduler import ACROSS_LINK, PEER, SERVER, TIMING, Scheduler, State
-from weightrelay.protocol.tracker import PICKED_PEERS, Tracker, owned_by
+from weightrelay.protocol.tracker import PICKED_PEERS, Share, Tracker
 
 # As in worker/swarm.py.
 CACHE_BYTES, CACHE_SHARE_OF_MODEL, PREFETCH_SHARE, VERSIONS_KEPT = 48 << 20, 0.025, 0.75, 8
@@ -76,8 +76,9 @@ class Relay(Node):
             has_missed_heartbeats = self.clock.now_s > relay.struck_at_s + notice_s
             return relay.fault == "dead" or (relay.fault == "frozen" and has_missed_heartbeats)
 
-        living = [relay for relay in self.relays if not is_down(relay)]
-        return owned_by(living.index(self), len(living), series)
+        names = tuple((relay.name, relay.name) for relay in self.relays)
+        living = tuple(relay.name for relay in self.relays if not is_down(relay))
+        return Share(self.name, names, living).to_cross(series)
 
     def _fetch_deltas(self, version: int) -> Task:
         while True:

@@ -16,7 +16,7 @@ from benchmarks.fanout.jobs import Job, attempt
 from benchmarks.fanout.node import WIRE_BYTES_PER_BYTE, Node, World
 from benchmarks.fanout.roles import Relay, Store, Worker
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.local.topology import STORES
+from weightrelay.config import STORES_PER_GROUP
 from weightrelay.protocol.announcements import Series
 from weightrelay.protocol.scheduler import ACROSS_LINK
 
@@ -49,7 +49,7 @@ class Simulation:
     def __init__(self, job: Job) -> None:
         self._job, self._world = job, (world := World(job, -WARM_UP_S))
         self._clock, self._versions = world.clock, world.versions
-        self._stores = [Store(world, f"store-{n}") for n in range(STORES)]
+        self._stores = [Store(world, f"store-{n}") for n in range(STORES_PER_GROUP)]
         self._relays = [Relay(world, f"relay-{n}") for n in range(job.relays)]
         self._start = job.head - job.missed
         self._late_start = 0 if job.behind is None else self._start - job.behind
@@ -108,7 +108,7 @@ class Simulation:
             clock.after(job.step_s, self._publish, version + 1)
 
     def _upload(self, item: Item) -> None:
-        stored_s = self._uploads.book(STORES * self._versions.size_bytes(item))
+        stored_s = self._uploads.book(STORES_PER_GROUP * self._versions.size_bytes(item))
         self._clock.at(stored_s, self._add, self._stores, item)
         if isinstance(item, Attempt):
             self._clock.at(stored_s + COMMIT_S, self._commit, item.version)

@@ -20,7 +20,7 @@ def main(
     output: Path = Path("results/link.json"),
 ) -> None:
     """Runs these, or all:
-    intake standin fleet900 rate_limit stuck_regions keyframe backlog failover.
+    intake standin fleet900 rate_limit stuck_regions keyframe backlog dense_row failover.
 
     `intake` sends a model of SIZE to RELAYS relays. Each node needs twice SIZE on disk.
     """
@@ -32,6 +32,7 @@ def main(
         "stuck_regions": sharing.stuck_regions,
         "keyframe": sharing.keyframe,
         "backlog": sharing.backlog,
+        "dense_row": sharing.dense_row,
         "failover": sharing.failover,
     }
     if unknown := set(names or ()) - set(scenarios):

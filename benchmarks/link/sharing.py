@@ -115,6 +115,33 @@ def backlog() -> Figures:
     }
 
 
+def dense_row() -> Figures:
+    """Four deltas that each need 15 s of the link are published 11 s apart, to three regions."""
+    bits_per_s, round_trips_s, synth = 8.57e6, (0.15, 0.09, 0.15), make_synth(120 * MB, 0.5)
+    with open_rig(10 * bits_per_s, round_trips_s, settings=Settings(cutoff_s=9.0)) as rig:
+        first, regions = rig.publisher.publish(synth.tensors).number, rig.local.regions
+        for region, round_trip_s in zip(regions, round_trips_s, strict=True):
+            rig.await_version(first, region)
+            rig.network.shape_link(region, bits_per_s, round_trip_s)
+        before = {region: sum(rig.network.link_bytes(region)) for region in regions}
+        row, full_link_s, due_at, free_at = [], [], 0.0, 0.0
+        for _ in range(4):
+            synth.step()
+            time.sleep(max(due_at - time.time(), 0))
+            began_at, version = time.time(), rig.publisher.publish(synth.tensors)
+            row.append((began_at, version))
+            due_at = began_at + 11
+            free_at = max(free_at, began_at) + version.size_bytes * 8 / bits_per_s
+            full_link_s.append(free_at - began_at)
+        figures: Figures = {"full_link_s": full_link_s}
+        for region in regions:
+            took_s = [rig.await_version(version.number, region) - at for at, version in row]
+            link_bytes = sum(rig.network.link_bytes(region)) - before[region]
+            ratio = link_bytes / sum(version.size_bytes for _, version in row)
+            figures[region] = {"last_piece_s": took_s, "link_bytes_ratio": ratio}
+    return figures
+
+
 def failover() -> Figures:
     """Each victim is struck once a third of a delta has crossed, and comes back afterwards."""
     synth, figures = make_synth(MODEL_BYTES, CHANGED), {}

@@ -12,6 +12,21 @@ groups:
         annotations:
           summary: A published version has fewer than two copies, or is not whole in the bucket.
           action: "`weightrelay status` says which store lacks it. Start or replace that store."
+      # Long enough for a store that has been replaced to copy its share.
+      - alert: WeightrelayGroupShortOfCopies
+        expr: weightrelay_fleet_group_copies < 3
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: Group {{ $labels.group }} of the stores has fewer than three copies.
+          action: "`weightrelay status --all` shows its stores. Start or replace the one that is behind."
+      - alert: WeightrelayGroupsIdle
+        expr: weightrelay_fleet_groups{state!="active"} > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A change in the number of groups is unfinished, and some are {{ $labels.state }}.
+          action: "`weightrelay status` says whether to publish a keyframe, or to remove them."
       - alert: WeightrelayPublishingAtRisk
         expr: weightrelay_fleet_promise_at_risk{promise="publishable"} == 1
         for: 2m
@@ -21,11 +36,11 @@ groups:
           action: "`weightrelay status` names it. Start it, give it room, or replace it by docs/operations.md."
       # A store is up only while it can read the log.
       - alert: WeightrelayCannotPublish
-        expr: sum(weightrelay_fleet_nodes{role="store", state="up"}) < 2
+        expr: min(weightrelay_fleet_group_machines_up) < 2
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Too few stores or members of etcd are up for the trainer to publish.
+          summary: Too few of a group's stores or members of etcd are up for the trainer to publish.
           action: Start those that `weightrelay status` shows out. If etcd is lost, restore the log.
       - alert: WeightrelayPublishFailing
         expr: increase(weightrelay_publish_failures_total[10m]) > 1.5
@@ -164,14 +179,14 @@ groups:
       # A relay evicts its oldest versions, and publishing needs only two stores.
       - alert: WeightrelayStoresNearlyFull
         expr: |
-          count(
+          count by (group) (
             weightrelay_disk_free_bytes{role="store"}
               <= 0.1 * (weightrelay_disk_used_bytes + weightrelay_disk_free_bytes)
           ) >= 2
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Two stores' disks are nine tenths full. When they fill, publishing stops.
+          summary: Two disks of group {{ $labels.group }} are nine tenths full. When they fill, publishing stops.
           action: "`weightrelay status` shows each disk. Free some space, or raise disk_limit_bytes."
       - alert: WeightrelayOutOfSpace
         expr: sum by (node) (rate(weightrelay_failures_total{error="NoSpace"}[2m])) > 0
@@ -201,6 +216,16 @@ groups:
         annotations:
           summary: The engine on {{ $labels.node }} keeps failing to load, or losing what it loaded.
           action: The worker's log has the engine's error.
+
+  - name: 11. A replica of several hosts is held to the same
+    rules:
+      - alert: WeightrelayReplicaIncomplete
+        expr: weightrelay_fleet_replicas_refusing > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: A replica refuses rollouts, because it is waiting for one of its hosts.
+          action: "`weightrelay status` names the host. Start it, or another with the same part."
 
   - name: What the promises rest on
     rules:

@@ -14,6 +14,7 @@ import tomli_w
 
 from weightrelay.errors import BadConfig
 from weightrelay.protocol.address import Address
+from weightrelay.weights.parts import WHOLE, Part
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=86_400)]
@@ -21,6 +22,7 @@ Count = Annotated[int, msgspec.Meta(gt=0)]
 Folder = Annotated[str, msgspec.Meta(pattern=r"^[^\x00]+\Z")]
 
 PORTS = {"etcd": 2379, "store": 7400, "relay": 7401, "worker": 7402, "monitor": 7403}  # by default
+STORES_PER_GROUP = 3  # on as many machines, of which a commit needs two
 
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -103,18 +105,51 @@ class Node(_Section, frozen=True, kw_only=True):
     listen: Address | None = None  # where it binds, if that differs
     data_dir: Folder | None = None  # by default NAME, in `data_root`
 
+    @property
+    def failure_domain(self) -> str:
+        return split_address(self.address)[0]
+
 
 class StoreNode(Node, frozen=True, kw_only=True):
     # Copies count as two only on different machines. By default, the address's host.
     machine: str | None = None
+    # The stores of a group keep the same ranges. Groups are numbered from 0.
+    group: Annotated[int, msgspec.Meta(ge=0)] = 0
+    # A trainer's next keyframe deals no ranges to this group, which can then be removed.
+    retiring: bool = False
 
     @property
     def failure_domain(self) -> str:
-        return self.machine or split_address(self.address)[0]
+        return self.machine or super().failure_domain
 
 
 class RegionNode(Node, frozen=True, kw_only=True):
     region: Name
+
+
+class WorkerNode(RegionNode, frozen=True, kw_only=True):
+    # Hosts that serve one copy of the model between them name the same replica. Each holds
+    replica: Name | None = None
+    # either a pipeline stage, "I/N",
+    part: str | None = None
+    # or the tensors whose names contain a match of this regular expression.
+    tensors: str | None = None
+
+    @property
+    def model_part(self) -> Part:
+        if self.tensors is not None:
+            return Part.by_name(self.tensors)
+        return WHOLE if self.part is None else Part.by_layer(self.part)
+
+    def check(self) -> None:
+        try:
+            if (self.part is not None) + (self.tensors is not None) != (self.replica is not None):
+                raise BadConfig(
+                    "give its `replica` and either `part` or `tensors`, or none of them"
+                )
+            _ = self.model_part
+        except BadConfig as error:
+            raise BadConfig(f"worker {self.name!r}: {error}") from None
 
 
 class ConfigFile(_Section, frozen=True):
@@ -137,7 +172,7 @@ class Cluster(_Section, frozen=True, kw_only=True):
     bucket: BucketSettings | None = None  # With one, the stores' disks are only caches.
     stores: list[StoreNode]
     relays: list[RegionNode] = []
-    workers: list[RegionNode] = []
+    workers: list[WorkerNode] = []
     monitor: Address | None = None  # where browsers and Prometheus reach `weightrelay monitor`
     # Relative paths start here. By default, the folder that holds the configuration.
     root_dir: Folder = "."
@@ -152,14 +187,33 @@ class Cluster(_Section, frozen=True, kw_only=True):
     @property
     def members_tag(self) -> int:
         """Nodes report it, to show whether an edited file has reached them."""
-        return zlib.crc32(" ".join(self.members).encode())
+        places = (f"{store.group}:{store.retiring}" for store in self.stores)
+        return zlib.crc32(" ".join([*self.members, *places]).encode())
+
+    @property
+    def groups(self) -> list[list[StoreNode]]:
+        """The stores by their group's number, those that are retiring included."""
+        count = 1 + max(store.group for store in self.stores)
+        return list(map(self.stores_of, range(count)))
+
+    @property
+    def groups_to_fill(self) -> int:
+        """How many groups a trainer's next keyframe is dealt over: all but the retiring."""
+        return len({store.group for store in self.stores if not store.retiring})
 
     @property
     def keys_dir(self) -> Path | None:
         return Path(self.root_dir, self.security.keys_dir) if self.security.keys_dir else None
 
+    def stores_of(self, group: int) -> list[StoreNode]:
+        return [store for store in self.stores if store.group == group]
+
     def relays_of(self, region: str) -> list[RegionNode]:
         return [relay for relay in self.relays if relay.region == region]
+
+    def relay_machines(self, region: str) -> tuple[tuple[str, str], ...]:
+        """By name. They decide which relays own a range."""
+        return tuple((relay.name, relay.failure_domain) for relay in self.relays_of(region))
 
     def data_dir(self, node: Node) -> Path:
         return Path(self.root_dir, node.data_dir or Path(self.data_root, node.name))
@@ -199,6 +253,7 @@ def parse_cluster(text: str, path: Path) -> Cluster:
 
 
 NodeT = TypeVar("NodeT", bound=Node)
+RegionNodeT = TypeVar("RegionNodeT", bound=RegionNode)
 
 
 def find_node(nodes: list[NodeT], name: str) -> NodeT:
@@ -229,12 +284,33 @@ def is_loopback(host: str) -> bool:
         return host == "localhost"
 
 
+def _check_groups(cluster: Cluster) -> None:
+    numbers = {store.group for store in cluster.stores}
+    if gaps := set(range(len(numbers))) - numbers:
+        raise BadConfig(f"no store is in group {min(gaps)}: number the groups from 0, with no gaps")
+    for number, group in enumerate(cluster.groups):
+        if len({store.failure_domain for store in group}) < 2:
+            raise BadConfig(
+                f"too few stores in group {number}: list at least two, on different machines"
+            )
+        if not any(store.retiring for store in group):
+            continue
+        if number == 0:
+            raise BadConfig("group 0 answers for the log, and can't retire: replace its stores")
+        if staying := [s.name for s in cluster.stores if s.group >= number and not s.retiring]:
+            raise BadConfig(
+                f"only whole groups retire, the last ones first: a store of group {number} is"
+                f" retiring, so {staying[0]} must be too"
+            )
+
+
 def _check(cluster: Cluster) -> None:
     nodes: list[Node] = [*cluster.stores, *cluster.relays, *cluster.workers]
     if not cluster.etcd:
         raise BadConfig("list the members of etcd")
     if len({store.failure_domain for store in cluster.stores}) < 2:
         raise BadConfig("too few stores: list at least two, on different machines")
+    _check_groups(cluster)
     for name, count in Counter(node.name for node in nodes).items():
         if count > 1:
             raise BadConfig(f"give each node its own name: {count} are called {name!r}")
@@ -257,6 +333,8 @@ def _check(cluster: Cluster) -> None:
     for name in cluster.engine.worker_options if cluster.engine else ():
         if all(worker.name != name for worker in cluster.workers):
             raise BadConfig(f"engine.worker_options names {name!r}, which is no worker")
+    for worker in cluster.workers:
+        worker.check()
     for region in {worker.region for worker in cluster.workers}:
         if not cluster.relays_of(region):
             raise BadConfig(f"add a relay to region {region!r}, which has workers")

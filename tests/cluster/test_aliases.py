@@ -46,7 +46,7 @@ def test_a_store_that_is_listed_twice_counts_once(
             local.kill(second.name)
             outcomes = await asyncio.gather(
                 stores.put(head.attempt, manifest.encoded),
-                stores.replicate(Replicate(head.attempt)),
+                stores.replicate(Replicate(head.attempt), 1),
                 stores.quorum_read(2.0),
                 stores.agree_on_log(2.0),
                 return_exceptions=True,

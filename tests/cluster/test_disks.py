@@ -100,9 +100,20 @@ def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_lim
     assert not any(files_of(local, name, "*", "k*") for name in STORES + RELAYS)
     assert_a_new_worker_gets(trainer, head)
 
+    monkeypatch.undo()  # Or the trainer's keyframe would race with the stores' for the new room.
     set_limit(local, STORES, 6)
     assert publish_large(trainer) == head + 1
     assert_compacts_again(trainer)
+
+
+def test_a_trainer_that_finds_compaction_stalled_sends_a_keyframe_if_there_is_room(
+    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The stores would compact after 20 versions. This trainer expects it after two."""
+    monkeypatch.setattr(retention, "_SLACK_VERSIONS", 2 - 20)
+    trainer = train(launch(settings=limited(6, keyframe_every=20)))
+    assert [trainer.publish().keyframe for _ in range(6)] == [1, 0, 0, 0, 1, 0]
+    trainer.assert_served(6)
 
 
 def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_file_system(

@@ -15,7 +15,7 @@ import weightrelay
 from tests.cluster.kit import Train, assert_one_clear_line, cli, flatten, joined, send
 from tests.conftest import Launch
 from tests.waiting import wait_until
-from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.config import Cluster, RegionNode, StoreNode, WorkerNode
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
@@ -24,7 +24,7 @@ from weightrelay.net.keyring import Role
 from weightrelay.trust import WORKER_HOST_NAME
 from weightrelay.unlisted import default_name, find_worker
 
-LISTED = RegionNode(name="listed", region="eu", address="w.lab:1")
+LISTED = WorkerNode(name="listed", region="eu", address="w.lab:1")
 CLUSTER = Cluster(
     cluster="lab",
     etcd=[],
@@ -69,6 +69,11 @@ def test_a_worker_that_cannot_join_is_told_why(
 
 def test_a_listed_worker_keeps_its_listing() -> None:
     assert find_worker(CLUSTER, "listed", "eu", None) == LISTED
+    for name in "listed", "new":
+        host = find_worker(CLUSTER, name, "eu", None, replica="a", part="2/3")
+        assert (host.replica, str(host.model_part)) == ("a", "2/3")
+    with pytest.raises(BadConfig, match="replica"):
+        find_worker(CLUSTER, "new", "eu", None, part="2/3")
 
 
 def test_long_names_that_differ_only_at_the_end_stay_apart(monkeypatch: pytest.MonkeyPatch) -> None:

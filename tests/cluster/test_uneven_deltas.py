@@ -32,28 +32,36 @@ def test_an_uneven_delta_is_cut_small_served_rolled_back_compacted_exported_and_
         for worker in local.cluster.workers:
             assert served_by(local, worker.name, number) == (number, history[bits_of])
 
+    def await_compaction(number: int) -> None:
+        """Deltas this large bring on one compaction after another. A relay that the stores get
+        two compactions ahead of has nothing left to compact from."""
+        wait_until(lambda: len(files_of(local, "us-relay-1", number, "k*")) == 12)
+
     def stored(number: int) -> dict[int, int]:
         paths = [path for n in (1, 2, 3) for path in files_of(local, f"store-{n}", number, "p*")]
         return {int(path.name[1:]): path.stat().st_size for path in paths}
 
     with weightrelay.Publisher(local.config_path) as publisher:
         publish("b")
-        assert sorted(stored(1)) == list(range(12))
+        assert sorted(stored(1)) == [16 * number + k for number in range(3) for k in range(4)]
         publish("b")
         assert sorted(stored(2)) == [0, *range(16, 32), 32]
         assert max(stored(2).values()) < 1.01 * CHUNK_BYTES / 4
         assert_served(2, bits_of=2)
+    await_compaction(2)
 
     assert cli("rollback", 1, "--config", local.config_path).returncode == 0
     assert sorted(stored(3)) == [0, *range(16, 32), 32]
     assert_served(3, bits_of=1)
+    await_compaction(3)
 
     with weightrelay.Publisher(local.config_path) as publisher:
         assert not publish("c").keyframe
+        await_compaction(4)
         publish("a")
         last = publish("b").number
     assert_served(last, bits_of=last)
-    wait_until(lambda: any(len(files_of(local, "us-relay-1", n, "k*")) == 12 for n in history))
+    await_compaction(last)
     path = tmp_path / "head.safetensors"
     assert cli("export", "--config", local.config_path, "-o", path).returncode == 0
     assert path.read_bytes().endswith(history[last])

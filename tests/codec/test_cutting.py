@@ -117,7 +117,7 @@ def test_a_span_that_does_not_shrink_fits_in_a_piece() -> None:
 @pytest.mark.parametrize("parts", [1, 2, PIECES_PER_RANGE])
 def test_pieces_are_dealt_evenly_among_nodes(nodes: int, parts: int) -> None:
     indexes = [number * PIECES_PER_RANGE + part for number in range(12) for part in range(parts)]
-    shares = Counter(PieceName(ATTEMPT, index).turn % nodes for index in indexes)
+    shares = Counter(PieceName(ATTEMPT, index).turn() % nodes for index in indexes)
     assert list(shares.values()) == [len(indexes) // nodes] * nodes
 
 
@@ -133,8 +133,8 @@ def test_pieces_are_found_by_their_indexes() -> None:
     assert [name.leaf for name in step.pieces()] == ["p0", "p1", "p16"]
     assert step.size_bytes(16) == 116
     compacted = Step(step.manifest, compacted=True)
-    assert list(compacted.piece_chunks) == list(range(6))
-    assert all(list(compacted.pieces_of(chunk)) == [chunk] for chunk in range(6))
+    assert list(compacted.piece_chunks) == [0, 1, 2, 3, 16, 17]
+    assert [i for chunk in range(6) for i in compacted.pieces_of(chunk)] == [0, 1, 2, 3, 16, 17]
 
 
 def manifest_of(chunk_counts: dict[int, int]) -> Manifest:

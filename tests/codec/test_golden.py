@@ -11,9 +11,10 @@ from blake3 import blake3
 
 from tests.codec import reference
 from tests.weights.files import read_with_safetensors
-from weightrelay.codec.chunk import Coding
+from weightrelay.codec.chunk import Coding, decode_chunk
 from weightrelay.codec.piece import decode_piece, join_slices
 from weightrelay.storage.deltafile import DeltaFile, hash_files, patch
+from weightrelay.weights.dtypes import DTYPES
 
 GOLDEN = Path(__file__).parent / "golden"
 BASE, NEW, DELTA = (GOLDEN / name for name in ("base.safetensors", "new.safetensors", "1.delta"))
@@ -42,6 +43,14 @@ def test_the_first_delta_by_class_still_applies(tmp_path: Path) -> None:
         assert delta.count_codings() == {Coding.BY_CLASS: 3}
     patch(base, GOLDEN / "classes.delta", tmp_path / "new")
     assert (tmp_path / "new").read_bytes() == new.read_bytes()
+
+
+def test_the_first_chunk_in_128_lanes_still_applies() -> None:
+    out = bytearray((GOLDEN / "lanes.base").read_bytes())
+    coded = (GOLDEN / "lanes.chunk").read_bytes()
+    assert (coded[0], coded[2] % 16) == (Coding.BY_CLASS, 0)
+    decode_chunk(coded, memoryview(out), memoryview(out), DTYPES["BF16"])
+    assert blake3(out).hexdigest(16) == "32ab38e7fa5f84db7494c8d438792af3"
 
 
 def unseal(sealed: bytes) -> bytes:
@@ -84,6 +93,13 @@ def test_the_first_delta_with_the_keyframe_coding_still_applies(tmp_path: Path) 
         assert set(delta.count_codings()) == {Coding.KEYFRAME}
     patch(BASE, GOLDEN / "keyframe.delta", tmp_path / "new")
     assert (tmp_path / "new").read_bytes() == (GOLDEN / "keyframe.safetensors").read_bytes()
+
+
+def test_the_first_sparse_piece_is_as_the_specification_says() -> None:
+    file = (GOLDEN / "sparse.piece").read_bytes()
+    assert list(map(bytes, decode_piece(file).coded)) == [b"", b"\1ab", *[b""] * 7, b"\1c"]
+    header = struct.pack("<4sQQQIBII", b"WRP2", 2, 1, 7, 16, 0, 4, 10)
+    assert unseal(file) == header + b"\2\2" + struct.pack("<II", 3, 2) + b"\1ab\1c"
 
 
 def test_the_first_slices_still_join_and_are_as_the_specification_says() -> None:

@@ -186,9 +186,33 @@ tests:
         exp_samples: [{labels: '{alertname="WeightrelayNoRoomToCompact"}', value: 1}]
       - {eval_time: 25m, expr: *firing}
 
-  # At first a store and a relay are full, which doesn't stop publishing.
   - interval: 1m
     input_series:
+      - {series: 'weightrelay_fleet_group_copies{group="0"}', values: 3x80}
+      - {series: 'weightrelay_fleet_group_copies{group="1"}', values: 2x19 3x4 2x39 3x15}
+    promql_expr_test:
+      - {eval_time: 19m, expr: *firing}
+      - eval_time: 60m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayGroupShortOfCopies"}', value: 1}]
+      - {eval_time: 70m, expr: *firing}
+
+  - interval: 1m
+    input_series:
+      - {series: 'weightrelay_fleet_groups{state="active"}', values: 2x90}
+      - {series: 'weightrelay_fleet_groups{state="waiting"}', values: 1x79 0x10}
+    promql_expr_test:
+      - {eval_time: 50m, expr: *firing}
+      - eval_time: 70m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayGroupsIdle"}', value: 1}]
+      - {eval_time: 85m, expr: *firing}
+
+  # At first a relay and two stores of different groups are full, which doesn't stop publishing.
+  - interval: 1m
+    input_series:
+      - {series: 'weightrelay_disk_used_bytes{role="store",node="c",group="1"}', values: 95x8 30x9}
+      - {series: 'weightrelay_disk_free_bytes{role="store",node="c",group="1"}', values: 5x8 70x9}
       - {series: 'weightrelay_disk_used_bytes{role="store",node="a"}', values: 95x8 30x9}
       - {series: 'weightrelay_disk_free_bytes{role="store",node="a"}', values: 5x8 70x9}
       - {series: 'weightrelay_disk_used_bytes{role="relay",node="r"}', values: 95x8 30x9}
@@ -241,6 +265,16 @@ tests:
 
   - interval: 1m
     input_series:
+      - {series: weightrelay_fleet_replicas_refusing, values: 0x3 1 0x4 1x9 0x9}
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayReplicaIncomplete"}', value: 1}]
+      - {eval_time: 25m, expr: *firing}
+
+  - interval: 1m
+    input_series:
       - {series: weightrelay_engine_failures_total, values: 0 0 1x7 2+1x9 11x20}
     promql_expr_test:
       - {eval_time: 5m, expr: *firing}
@@ -251,8 +285,8 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'weightrelay_fleet_nodes{role="store",state="up"}', values: 2x9 1x9 3x9}
-      - {series: 'weightrelay_fleet_nodes{role="relay",state="up"}', values: 9x29}
+      - {series: 'weightrelay_fleet_group_machines_up{group="1"}', values: 2x9 1x9 3x9}
+      - {series: 'weightrelay_fleet_group_machines_up{group="0"}', values: 3x29}
     promql_expr_test:
       - {eval_time: 5m, expr: *firing}
       - eval_time: 15m

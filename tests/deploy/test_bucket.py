@@ -19,6 +19,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadLog
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
 from weightrelay.storage.disk import key_of
 
@@ -29,17 +30,19 @@ SETTINGS = Settings(cutoff_s=2.0, publish_timeout_s=9.0, keyframe_every=4, scrub
 
 
 class Lab:
-    def __init__(self, local: LocalCluster) -> None:
+    def __init__(self, local: LocalCluster, size_bytes: int = 5_000_000) -> None:
         self.local = local
-        self.trainer = Trainer(local)
+        self.trainer = Trainer(local, size_bytes)
         self.bucket = Bucket(local.cluster)
 
     def versions(self) -> list[int]:
         return [attempt.version for attempt in BucketBlobStore(self.bucket).attempts()]
 
-    def key(self, version: int, index: int) -> str:
-        attempts = BucketBlobStore(self.bucket).attempts()
-        [attempt] = (each for each in attempts if each.version == version)
+    def key(self, version: int, place: int) -> str:
+        """Of the version's piece at this place in their order. Indexes have gaps."""
+        blobs = BucketBlobStore(self.bucket)
+        [attempt] = (each for each in blobs.attempts() if each.version == version)
+        index = list(Manifest(blobs.read(attempt)).pieces)[place]
         return f"attempts/{key_of(PieceName(attempt, index))}"
 
     def lose(self, *names: str) -> None:
@@ -285,3 +288,33 @@ def test_what_the_bucket_spoils_is_repaired_from_a_cache_or_by_a_keyframe(lab: L
     lab.trainer.assert_served(head.number)
     lab.assert_exported(head)
     wait_until(lambda: not lab.fleet_status()["risks"], "the risk to end")
+
+
+def test_groups_share_the_uploads_and_survive_every_disk_but_the_buckets(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    program("weed")
+    for variable, value in s3.CREDENTIALS.items():
+        monkeypatch.setenv(variable, value)
+    with LocalCluster(tmp_path, 1, 1, SETTINGS, relays=1, bucket="local", stores=6) as local:
+        lab, stores = Lab(local, 24_000_000), [store.name for store in local.cluster.stores]
+        lab.trainer.publish(3)
+        blobs = BucketBlobStore(lab.bucket)
+        held = sum(blobs.length(item) for each in blobs.attempts() for item in blobs.items(each))
+        uploaded = [metric(local, name, "weightrelay_uploaded_bytes_total") for name in stores]
+        assert held <= sum(uploaded) < 1.5 * held
+        assert min(sum(uploaded[:3]), sum(uploaded[3:])) > 0.25 * held
+
+        while lab.versions()[0] == 1:  # until two compactions have been recorded
+            head = lab.trainer.publish()
+        wait_until(lambda: lab.fleet_status()["bucket"]["version"] == head.number, "the bucket")
+        lab.lose(*stores, *MEMBERS, "us-relay-1", WORKER)
+        lab.start(*MEMBERS, *stores, "us-relay-1", WORKER)
+        restored = cli("restore", "--config", local.config_path)
+        assert restored.stdout.split()[-1:] == [head.hash], restored.stderr
+        lab.assert_exported(head)
+        lab.trainer.restart()
+        with lab.trainer.publisher:
+            version = lab.trainer.publish()
+        assert not version.keyframe
+        lab.trainer.assert_served(version.number)

@@ -10,6 +10,7 @@ from playwright.sync_api import Browser, Page, Route, expect, sync_playwright
 
 from tests.cluster.kit import Trainer
 from tests.deploy.programs import program
+from tests.monitor.test_groups import with_groups
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
@@ -187,3 +188,23 @@ def test_a_region_that_no_relay_speaks_for_is_not_shown_as_empty(
         page.goto(local.url("monitor"))
         expect(page.locator("#regions .reach")).to_have_text("unknown")
         expect(page.locator("#reach")).to_contain_text("not counting eu")
+
+
+def test_42_stores_are_shown_by_group_and_only_the_fullest_disks(
+    browser: Browser, local: LocalCluster
+) -> None:
+    fleet_status = with_groups(14, 13)
+    for n, store in enumerate(fleet_status.stores):
+        store.disk_bytes, store.disk_free_bytes = n, 100 - n
+    fleet_status.stores[12].state = "unreachable"
+    fleet.conclude(fleet_status, {9: 10.0})
+    view = msgspec.json.encode(
+        {"cluster": "lab", "age_s": 0, "fleet_status": fleet_status, "history": []}
+    )
+    with new_page(browser, api_key(local)) as page:
+        page.route("**/fleet", lambda route: route.fulfill(body=view))
+        page.goto(local.url("monitor"))
+        expect(page.locator("#groups .node")).to_have_count(42)
+        expect(page.locator("#groups .warning")).to_contain_text(["2 copies", "a keyframe"])
+        expect(page.locator("#disks h2")).to_have_text("Disks: the 12 fullest of 42")
+        expect(page.locator("#disks li").last).to_contain_text("store-42")

@@ -310,6 +310,19 @@ def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
         driver.load(subject.versions[0])
 
 
+def test_a_warning_is_not_taken_for_the_cause_of_a_death(tmp_path: Path) -> None:
+    (python := tmp_path / "python").write_text(
+        "#!/bin/sh\n"
+        "echo '(APIServer) WARNING this can cause errors like OSError: Too many open files'\n"
+        "echo '(EngineCore) ERROR AssertionError'\n"
+        "echo 'RuntimeError: Engine core initialization failed'\n"
+    )
+    python.chmod(0o700)
+    subject = subject_in(tmp_path, {"python": str(python)})
+    with driving(subject, tmp_path) as driver, pytest.raises(Unavailable, match="AssertionError"):
+        driver.load(subject.versions[0])
+
+
 def test_a_server_that_cannot_start_says_why(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options("--no-such-option"))
     with driving(subject, tmp_path) as driver, pytest.raises(Unavailable, match="no-such-option"):

@@ -16,11 +16,18 @@ from typing import Any
 
 import msgspec
 
+from tests.faults import spread_kinds
 from tests.faults.campaign import Order, Outcome
 from tests.faults.history import now
-from tests.faults.kinds import KINDS
-from tests.faults.machines import BUCKET_VARIABLE, GATEWAY_VARIABLE, PRIVATE_MOUNTS, provided
+from tests.faults.machines import (
+    BUCKET_VARIABLE,
+    GATEWAY_VARIABLE,
+    PRIVATE_MOUNTS,
+    SPREAD_VARIABLE,
+    provided,
+)
 from tests.faults.rig import CROWD_VARIABLE
+from tests.faults.schedule import KINDS
 from weightrelay.local import s3
 from weightrelay.runtime.logging import LEVEL_VARIABLE
 
@@ -32,19 +39,42 @@ def parse_arguments() -> argparse.Namespace:
     add = parser.add_argument
     add("--seed", type=int, default=1)
     add("--faults", type=int, help="by default, one of each kind")
-    add("--kinds", nargs="+", choices=KINDS, default=list(KINDS), metavar="KIND")
+    add("--kinds", nargs="+", choices=KINDS, metavar="KIND")
     add("--without", nargs="+", choices=KINDS, default=[], metavar="KIND")
     jobs = min(8, max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER))
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
     add("--crowds", action="store_true", help="give every cluster 14 workers under one relay")
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
     add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
+    add(
+        "--spread",
+        nargs="?",
+        choices=("own", "all"),
+        const="own",
+        help="groups of stores, four relays and replicas of several hosts, under the faults that"
+        " aim at those, or under all",
+    )
     add("--only", type=int, metavar="N", help="run just the cluster of this number")
     add("--minutes", type=float, help="strike no more faults after this long")
     add("--size", default="50MB", help="of the model")
     add("--output", type=Path, default=Path("results/faults.json"))
     add("--keep", action="store_true", help="keep logs and histories even without a violation")
-    return parser.parse_args()
+    options = parser.parse_args()
+    if options.spread and (options.crowds or options.gateway):
+        parser.error("--spread goes with neither --crowds nor --gateway")
+    fitting = _kinds_that_fit(options.spread and "all")
+    if unfit := set(options.kinds or ()) - set(fitting):
+        parser.error(f"{min(unfit)} needs another sort of cluster: see --spread")
+    options.kinds = options.kinds or _kinds_that_fit(options.spread)
+    return options
+
+
+def _kinds_that_fit(spread: str | None) -> list[str]:
+    if spread == "own":
+        return [*spread_kinds.KINDS, *spread_kinds.USUAL_KINDS]
+    if spread == "all":
+        return [name for name, kind in KINDS.items() if not kind.in_crowd]
+    return [name for name in KINDS if name not in spread_kinds.KINDS]
 
 
 def run_cluster(order: Order, keep: bool) -> Outcome:
@@ -125,6 +155,8 @@ def main() -> int:
         options.without.append("reader_killed_with_pin")
     if options.bucket:
         os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
+    if options.spread:
+        os.environ[SPREAD_VARIABLE] = "yes"
     skipped = {
         k: need for k in options.kinds if (need := KINDS[k].needs) not in (None, *provided())
     }
@@ -140,6 +172,7 @@ def main() -> int:
         + " --crowds" * options.crowds
         + " --gateway" * options.gateway
         + " --bucket" * options.bucket
+        + f" --spread {options.spread}" * bool(options.spread)
     )
     print(f"{command}\nEach cluster takes about 10 s a fault. Follow them in {folder}", flush=True)
     outcomes: list[Outcome] = []

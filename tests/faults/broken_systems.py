@@ -13,7 +13,7 @@ from typing import Any, NamedTuple
 import pytest
 
 import weightrelay
-from tests.faults import promises, stage
+from tests.faults import promises, spread_promises, stage
 from tests.faults.checker import Report, check, summary
 from tests.faults.engine import FRAIL
 from tests.faults.history import read
@@ -42,7 +42,7 @@ def before(path: str, line: str, statement: str) -> Patch:
 
 
 def before_swap(statement: str) -> Patch:
-    return before("worker/building/builder.py", "        self._buffers.swap(", statement)
+    return before("worker/building/builder.py", "        self._buffers.stage(", statement)
 
 
 def pause(duration_s: str) -> str:
@@ -51,6 +51,7 @@ def pause(duration_s: str) -> str:
 
 REVOKES_IN_SILENCE = before("worker/buffers.py", "            pin.revoked.set()", "continue")
 IS_FIRST_WORKER = f"{stage.WORKERS[0]!r} in __import__('sys').argv"
+IS_SLIGHTED = "getattr(item, 'index', 0) // 16 == 1 and item.attempt.version == 2"
 
 BROKEN = {
     "is 35 s late": Broken(
@@ -84,6 +85,24 @@ BROKEN = {
             ),
         ],
     ),
+    # Every export succeeds, and the fault lies two versions back in the chain.
+    "keeps one copy of one range": Broken(
+        stage.two_groups,
+        spread_promises.copied,
+        "range 1 of version 4 was whole only on ['store-4']",
+        [
+            before(
+                "storage/stores.py",
+                "        await self._on_two_making_room(\n            lambda at: retry(",
+                f"if {IS_SLIGHTED}: return await write(self._client.cluster.stores[3].address)",
+            ),
+            before(
+                "storage/disk.py",
+                "        return [*([] if MANIFEST in held",
+                f"pieces = [item for item in pieces if not ({IS_SLIGHTED})]",
+            ),
+        ],
+    ),
     "needs all three stores": Broken(
         stage.store_lost,
         promises.publishable,
@@ -109,13 +128,36 @@ BROKEN = {
         [
             before(
                 "worker/serving/rollouts.py",
-                "        reply = {",
+                "        count = min(",
                 "with await self._admission.admit() as pin: pass",
             )
         ],
     ),
     "mixes two versions": Broken(
         stage.calm, promises.exact, "http rollout was not of version", [REVOKES_IN_SILENCE]
+    ),
+    # Its second host is late, runs rollouts on what it has, and tags them as it was asked to.
+    "mixes two versions across hosts": Broken(
+        stage.replica_swaps,
+        spread_promises.together,
+        "read other bits at us-worker-2",
+        [
+            before_swap(pause(f"0.5 * (not {IS_FIRST_WORKER})")),
+            Patch("protocol/replica.py", "return not self._behind(held)", "return True"),
+            Patch("protocol/replica.py", "if held.active and lacking:", "if False:"),
+            Patch("worker/replica.py", "buffers.pin_exactly(version, hash)", "buffers.pin()"),
+            before(
+                "worker/serving/rollouts.py",
+                "        count = min(",
+                "parts = [replace(it, version=pin.version, hash=pin.hash) for it in parts]",
+            ),
+        ],
+    ),
+    "serves without a lost host": Broken(
+        stage.host_lost,
+        spread_promises.waits,
+        "after losing us-worker-2, us-worker-1 said: answered",
+        [Patch("worker/replica.py", " or self._absent_hosts() or ", " or ")],
     ),
     "activates one wrong bit": Broken(
         stage.calm,
@@ -174,7 +216,13 @@ BROKEN = {
         stage.calm,
         promises.once,
         "link carried",
-        [Patch("protocol/scheduler.py", "self._owned(series) & ~_union(taken)", "ALL")],
+        [
+            Patch(
+                "protocol/scheduler.py",
+                "(self._owned(series) | adopted) & ~self._taken(series)",
+                "ALL",
+            )
+        ],
     ),
     "stops without draining": Broken(
         stage.worker_stopped,
@@ -204,17 +252,18 @@ BROKEN = {
         [
             Patch(
                 "worker/building/builder.py",
-                "await map_bounded(pieces, pre_apply, width=len(pieces))\n",
-                "await map_bounded(pieces, pre_apply, width=len(pieces));"
-                " pending = await self._swarm.manifest(pieces[0][0].name.attempt);"
+                "await self._pre_applier.follow_pending(base.attempt, active, standby)\n",
+                "pieces = await self._swarm.take_pending_piece(base.attempt);"
+                " await self._pre_applier._apply(pieces, active, standby);"
+                " pending = await self._swarm.manifest(pieces[0].name.attempt);"
                 " route = await find_route(self._swarm, base, pending);"
                 " await self._pre_apply_the_rest(route, standby);"
-                " self._buffers.swap(pending); return\n",
+                " self._buffers.stage(pending); self._buffers.swap(); return\n",
             ),
             before(
                 "worker/building/builder.py",
                 "        was_pinned = ",
-                "if not self._is_needed(): return",
+                "if not self._replica.is_build_due(): return",
             ),
         ],
     ),
@@ -222,7 +271,7 @@ BROKEN = {
         stage.base_rots,
         promises.exact,
         "rollout was not of version",
-        [Patch("worker/buffers.py", "return self.has(manifest, span) and min(", "return min(")],
+        [Patch("worker/buffers.py", "return self.has(manifest, span) and ", "return ")],
     ),
     "lets rollouts run on through a load": Broken(
         stage.gateway_swaps,
@@ -288,6 +337,9 @@ EVIDENCE: dict[Story, list[str]] = {
     stage.base_rots: ["faults"],
     stage.gateway_swaps: ["cuts", "minimum_versions"],
     stage.engine_fails: ["faults", "cuts", "minimum_versions"],
+    stage.two_groups: ["ranges_copied"],
+    stage.replica_swaps: ["pins_on_parts", "revocations"],
+    stage.host_lost: ["asked_without_a_host", "refusals_that_name_a_host", "restarts"],
 }
 STAGING: dict[Story, dict[str, Any]] = {
     # A burst needs time to get four versions out within the lease, even on a busy machine.
@@ -296,6 +348,9 @@ STAGING: dict[Story, dict[str, Any]] = {
     stage.base_rots: {"scrub_pause_s": 60.0},
     stage.gateway_swaps: {"engine": EngineSettings("standin")},
     stage.engine_fails: {"engine": EngineSettings(FRAIL, load_timeout_s=2.0)},
+    stage.two_groups: {"stores": 6},
+    stage.replica_swaps: {"workers": 1, "hosts_per_replica": 2},
+    stage.host_lost: {"workers": 1, "hosts_per_replica": 2},
 }
 
 

@@ -14,12 +14,21 @@ from random import Random
 import msgspec
 
 from tests.faults import checker, history
-from tests.faults.damage import Damage, excuses
+from tests.faults.damage import Damage
 from tests.faults.history import Published, Publishing, now
 from tests.faults.injectors.disks import back_up
 from tests.faults.injectors.processes import killed
 from tests.faults.kinds import DISKS
-from tests.faults.rig import FLEET, IS_CROWD, LONG_ROLLOUT_S, Broken, NoEffect, Rig, within
+from tests.faults.rig import (
+    FLEET,
+    IS_CROWD,
+    IS_SPREAD,
+    LONG_ROLLOUT_S,
+    Broken,
+    NoEffect,
+    Rig,
+    within,
+)
 from tests.faults.schedule import Episode, Strike, draw, plan
 from weightrelay.errors import WeightRelayError
 
@@ -27,9 +36,9 @@ _CRASH = re.compile(r"Traceback \(most recent call last\)|^Fatal Python error|^p
 _MOMENT_TIMEOUT_S = 4.0
 _TRIES = 3  # A fault may miss: a partition may part two nodes that have nothing to say.
 _AUDIT_EVERY_S = 15
-_ROLLOUTS_PER_WORKER_PER_S = 1 if IS_CROWD else 4
+_ROLLOUTS_PER_WORKER_PER_S = 1 if IS_CROWD else 2 if IS_SPREAD else 4
 _READERS = 4
-_CALM_VERSIONS = 5  # in which a crowd shows how many copies its relays send
+_CALM_VERSIONS = 5  # in which a larger region shows how many copies its relays send
 
 
 class Order(msgspec.Struct, frozen=True):
@@ -76,7 +85,7 @@ class Campaign:
         for name in FLEET.having(*DISKS):
             back_up(rig, name)
         rig.settle()
-        rig.wait_for_versions(_CALM_VERSIONS * IS_CROWD)
+        rig.wait_for_versions(_CALM_VERSIONS * (IS_CROWD or IS_SPREAD))
         rig.is_calm = False
         for episode in episodes:
             self._play(episode, _TRIES)
@@ -102,6 +111,8 @@ class Campaign:
     def _start_load(self) -> list[str]:
         options = ("--seed", self._seed, "--long-s", LONG_ROLLOUT_S)
         workers = [f"--worker={name}" for name in FLEET.having("worker")[:_READERS]]
+        for hosts in FLEET.replicas:
+            workers += ["--replica", *hosts]
         rate = ("--rate", _ROLLOUTS_PER_WORKER_PER_S)
         load = self._rig.start_client("load", *options, *rate, lasting=True)
         if self._rig.local.cluster.engine:  # Readers may be ahead of an engine.
@@ -115,7 +126,7 @@ class Campaign:
         fault = strike.fault.aim(self._rig) if strike.fault.aim else strike.fault
         damage = fault.damage
         self._await_moment(strike)
-        name = recorder.fault(strike.kind, fault.nodes, **excuses(FLEET, damage, standing))
+        name = self._rig.announce(strike.kind, fault.nodes, damage, standing)
         print(f"{time.strftime('%X')} {now():.2f} {strike.kind} {fault.nodes}", flush=True)
         try:
             with ExitStack() as stack:
@@ -161,6 +172,8 @@ def carry_out(order: Order) -> Outcome:
     report = checker.check(history.read(histories))
     outcome.violations += map(str, report.violations)
     outcome.counts, outcome.vacuous = dict(report.counts), list(report.vacuous)
+    if not report.counts["ranges_copied"]:  # Other histories are made far from the stores' disks.
+        outcome.vacuous.append("ranges_copied")
     outcome.recovery_s = dict(report.recovery_s)
     return outcome
 

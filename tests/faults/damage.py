@@ -4,10 +4,10 @@ No injector names its own excuses. It says what is down, full or unreachable, an
 from the definitions in the guarantees, for one fault or for the sum of two.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, fields
 from itertools import combinations
-from typing import TypedDict
+from typing import NamedTuple, TypedDict
 
 from weightrelay.local.network import Host
 from weightrelay.local.topology import BUCKET
@@ -15,9 +15,27 @@ from weightrelay.local.topology import BUCKET
 Names = frozenset[str]
 
 
+class Place(NamedTuple):
+    machine: str
+    group: int
+
+
 class Fleet:
-    def __init__(self, hosts: Iterable[Host]) -> None:
+    def __init__(
+        self,
+        hosts: Iterable[Host],
+        places: Mapping[str, Place] | None = None,
+        replicas: Iterable[Mapping[str, str]] = (),
+    ) -> None:
+        """By default, each store is a machine of group 0. A replica gives its hosts' parts."""
         self.hosts = {host.name: host for host in hosts}
+        stores = self.having("store")
+        self.places = {name: places[name] if places else Place(name, 0) for name in stores}
+        numbers = sorted({place.group for place in self.places.values()})
+        self.groups = [[name for name in stores if self.places[name].group == n] for n in numbers]
+        replicas = list(replicas)
+        self.replicas = [list(replica) for replica in replicas]
+        self.parts = {host: part for replica in replicas for host, part in replica.items()}
         self.regions = list(dict.fromkeys(h.region for h in self.hosts.values() if h.region))
 
     def having(self, *roles: str) -> list[str]:
@@ -27,6 +45,12 @@ class Fleet:
         """Of every role, if none is given. None is the trainer's region."""
         names = self.having(*roles) if roles else self.hosts
         return [name for name in names if self.hosts[name].region == region]
+
+    def with_replicas(self, workers: Iterable[str]) -> list[str]:
+        """These, and the other hosts of their replicas."""
+        named = set(workers)
+        named.update(*(hosts for hosts in self.replicas if not named.isdisjoint(hosts)))
+        return [worker for worker in self.having("worker") if worker in named]
 
 
 @dataclass(frozen=True)
@@ -56,6 +80,7 @@ class Excuses(TypedDict):
     cut_off: list[str]
     restarted: list[str]
     rotted: list[str]
+    lost_hosts: list[str]
     publishing_may_fail: bool
     publishing_must_fail: bool
     exports_may_fail: bool
@@ -66,29 +91,50 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
     damage = own | standing
     members, workers = fleet.having("etcd"), fleet.having("worker")
     majority = damage.reaching(members, members)  # Of three, any two will do.
-    stores = damage.reaching(fleet.having("store"), majority)
-    connected = {
+    groups = [damage.reaching(group, majority) for group in fleet.groups]
+    # The first group answers for the log, and every group has some of each version.
+    informed, *supplied = (_reached_from(fleet, damage, stores) for stores in groups)
+    connected = informed.intersection(*supplied) - damage.starved
+    lost_hosts = [
+        host
+        for first, *others in fleet.replicas
+        for host in (first, *others)
+        if host in damage.down or Names((first, host)) in damage.severed
+    ]
+    can_publish = damage.reaching(["trainer"], majority) and all(
+        _can_store(damage, stores) for stores in groups
+    )
+    spares_down = (damage.down.intersection(names) for names in (members, *fleet.groups))
+    return Excuses(
+        unconnected=fleet.with_replicas({*workers} - connected | {*lost_hosts}),
+        cut_off=[w for w in workers if w not in informed and w not in damage.down],
+        restarted=[w for w in workers if w in own.dead],
+        rotted=fleet.with_replicas(own.rotted),
+        lost_hosts=lost_hosts,
+        publishing_may_fail=not can_publish or BUCKET in damage.down,
+        publishing_must_fail=BUCKET in damage.down or max(map(len, spares_down)) > 1,
+        exports_may_fail=any(len(set(stores) - damage.erased) < 2 for stores in groups),
+    )
+
+
+def losses(own: Damage) -> dict[str, list[str]]:
+    """A disk is erased while its node is down. A node that runs on finds its rot over time."""
+    erased, rotting = own.erased & (own.down | {BUCKET}), own.erased - own.down - {BUCKET}
+    return {"erased": sorted(erased), "rotting": sorted(rotting)}
+
+
+def _reached_from(fleet: Fleet, damage: Damage, stores: list[str]) -> set[str]:
+    return {
         worker
         for region in fleet.regions
         for worker in damage.reaching(
             fleet.within(region, "worker"), damage.reaching(fleet.within(region, "relay"), stores)
         )
     }
-    sound = [store for store in stores if store not in damage.erased]
+
+
+def _can_store(damage: Damage, stores: list[str]) -> bool:
     at_hand = [store for store in damage.reaching(stores, ["trainer"]) if store not in damage.full]
-    writable = [store for store in at_hand if store in sound]
-    can_publish = (
-        damage.reaching(["trainer"], majority)
-        and any(damage.joins(*pair) for pair in combinations(writable, 2))
-        and len(set(at_hand) - damage.skewed) > 1
-    )
-    spares_down = (damage.down.intersection(fleet.having(role)) for role in ("store", "etcd"))
-    return Excuses(
-        unconnected=[w for w in workers if w not in connected or w in damage.starved],
-        cut_off=[w for w in workers if w not in connected and w not in damage.down],
-        restarted=[w for w in workers if w in own.dead],
-        rotted=sorted(own.rotted),
-        publishing_may_fail=not can_publish or BUCKET in damage.down,
-        publishing_must_fail=BUCKET in damage.down or max(map(len, spares_down)) > 1,
-        exports_may_fail=len(sound) < 2,
-    )
+    writable = [store for store in at_hand if store not in damage.erased]
+    can_copy = any(damage.joins(*pair) for pair in combinations(writable, 2))
+    return can_copy and len(set(at_hand) - damage.skewed) > 1

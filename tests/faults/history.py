@@ -10,12 +10,14 @@ A run, in order:
 
        python -m tests.faults.trainer [--size 50MB] [--seed N] [--pause-s S] [--count N]
            SIGUSR1 rolls back, SIGUSR2 bursts. Outlives failed publishes; exits soon after it has
-           been fenced off. Give every trainer of a run the same seed.
+           been fenced off. Give every trainer of a run the same seed. With --inspect, on the
+           stores' own machine, it looks for each version on their disks.
        python -m tests.faults.load [--seed N] [--rate PER_WORKER_PER_S] [--long-s S] [--worker W]...
            HTTP rollouts, on all workers by default. Asks each once more before it ends.
            If they have an engine it asks their gateways, and then no reader may be recorded.
        python -m tests.faults.reader --worker W... [--seed N] [--long-s S] [--hold]
            Pins, on the workers' host. With --hold it prints "pinned" and keeps that pin for ever.
+           With --replica H..., it also pins the first of these hosts, then that version on each.
        python -m tests.faults.audit [--version N] [--every-s S]
            Exports a version, by default the head, and hashes it. Exits 1 if it could not.
 
@@ -45,6 +47,7 @@ import msgspec
 # Every client asks from this pool, so a trainer can record all the right answers beforehand.
 PROMPTS = tuple(f"prompt {index}" for index in range(16))
 MAX_TOKENS = 32
+BUCKET = "bucket"  # its name among those that hold copies
 
 Step = Literal["struck", "healing", "healed"]
 
@@ -86,6 +89,25 @@ class Run(Record, frozen=True):
     scrub_pause_s: float = 10.0
     send_keyframe_every: int = 200
     stop_timeout_s: float = 30.0
+    replicas: list[list[str]] = []  # the hosts of each that has several, the first host first
+    parts: dict[str, str] = {}  # of each such host: "I/N", or a regular expression
+
+
+class Part(msgspec.Struct, frozen=True):
+    """The hash and the answers of some of a version's tensors, as if they were all of it."""
+
+    hash: str
+    answers: dict[str, list[int]]
+
+
+class Stage(msgspec.Struct, frozen=True, omit_defaults=True):
+    """One host's share of a rollout, with the tag of that host's own pin."""
+
+    worker: str
+    version: int
+    hash: str
+    tokens: tuple[int, ...] = ()
+    seen: tuple[str, ...] = ()
 
 
 class Opened(Record, frozen=True):
@@ -104,6 +126,7 @@ class Publishing(Record, frozen=True):
     hash: str  # worked out from docs/format.md
     weights_bytes: int
     answers: dict[str, list[int]]  # each prompt's tokens, worked out from docs/rollouts.md
+    parts: dict[str, Part] = {}  # each that some host holds
 
 
 class Published(Record, frozen=True):
@@ -114,6 +137,16 @@ class Published(Record, frozen=True):
     size_bytes: int = 0  # of its pieces and manifest
     keyframe: bool = False
     error: str = ""
+
+
+class Copies(Record, frozen=True):
+    """Where a version was, between the return of its `publish` and `at`."""
+
+    attempt: str
+    groups: int  # as its manifest says, or 0 if that was nowhere
+    # By the range's number: the stores whose disks held its whole chain, or else the bucket.
+    holders: dict[int, list[str]]
+    stores: dict[str, tuple[str, int]]  # the machine and the group of each that was listed
 
 
 class Rollout(Record, frozen=True):
@@ -136,6 +169,7 @@ class Rollout(Record, frozen=True):
     # From a real engine, which samples: a name for it, and the logprob of each token.
     sample: str = ""
     logprobs: tuple[float, ...] = ()
+    stages: tuple[Stage, ...] = ()  # from a replica of several hosts
 
 
 class Scored(Record, frozen=True):
@@ -192,7 +226,8 @@ class Fault(Record, frozen=True):
     kind: str
     nodes: Sequence[str]
     # Workers that may refuse, be silent or lag: dead, frozen, out of disk, or without a
-    # path to the log or one that can carry a version. Due back within 90 s of `healed`.
+    # path to the log or one that can carry a version. So may the other hosts of their replicas.
+    # They are due back within 90 s of `healed`.
     unconnected: Sequence[str] = ()
     # Workers with certainly no path to the log from `struck` to `healing`. They count as
     # unconnected, and must refuse once the lease has expired.
@@ -203,10 +238,16 @@ class Fault(Record, frozen=True):
     # Workers whose memory was damaged by `struck`. Until their scrub is due they may answer
     # wrongly from a version that was already there, and then refuse while they repair.
     rotted: Sequence[str] = ()
-    # The trainer is dead or frozen, or lacks two stores or a majority of etcd. Being fenced off by
-    # another recorded trainer needs no excuse.
+    # Hosts that are down, or can't reach their replica's first host, from `struck` to `healing`.
+    lost_hosts: Sequence[str] = ()
+    # Stores, or the bucket, that lose copies before `struck`. One that runs on with rotten files
+    # drops them later, by `healed`.
+    erased: Sequence[str] = ()
+    rotting: Sequence[str] = ()
+    # The trainer is dead or frozen, or lacks two stores of some group or a majority of etcd. Being
+    # fenced off by another recorded trainer needs no excuse.
     publishing_may_fail: bool = False
-    # From `struck` to `healing`, two stores, two members or the bucket are dead or frozen.
+    # From `struck` to `healing`, two stores of a group, two members or the bucket are down.
     publishing_must_fail: bool = False
     # More than one machine of the trainer's region is gone, or out of the auditor's reach.
     exports_may_fail: bool = False
@@ -225,6 +266,7 @@ AnyRecord = (
     | Opened
     | Publishing
     | Published
+    | Copies
     | Rollout
     | Scored
     | Status

@@ -52,9 +52,9 @@ def install() -> None:
             if isinstance(item, Attempt) or len(sent) % 2 == 0:
                 await hold()
 
-    async def held_put(stores: Stores, item: Item, data: bytes) -> None:
+    async def held_put(stores: Stores, item: Item, data: bytes, group: int = 0) -> None:
         await hold_half_way(item)
-        await put(stores, item, data)
+        await put(stores, item, data, group)
 
     async def held_send(group: Group, rank: int, message: bytes, topic: str | None = None) -> None:
         """A rank may store no piece itself, and only send its chunks to the ranks that do."""
@@ -62,13 +62,13 @@ def install() -> None:
             await hold_half_way(topic)
         await send(group, rank, message, topic)
 
-    async def held_replicate(stores: Stores, wish: Replicate) -> None:
+    async def held_replicate(stores: Stores, wish: Replicate, groups: int) -> int:
         if before_commit.is_set():
             await hold()
         if released.is_set():
             for flag in (half_way, before_commit, released):
                 flag.clear()
-        await replicate(stores, wish)
+        return await replicate(stores, wish, groups)
 
     Group.send = held_send  # type: ignore[method-assign, assignment]
     Stores.put = held_put  # type: ignore[method-assign, assignment]

@@ -1,11 +1,13 @@
 """A cluster whose `cluster.toml` is edited while it runs."""
 
+from collections.abc import Collection, Iterable
 from itertools import count
 from typing import TypeVar
 
 from msgspec.structs import replace
 
-from weightrelay.config import Node, load_cluster
+from tests.faults import spread
+from weightrelay.config import Node, WorkerNode, load_cluster
 from weightrelay.local import folder
 from weightrelay.local.launcher import LocalCluster
 
@@ -26,14 +28,64 @@ class EditedCluster(LocalCluster):
         listed = load_cluster(self.config_path)
         self._write(stores=moved(listed.stores), relays=moved(listed.relays))
 
-    def list_workers(self, but: str | None = None) -> None:
-        self._write(workers=[node for node in self.cluster.workers if node.name != but])
+    def list_workers(self, but: Collection[str] = ()) -> None:
+        self._write(workers=[node for node in self.cluster.workers if node.name not in but])
+
+    def list_nodes(self, names: Iterable[str], **changes: object) -> None:
+        """Puts stores or relays into the file, or changes their entries."""
+        for name in names:
+            node = self._unlisted.pop(name) if name in self._unlisted else self._nodes[name]
+            self._nodes[name] = replace(node, **changes)
+            self.names += [name] * (name not in self.names)
+        self._write_members()
+
+    def unlist_nodes(self, names: Iterable[str]) -> None:
+        """They run on, until they are stopped."""
+        self._unlisted |= {name: self._nodes[name] for name in names}
+        self._write_members()
+
+    def forget(self, names: Iterable[str]) -> None:
+        """Those that are unlisted, and have been stopped."""
+        for name in names:
+            self.names.remove(name)
+            del self._nodes[name]
 
     def node_command(self, name: str) -> list[str]:
         command, host = super().node_command(name), self.hosts[name]
         if host.role != "worker" or self._nodes[name] in load_cluster(self.config_path).workers:
             return command
-        return [*command, f"--region={host.region}", f"--address={self.address(name)}"]
+        command += [f"--region={host.region}", f"--address={self.address(name)}"]
+        node = self._nodes[name]
+        fields = {field: getattr(node, field) for field in ("replica", "part", "tensors")}
+        return command + [f"--{field}={value}" for field, value in fields.items() if value]
+
+    def _configure(self, name: str) -> None:
+        super()._configure(name)
+        self._unlisted: dict[str, Node] = {}
+
+    def _write_members(self) -> None:
+        def listed(role: str) -> list[Node]:
+            names = (name for name, host in self.hosts.items() if host.role == role)
+            return [self._nodes[it] for it in names if it in self._nodes.keys() - self._unlisted]
+
+        self._write(stores=listed("store"), relays=listed("relay"))
 
     def _write(self, **members: object) -> None:
         folder.write_config(self.config_path, replace(load_cluster(self.config_path), **members))
+
+
+class SpreadCluster(EditedCluster):
+    """As `spread.py` describes it."""
+
+    def _configure(self, name: str) -> None:
+        super()._configure(name)
+        for store, place in spread.PLACES.items():
+            self._nodes[store] = replace(self._nodes[store], **place._asdict())
+        for replica, parts in spread.REPLICAS.items():
+            for host, part in parts.items():
+                field = "part" if part[0].isdigit() else "tensors"
+                self._nodes[host] = replace(self._nodes[host], replica=replica, **{field: part})
+        self._write(workers=[it for it in self._nodes.values() if isinstance(it, WorkerNode)])
+        self.unlist_nodes(spread.SPARE)
+        self.cluster = load_cluster(self.config_path)
+        self.forget(spread.SPARE)

@@ -20,12 +20,12 @@ class Sharded:
         self._publisher = Alternating(publisher)
         self._pipes = pipes
 
-    def publish(self, arrays: dict[str, Any]) -> weightrelay.Version:
+    def publish(self, arrays: dict[str, Any], **options: Any) -> weightrelay.Version:
         count = 1 + len(self._pipes)
         for rank, pipe in enumerate(self._pipes, 1):
             with contextlib.suppress(OSError):  # That a rank is dead is for the publisher to find.
                 pipe.send(_shard(arrays, rank, count))
-        return self._publisher.publish(_shard(arrays, 0, count))
+        return self._publisher.publish(_shard(arrays, 0, count), **options)
 
 
 @contextlib.contextmanager

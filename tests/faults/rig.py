@@ -7,17 +7,18 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
 from functools import partial
 from itertools import count
 from pathlib import Path
 
-from tests.faults import history
-from tests.faults.damage import Fleet
+from tests.faults import history, spread
+from tests.faults.damage import Damage, Fleet, excuses, losses
 from tests.faults.engine import FRAIL
 from tests.faults.history import Opened, Published, Publishing, now
-from tests.faults.machines import OwnClocks, own_disks, provided
-from tests.faults.members import EditedCluster
+from tests.faults.machines import SPREAD_VARIABLE, OwnClocks, own_disks, provided
+from tests.faults.members import EditedCluster, SpreadCluster
+from tests.faults.shelves import Disk
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
@@ -30,8 +31,9 @@ from weightrelay.local.topology import BUCKET, plan_hosts
 # its own, which is told by this variable.
 CROWD_VARIABLE = "FAULTS_CROWD"
 IS_CROWD = bool(os.environ.get(CROWD_VARIABLE))
-REGIONS, WORKERS_PER_REGION = (1, 14) if IS_CROWD else (2, 2)
-FLEET = Fleet(plan_hosts(REGIONS, WORKERS_PER_REGION))
+IS_SPREAD = bool(os.environ.get(SPREAD_VARIABLE))
+FLEET = spread.SPREAD if IS_SPREAD else Fleet(plan_hosts(*(1, 14) if IS_CROWD else (2, 2)))
+_SPARE = spread.SPARE if IS_SPREAD else []
 LINK_BITS_PER_S = 600e6
 ROUND_TRIPS_S = (0.040, 0.090)
 # The lease can't shrink much further: it must outlast an election in etcd, which takes up to 2 s.
@@ -120,25 +122,27 @@ class Rig:
         self.network = Namespaces(LINK_BITS_PER_S, ROUND_TRIPS_S) if "root" in provided() else None
         self.clocks = OwnClocks(self.network or Loopback(), folder / "clocks")
         engine = ENGINE if "gateway" in provided() else None
-        self.local = EditedCluster(
+        self.local = (SpreadCluster if IS_SPREAD else EditedCluster)(
             folder,
-            REGIONS,
-            WORKERS_PER_REGION,
+            len(FLEET.regions),
+            len(FLEET.within(FLEET.regions[0], "worker")),
             SETTINGS,
             self.clocks,
+            relays=len(FLEET.within(FLEET.regions[0], "relay")),
+            stores=len(FLEET.places) + len(_SPARE),
             engine=engine,
             bucket="local" if "bucket" in provided() else None,
         )
         self.trainer = ""
         self.is_calm = True  # until the first fault
-        self.must_live = set(self.local.names)
+        self.must_live = set(self.local.names) - set(_SPARE)
         self._serials = count(1)
 
     @contextmanager
     def running(self) -> Iterator[None]:
         with ExitStack() as stack:
             if self.network:
-                names = FLEET.having("store", "relay", "worker")
+                names = FLEET.having("store", "relay", "worker") + _SPARE
                 stack.enter_context(own_disks(self.folder / "data", names))
             stack.enter_context(self.local)
             folder_fd = os.open(self.folder, os.O_RDONLY)
@@ -151,6 +155,24 @@ class Rig:
             if self.network:
                 stack.enter_context(self._sampling_links())
             yield
+
+    def announce(self, kind: str, nodes: Iterable[str], own: Damage, standing: Damage) -> str:
+        """Records a fault that is about to strike, and returns its name."""
+        return self.recorder.fault(kind, nodes, **excuses(FLEET, own, standing), **losses(own))
+
+    @contextmanager
+    def within_a_fault(
+        self, kind: str, damage: Damage, standing: Damage, injection: AbstractContextManager[None]
+    ) -> Iterator[None]:
+        """A second fault, for which the first has found the victim or the moment."""
+        name = self.announce(kind, sorted(damage.down), damage, standing)
+        try:
+            with injection:
+                self.recorder.step(name, "struck")
+                yield
+                self.recorder.step(name, "healing")
+        finally:
+            self.recorder.step(name, "healed")
 
     # Processes.
 
@@ -169,8 +191,9 @@ class Rig:
 
     def start_trainer(self, ranks: int = 1) -> None:
         options = ("--size", self._size, "--seed", self._seed, "--pause-s", TRAINER_PAUSE_S)
+        checks = ["--inspect", *(f"--part={part}" for part in sorted(set(FLEET.parts.values())))]
         self.trainer = self.start_client(
-            "trainer", *options, "--ranks", ranks, lasting=True, host="trainer"
+            "trainer", *options, *checks, "--ranks", ranks, lasting=True, host="trainer"
         )
 
     def start(self, names: Iterable[str]) -> None:
@@ -197,16 +220,23 @@ class Rig:
         return done.stdout
 
     def is_at_risk(self) -> bool:
+        return bool(self.risk())
+
+    def risk(self) -> str:
+        """What `status` prints, if it finds one."""
         done = self._run("status")
         print(done.stdout, flush=True)
         if done.returncode != ("AT RISK" in done.stdout):
             raise Broken(f"`weightrelay status` exited with {done.returncode}: {done.stderr}")
-        return bool(done.returncode)
+        return done.stdout if done.returncode else ""
 
     def _run(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         command = [sys.executable, "-m", "weightrelay", *arguments]
         command.append(f"--config={self.local.config_path}")
         return subprocess.run(command, capture_output=True, text=True, check=False)
+
+    def disk(self, name: str) -> Disk:
+        return Disk(self.local.data_dir(name))
 
     def said(self, client: str) -> str:
         return self.clients.log_path(client).read_text(errors="replace")
@@ -277,7 +307,7 @@ class Rig:
     def _has(self, name: str, version: int) -> bool:
         if name == BUCKET:
             return self.local.probe(name).answers("/healthz")
-        if FLEET.hosts[name].role == "etcd":
+        if self.local.hosts[name].role == "etcd":
             return self.local.probe(name).answers("/health")
         try:
             status = self.local.status(name)
@@ -317,4 +347,6 @@ def _describe_run() -> history.Run:
         scrub_pause_s=SETTINGS.scrub_pause_s,
         stop_timeout_s=SETTINGS.stop_timeout_s,
         send_keyframe_every=SETTINGS.send_keyframe_every,
+        replicas=FLEET.replicas,
+        parts=FLEET.parts,
     )

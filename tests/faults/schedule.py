@@ -4,9 +4,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from random import Random
 
-from tests.faults.kinds import KINDS, Fault, Moment
+from tests.faults import kinds, spread_kinds
+from tests.faults.kinds import Fault, Moment
 from tests.faults.rig import FLEET, SETTINGS
 
+KINDS = kinds.KINDS | spread_kinds.KINDS
 OVERLAP_SHARE = 0.45
 # Longer than the 30 s in which a version is due, so that healing can't be what saves a worker.
 LONG_HOLD_S, LONG_HOLD_SHARE = 35.0, 0.03
@@ -31,12 +33,12 @@ class Strike:
 Episode = tuple[Strike, ...]
 
 
-def plan(seed: int, kinds: Sequence[str], faults: int, clusters: int) -> list[list[Episode]]:
+def plan(seed: int, names: Sequence[str], faults: int, clusters: int) -> list[list[Episode]]:
     """Every kind is dealt once before any is dealt again."""
     rng = Random(seed)
     deck: list[str] = []
     while len(deck) < faults:
-        deck += rng.sample(kinds, len(kinds))
+        deck += rng.sample(names, len(names))
     hands = [deck[index:faults:clusters] for index in range(min(clusters, faults))]
     return [_overlap([draw(kind, rng) for kind in hand], rng) for hand in hands]
 

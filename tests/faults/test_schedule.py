@@ -3,9 +3,9 @@ from random import Random
 import pytest
 
 from tests.faults.damage import Damage, Excuses, Names, excuses
-from tests.faults.kinds import KINDS
 from tests.faults.rig import FLEET
-from tests.faults.schedule import plan
+from tests.faults.schedule import KINDS, plan
+from tests.faults.spread import SPREAD
 
 
 def described(seed: int, faults: int) -> list[tuple[object, ...]]:
@@ -67,3 +67,22 @@ def test_a_clock_that_the_bucket_refuses_excuses_only_with_a_second_store_out() 
 
 def test_without_a_bucket_no_clock_excuses_anything() -> None:
     assert {KINDS["clock_jump"].draw(Random(seed)).damage for seed in range(50)} == {Damage()}
+
+
+def excused_when_spread(damage: Damage) -> dict[str, object]:
+    return {name: value for name, value in excuses(SPREAD, damage, Damage()).items() if value}
+
+
+def test_each_group_can_spare_a_store_and_a_region_all_relays_but_one() -> None:
+    assert excused_when_spread(down("store-1", "store-6")) == {}
+    assert excused_when_spread(down("us-relay-1", "us-relay-2", "us-relay-4")) == {}
+    assert excused_when_spread(down("store-4", "store-6"))["publishing_must_fail"]
+
+
+def test_a_lost_host_excuses_its_own_replica_alone() -> None:
+    parted = Damage(severed=frozenset([Names(["us-worker-7", "us-worker-8"])]))
+    assert excused_when_spread(down("us-worker-8")) == excused_when_spread(parted)
+    assert excused_when_spread(parted) == {
+        "unconnected": ["us-worker-7", "us-worker-8"],
+        "lost_hosts": ["us-worker-8"],
+    }

@@ -1,11 +1,18 @@
-"""Publishes until SIGTERM, and records each call. SIGUSR1 rolls back, and SIGUSR2 bursts."""
+"""Publishes until SIGTERM, and records each call. Signals ask it for more.
+
+SIGUSR1 rolls back, and SIGUSR2 bursts. KEYFRAME asks for a keyframe, and OTHER_TENSORS has it add
+some tensors, or take them away again.
+"""
 
 import argparse
 import os
 import signal
 import sys
 import threading
+import traceback
 from collections import deque
+from collections.abc import Iterable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
 from typing import Any, Literal, NamedTuple
@@ -20,21 +27,25 @@ from tests.faults.history import (
     MAX_TOKENS,
     PROMPTS,
     Opened,
+    Part,
     Published,
     Publishing,
     Recorder,
     new_id,
     now,
 )
+from tests.faults.shelves import Inspector
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
 from weightrelay.local.units import parse_size
 
+KEYFRAME, OTHER_TENSORS = signal.SIGURG, signal.SIGWINCH
 BURST = 8
 CHECKPOINT_EVERY = 4
 # A dense delta is a quarter of the model: of 50 MB, a sixth of a second on the campaigns' links.
 CONCENTRATED_EVERY, DENSE_EVERY = 3, 7
 DRAFT_BYTES = 500_000
+ADDED_BYTES = 5_000_000  # more than a range
 RETRY_S = 0.5
 # A trainer that has been fenced off tries this often, as one that had not noticed would.
 FENCED_TRIES = 3
@@ -48,6 +59,7 @@ class Truth(NamedTuple):
     hash: str
     weights_bytes: int
     answers: dict[str, list[int]]
+    parts: dict[str, Part]
 
 
 class Model:
@@ -82,20 +94,42 @@ class Model:
         return self._checkpoints[0] if self._checkpoints else self.step()
 
 
-def truth_of(arrays: Arrays) -> Truth:
+def with_added_tensors(arrays: Arrays) -> Arrays:
+    """One more layer moves the borders between a replica's parts. The others come first in the
+    order, and in the midst of a range."""
+    first, rng = "model.layers.0.", np.random.default_rng()
+    layers = sum(name.startswith("model.") and "input_layernorm" in name for name in arrays)
+    layer = {name: array for name, array in arrays.items() if name.startswith(first)}
+    adapter = np.zeros(ADDED_BYTES // 2, np.uint16)
+    adapter[::50] = rng.integers(1 << 14, size=len(adapter[::50]))
+    return {
+        **arrays,
+        **{name.replace(first, f"model.layers.{layers}."): it for name, it in layer.items()},
+        "model.layers.1.mlp.adapter": adapter.view(arrays["lm_head.weight"].dtype),
+        "critic.weight": rng.standard_normal(1000, np.float32),
+    }
+
+
+def truth_of(arrays: Arrays, parts: Iterable[str]) -> Truth:
     tensors = reference.from_arrays(arrays)
+    whole, size_bytes = _as_part(tensors), sum(len(tensor.data) for tensor in tensors)
+    by_part = {part: _as_part(reference.part_of(tensors, part)) for part in parts}
+    return Truth(whole.hash, size_bytes, whole.answers, by_part)
+
+
+def _as_part(tensors: list[reference.Tensor]) -> Part:
     data = reference.data_of(tensors)
     answers = {prompt: reference.answer(data, prompt, MAX_TOKENS) for prompt in PROMPTS}
-    return Truth(reference.hash_of(tensors), len(data), answers)
+    return Part(reference.hash_of(tensors), answers)
 
 
 def publish(
-    publisher: Publisher, name: str, arrays: Arrays, recorder: Recorder
+    publisher: Publisher, call: Publishing, arrays: Arrays, recorder: Recorder, **asked: bool
 ) -> weightrelay.Version | weightrelay.WeightRelayError:
-    attempt = new_id()
-    recorder.write(Publishing(attempt, name, *truth_of(arrays)))
+    attempt = call.attempt
+    recorder.write(call)
     try:
-        version = publisher.publish(arrays)
+        version = publisher.publish(arrays, **asked)
     except Exception as error:
         outcome: Literal["uncertain", "failed"]
         outcome = "uncertain" if isinstance(error, weightrelay.Uncertain) else "failed"
@@ -113,6 +147,12 @@ class Trainer:
         self._stop = client.stop_flag()
         self._roll_back = client.flag_on(signal.SIGUSR1)
         self._burst = client.flag_on(signal.SIGUSR2)
+        self._keyframe = client.flag_on(KEYFRAME)
+        self._other_tensors = client.flag_on(OTHER_TENSORS)
+        self._has_added = False
+        self._asked: dict[str, bool] = {}  # of each call, until one returns
+        self._inspector = Inspector(options.config)
+        self._looking = ThreadPoolExecutor(1)
         self._options = options
         self._recorder = recorder
         self._model = Model(options.size, options.changed, options.seed)
@@ -120,7 +160,7 @@ class Trainer:
         self._burst_left = 0
 
     def run(self) -> int:
-        with ExitStack() as stack:
+        with self._looking, ExitStack() as stack:
             while not self._stop.is_set():
                 if publisher := self._open(stack):
                     return self._train(publisher)
@@ -146,17 +186,37 @@ class Trainer:
     def _train(self, publisher: Publisher) -> int:
         returned = fenced = 0
         while not self._stop.is_set() and fenced < FENCED_TRIES:
-            arrays = self._model.roll_back() if _take(self._roll_back) else self._model.step()
-            result = publish(publisher, self._name, arrays, self._recorder)
+            arrays = self._next_weights()
+            call = Publishing(new_id(), self._name, *truth_of(arrays, self._options.part))
+            result = publish(publisher, call, arrays, self._recorder, **self._asked)
             fenced += isinstance(result, weightrelay.Fenced)
             if isinstance(result, Exception):
                 self._stop.wait(RETRY_S)
                 continue
+            if self._options.inspect:
+                self._looking.submit(self._look, call.attempt, result.number)
+            self._asked.clear()
             returned += 1
             if returned == self._options.count:
                 break
             self._pause()
         return FENCED_EXIT if fenced else 0
+
+    def _next_weights(self) -> Arrays:
+        arrays = self._model.roll_back() if _take(self._roll_back) else self._model.step()
+        if _take(self._keyframe):
+            self._asked["keyframe"] = True
+        if _take(self._other_tensors):
+            self._asked["new_layout"] = self._has_added
+            self._has_added = not self._has_added
+        return with_added_tensors(arrays) if self._has_added else arrays
+
+    def _look(self, attempt: str, version: int) -> None:
+        try:
+            if copies := self._inspector.look(attempt, version):
+                self._recorder.write(copies)
+        except Exception:
+            traceback.print_exc()  # which fails the campaign
 
     def _pause(self) -> None:
         until = now() + self._options.pause_s
@@ -181,6 +241,8 @@ def main() -> int:
     parser.add_argument("--pause-s", type=float, default=1.0, help="between calls, bursts apart")
     parser.add_argument("--count", type=int, help="end once this many calls have returned")
     parser.add_argument("--ranks", type=int, default=1)
+    parser.add_argument("--part", action="append", default=[], help="one that some host holds")
+    parser.add_argument("--inspect", action="store_true", help="look for each version's copies")
     options = parser.parse_args()
     holds.install()
     with Recorder(options.history, durable=True) as recorder:

@@ -35,6 +35,7 @@ from weightrelay.protocol.announcements import (
     Due,
     FromSource,
     FromSubscriber,
+    HeldManifest,
     Hello,
     PeerList,
     PendingVersion,
@@ -50,10 +51,11 @@ from weightrelay.protocol.announcements import (
 )
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
-from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
+from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo, expand
+from weightrelay.protocol.replica import Holding, Host, HostList, Order, Wait
 from weightrelay.protocol.reports import Condition, Report
 from weightrelay.protocol.scheduler import PEER, Scheduler
-from weightrelay.protocol.tracker import owned_by
+from weightrelay.protocol.tracker import Share
 from weightrelay.storage import deltafile
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
@@ -227,6 +229,18 @@ def piece(fuzz: Mutator) -> None:
 
 
 @raising(Corrupt)
+def piece_with_every_size(fuzz: Mutator) -> None:
+    """Its table may list sizes of 0, which the encoder would now leave out."""
+    coded, slices = [b"\1abc", b"\2" + bytes(20)], fuzz.choose([range(1, 2), range(3)])
+    sample = encode_piece(PieceName(ATTEMPT, 1), 3, coded, slices=slices)
+    body = fuzz.edit(sample[: -envelope.TRAILER_BYTES])
+    decoded = decode_piece(fuzz.maybe_edit(envelope.seal([body])))
+    again = encode_piece(decoded.name, decoded.span.start, decoded.coded, slices=decoded.slices)
+    assert decode_piece(again).coded == decoded.coded
+    assert again[: -envelope.TRAILER_BYTES] == body or not all(decoded.coded)
+
+
+@raising(Corrupt)
 def piece_name(fuzz: Mutator) -> None:
     name = PieceName.parse(*(str(fuzz.reshape(part)) for part in (str(ATTEMPT), "k12")))
     assert len(Path(str(name)).parts) == 2
@@ -265,6 +279,17 @@ def manifest(fuzz: Mutator) -> None:
         indexes = Step(decoded).pieces_of(each.index)
         assert indexes and all(each.index in decoded.piece_chunks[index] for index in indexes)
         assert decoded.hash_at(each.key)
+
+
+@raising(Corrupt, Missing)  # The latter for one that names another base.
+def abridged_manifest(fuzz: Mutator) -> None:
+    pieces = [PieceInfo(0, 2, 200, bytes(32))]
+    base = Manifest.make(OLDER.attempt, None, LAYOUT, bytes(64), pieces, {})
+    real = Manifest.make(ATTEMPT, base, LAYOUT, bytes(63) + b"\1", pieces, {"step": "1"})
+    magic, trailer = real.shortest[:4], real.shortest[-envelope.TRAILER_BYTES :]
+    body = packed(fuzz, msgspec.msgpack.decode(real.shortest[len(magic) : -len(trailer)]))
+    whole = expand(fuzz.maybe_edit(magic + body + trailer), {base.attempt: base})
+    assert Manifest(whole).encoded == real.encoded
 
 
 def with_length(text: bytes) -> bytes:
@@ -370,18 +395,23 @@ FROM_SUBSCRIBER: list[FromSubscriber] = [
     Hello("a.lab:1"),
     Request(SERIES, 1),
     Stalled(SERIES, b"\6"),
+    HeldManifest(ATTEMPT),
     StandingRequest(SERIES, b"\5"),
     Due(SERIES, b"\1"),
     Ping(),
 ]
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)
 REPORT = Report(CONDITION, {"hear": 0.5, "build": 0.25}, "a.lab:1")
+HOST = Host("worker", "a.lab:1", "~experts\\.[0-3]")
 MESSAGES: list[object] = [
     messages.Replicate(ATTEMPT, KEYFRAME),
     messages.Progress(3),
     messages.Inventory(STATE, [ATTEMPT], [ATTEMPT], [KEYFRAME]),
     signed_head.HeadQuery(bytes(32), 7, True, "worker.lab:7000", report=REPORT),
     PENDING,
+    HostList([HOST]),
+    Holding("replica", HOST, (KEYFRAME.entry,), 3, "a reason"),
+    Order(KEYFRAME.entry, KEYFRAME.entry, None, Wait.on(["worker"], "not connected"), None),
     7,
 ]
 
@@ -410,7 +440,12 @@ def from_source(fuzz: Mutator) -> None:
     for told in messages.decode(packed(fuzz, FROM_SOURCE), list[FromSource]):
         if isinstance(told, Announcement):
             scheduler.announced("source", told.series, unpack(told.held), unpack(told.crossing))
-            scheduler.want(told.series, owned_by(0, 2, told.series), 0.0, is_awaited=True)
+            scheduler.want(
+                told.series,
+                Share("a", (("a", ""), ("b", "")), ("a", "b")).to_cross(told.series),
+                0.0,
+                is_awaited=True,
+            )
         elif isinstance(told, Block | Refusal):
             scheduler.is_reply("source", told.series.item_at(told.position), 0.0)
         elif isinstance(told, PendingVersion):

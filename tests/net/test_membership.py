@@ -8,13 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.config import Cluster, Node, RegionNode, Settings, StoreNode, load_cluster
-from weightrelay.net.membership import follow
+from weightrelay.errors import BadConfig
+from weightrelay.net.membership import follow, with_members
 
 STORES = [StoreNode(name=name, address=f"{name}:1") for name in "abc"]
 RELAYS = [RegionNode(name=f"r{n}", address=f"r{n}:1", region="eu") for n in (1, 2)]
 WORKER = RegionNode(name="unlisted", address="w:1", region="eu")
 OLD = Cluster(cluster="lab", etcd=["e1:1", "e2:1", "e3:1"], stores=STORES, relays=RELAYS)
 NEW = replace(OLD, etcd=["e1:1", "e2:1", "e4:1"])
+ADDED = [StoreNode(name=f"{name}2", address=f"{name}:2", group=1) for name in "abc"]
+GROWN = replace(OLD, stores=[*STORES, *ADDED])
 
 
 def first_taken(folder: Path, node: Node | None, looks: Iterable[str]) -> Cluster:
@@ -40,6 +43,17 @@ def test_members_change_and_settings_do_not(tmp_path: Path) -> None:
 def test_a_file_that_is_half_written_is_not_taken_though_it_is_valid(tmp_path: Path) -> None:
     half, whole = replace(NEW, stores=STORES[:2], relays=[]).to_toml(), NEW.to_toml()
     assert first_taken(tmp_path, None, [half, whole, whole]).members == NEW.members
+
+
+def test_groups_are_added_and_removed(tmp_path: Path) -> None:
+    assert first_taken(tmp_path, STORES[0], [GROWN.to_toml()] * 2).groups == [STORES, ADDED]
+    assert with_members(GROWN, OLD, STORES[0]).groups == [STORES]
+
+
+def test_a_running_store_stays_in_its_group() -> None:
+    moved = replace(GROWN, stores=[replace(STORES[0], group=1), *STORES[1:], *ADDED])
+    with pytest.raises(BadConfig, match="a holds the ranges of group 0"):
+        with_members(GROWN, moved, STORES[0])
 
 
 @pytest.mark.parametrize(

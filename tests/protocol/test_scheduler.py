@@ -2,8 +2,8 @@
 
 import pytest
 
-from weightrelay.codec.piece import Attempt
-from weightrelay.protocol.announcements import ALL, Series, locate
+from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt
+from weightrelay.protocol.announcements import ALL, Series, locate, positions
 from weightrelay.protocol.scheduler import (
     ACROSS_LINK,
     PEER,
@@ -56,6 +56,21 @@ class Node:
             found = self.scheduler.tick(self.now_s)
             self.to_disconnect.update(found.to_disconnect)
             self.stalled.update(found.stalled)
+
+    def drain(self, name: str) -> list[tuple[Series, int]]:
+        """All that it requests, in order, if this source answers at once."""
+        order = []
+        while requests := self.scheduler.requests(self.now_s):
+            for _, item in requests:
+                order.append(locate(item))
+                self.scheduler.delivered(name, item, 1, self.now_s)
+        return order
+
+    def widen_window(self, name: str, replies: int, size_bytes: int) -> None:
+        for position in range(1, replies + 1):
+            self.want(bits(position), V3)
+            assert self.requests() == [(name, position)]
+            self.deliver(name, position, V3, size_bytes)
 
     def learn_pace(self, name: str, bytes_per_s: float) -> None:
         self.want(bits(99), V3)
@@ -123,7 +138,7 @@ def test_a_chain_comes_in_building_order_then_a_pending_version_and_then_a_snaps
     node.want(bits(1, 2), V2)
     node.want(bits(1, 2), V1)
     order = [(V1, 1), (V2, 1), (V1, 2), (V2, 2), (V3, 1), (V3, 2), (SNAPSHOT, 1)]
-    assert [locate(item) for _, item in node.scheduler.requests(0.0)] == order
+    assert node.drain("store") == order
 
 
 def test_a_version_that_was_wanted_while_pending_does_not_wait_for_a_later_one() -> None:
@@ -132,8 +147,15 @@ def test_a_version_that_was_wanted_while_pending_does_not_wait_for_a_later_one()
     node.want(ALL, V1)
     node.want(bits(1, 2), V2)
     node.want(ALL, V3, is_awaited=False)
-    order = [(V1, 1), (V2, 1), (V1, 2), (V2, 2), (V3, 1), (V3, 2)]
-    assert [locate(item) for _, item in node.scheduler.requests(0.0)] == order
+    assert node.drain("relay") == [(V1, 1), (V1, 2), (V2, 1), (V2, 2), (V3, 1), (V3, 2)]
+
+
+def test_versions_that_queue_for_the_link_come_in_order_but_their_manifests_first() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK, held=bits(0, 1, 2))
+    node.want(ALL, V1)
+    node.want(ALL, V2)
+    assert node.drain("store") == [(V1, 0), (V2, 0), (V1, 1), (V1, 2), (V2, 1), (V2, 2)]
 
 
 # 3. A source that owes replies must keep sending.
@@ -263,24 +285,90 @@ def test_what_a_silent_relay_had_requested_crosses_without_waiting_for_a_stall()
     assert node.requests() == [("store", 1)]
 
 
-def test_a_second_store_is_used_only_when_the_first_has_a_full_queue() -> None:
+@pytest.mark.parametrize(("replies", "idle_s", "owed"), [(0, 0, 4), (20, 0, 20), (20, 2, 4)])
+def test_on_a_slow_link_one_store_owes_only_as_much_as_has_just_crossed(
+    replies: int, idle_s: float, owed: int
+) -> None:
     node = Node()
     node.connect("a", ACROSS_LINK)
     node.connect("b", ACROSS_LINK)
-    node.want(bits(*range(ACROSS_LINK.depth + 1)))
+    node.widen_window("a", replies, 1000)
+    node.wait(idle_s)
+    node.want(ALL)
+    assert [name for name, _ in node.requests()] == ["a"] * owed
+
+
+def test_a_second_store_is_used_when_the_first_has_a_full_queue() -> None:
+    node = Node()
+    node.connect("a", ACROSS_LINK)
+    node.widen_window("a", ACROSS_LINK.depth + 1, 1000)
+    node.connect("b", ACROSS_LINK)
+    node.want(ALL)
     assert [name for name, _ in node.requests()] == ["a"] * ACROSS_LINK.depth + ["b"]
 
 
-@pytest.mark.parametrize(("reply_s", "depth"), [(0.01, ACROSS_LINK.depth), (0.125, 20), (1, 10)])
-def test_on_a_slow_link_a_store_owes_only_what_it_can_soon_send(reply_s: float, depth: int) -> None:
+def test_a_fast_link_is_not_left_to_one_connection() -> None:
     node = Node()
-    node.connect("store", ACROSS_LINK)
-    node.want(bits(99), V3)
-    node.requests()
-    node.now_s += reply_s
-    node.deliver("store", 99, V3, 1 << 20)
+    node.connect("a", ACROSS_LINK)
+    node.widen_window("a", 2, 11 * MB)
+    node.connect("b", ACROSS_LINK)
     node.want(ALL)
-    assert len(node.requests()) == depth
+    assert sorted(name for name, _ in node.requests()) == ["a", "a", "b", "b"]
+
+
+@pytest.mark.parametrize(("size_bytes", "owed"), [(2 * MB, 16), (MB // 2, 4)])
+def test_a_fast_link_gets_a_whole_window_after_one_round_trip(size_bytes: int, owed: int) -> None:
+    node = Node()
+    node.connect("a", ACROSS_LINK)
+    node.wait(5)
+    node.want(ALL)
+    first = node.requests()
+    node.wait(0.25)
+    for name, position in first:
+        node.deliver(name, position, size_bytes=size_bytes)
+    assert len(node.requests()) == owed
+
+
+def test_the_earliest_version_is_requested_whichever_store_holds_it() -> None:
+    node = Node()
+    node.connect("a", ACROSS_LINK, held=0)
+    node.connect("b", ACROSS_LINK, held=0)
+    node.scheduler.announced("a", V2, ALL)
+    node.scheduler.announced("b", V1, ALL)
+    node.want(ALL, V1)
+    node.want(ALL, V2)
+    assert {name for name, item in node.requests() if item} == {"b"}
+
+
+def beside_a_sibling(crossing: int) -> Node:
+    """It owns nothing of the eight pieces that are left, and the sibling has requested these."""
+    node = Node(owned=bits(9))
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=0, crossing=crossing)
+    node.want(bits(*range(1, 9)))
+    return node
+
+
+def test_a_relay_announces_a_claim_to_the_end_of_a_busy_siblings_share_and_then_crosses() -> None:
+    node = beside_a_sibling(crossing=bits(1, 2, 3))
+    node.wait(TIMING.tick_s)
+    assert (node.scheduler.crossing[V1], node.requests()) == (bits(7, 8), [])
+    node.wait(TIMING.tick_s)
+    assert node.requests() == [("store", 7), ("store", 8)]
+
+
+def test_a_claim_gives_way_if_the_owner_has_requested_the_item_meanwhile() -> None:
+    node = beside_a_sibling(crossing=bits(1, 2, 3))
+    node.wait(TIMING.tick_s)
+    node.scheduler.announced("sibling", V1, 0, crossing=bits(*range(1, 8)))
+    node.wait(TIMING.tick_s)
+    assert (node.requests(), node.scheduler.crossing[V1]) == ([("store", 8)], bits(8))
+
+
+def test_nothing_is_claimed_from_a_sibling_that_has_not_begun() -> None:
+    node = beside_a_sibling(crossing=0)
+    node.wait(4 * TIMING.tick_s)
+    assert (node.scheduler.crossing[V1], node.requests()) == (0, [])
 
 
 def test_a_busy_store_that_the_trainer_reaches_last_is_still_the_only_one_used() -> None:
@@ -320,16 +408,32 @@ def with_standing_request(owned: int = ALL) -> Node:
     node.connect("a", ACROSS_LINK, held=0)
     node.connect("b", ACROSS_LINK, held=0)
     node.want(ALL, is_awaited=False)
-    assert [name for name, _ in node.scheduler.place_standing_requests(V1, 1, ["a", "b"])] == ["a"]
+    placed = node.scheduler.place_standing_requests(V1, range(2), ["a", "b"])
+    assert [name for name, _ in placed] == ["a"]
     return node
 
 
 def test_a_standing_request_is_for_the_relays_own_share_and_others_are_told_of_it() -> None:
-    node = with_standing_request(owned=bits(0, 2))
-    assert node.scheduler.crossing[V1] == bits(0, 2)
-    assert node.scheduler.is_reply("a", V1.item_at(2), node.now_s)
+    node = with_standing_request(owned=bits(0, second := PIECES_PER_RANGE + 1))
+    assert node.scheduler.crossing[V1] == bits(0, second)
+    assert node.scheduler.is_reply("a", V1.item_at(second), node.now_s)
     assert not node.scheduler.is_reply("a", V1.item_at(1), node.now_s)
     assert not node.scheduler.is_reply("b", V1.item_at(0), node.now_s)
+
+
+def test_a_standing_request_leaves_the_rest_of_a_dense_range_to_the_window() -> None:
+    assert with_standing_request().scheduler.crossing[V1] == bits(0, 1, PIECES_PER_RANGE + 1)
+
+
+def test_the_empty_ranges_of_a_concentrated_delta_do_not_widen_the_window() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.want(ALL)
+    node.scheduler.place_standing_requests(V1, range(20), ["store"])
+    [(_, _, due)] = node.scheduler.fall_due(node.now_s)
+    for position in positions(due):
+        node.deliver("store", position, size_bytes=200)
+    assert len(node.requests()) == 4
 
 
 def test_a_store_owes_nothing_while_the_trainer_is_slow() -> None:
@@ -357,7 +461,7 @@ def test_a_relay_that_is_fetching_older_deltas_places_no_standing_request() -> N
     node.want(bits(1))
     node.requests()
     node.want(ALL, V3, is_awaited=False)
-    assert node.scheduler.place_standing_requests(V3, 1, ["store"]) == []
+    assert node.scheduler.place_standing_requests(V3, range(1), ["store"]) == []
 
 
 # 6. A series of which nothing arrives has stalled, and the node falls back.
@@ -457,6 +561,22 @@ def test_a_relay_that_has_never_crossed_measures_the_link_with_only_one_piece() 
 
 def test_a_relay_that_has_never_crossed_still_finds_out_a_sibling_that_dawdles() -> None:
     assert crossings_of_a_relay_with_no_share(1000 * MB, V1)[1] < 4 * TIMING.stall_s
+
+
+def test_the_round_trip_of_a_fast_link_does_not_excuse_a_sibling_that_dawdles() -> None:
+    node, owed = Node(owned=0), dict[str, list[int]](store=[], sibling=[])
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER)
+    node.want(bits(*range(1, 100)))
+    while not node.stalled:
+        for name, position in node.requests():
+            owed[name].append(position)
+        node.wait(TIMING.tick_s)  # the link's round trip
+        while owed["store"]:
+            node.deliver("store", owed["store"].pop(0))
+        if node.now_s % 0.75 == 0:
+            node.deliver("sibling", owed["sibling"].pop(0))
+        assert node.now_s < 3 * TIMING.stall_s
 
 
 @pytest.mark.parametrize(("crossing", "stalls"), [(bits(1), 3), (0, 1)])

@@ -1,5 +1,6 @@
 import random
 from collections import Counter
+from collections.abc import Sequence
 
 import pytest
 from hypothesis import given
@@ -7,7 +8,8 @@ from hypothesis import strategies as st
 
 from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, PieceName
 from weightrelay.protocol.announcements import ALL, Series, locate
-from weightrelay.protocol.tracker import OWNER_SEEDS, Tracker, owned_by
+from weightrelay.protocol.placement import Relays, owners_of
+from weightrelay.protocol.tracker import OWNER_SEEDS, Share, Tracker
 
 STALL_S = 5.0
 V1, V2 = (Series(Attempt(version, 1, 1)) for version in (1, 2))
@@ -24,12 +26,42 @@ def unchoked(tracker: Tracker[int], series: Series = V1) -> set[int]:
     return {worker for worker in range(len(tracker)) if tracker.shown_to(worker, series) == ALL}
 
 
+def on_own_machines(names: Sequence[str]) -> Relays:
+    return tuple((name, name) for name in names)
+
+
+TWELVE = tuple(f"relay-{number}" for number in range(12))
+FIRSTS = range(0, 1073 * PIECES_PER_RANGE, PIECES_PER_RANGE)  # of a usual delta of 140 GB
+
+
+@pytest.mark.parametrize("down", [0, 1, 2, 11])
+def test_of_many_relays_one_that_keeps_a_piece_crosses_for_it(down: int) -> None:
+    living = TWELVE[down:]
+    shares = [Share(name, on_own_machines(TWELVE), living) for name in living]
+    crossings = Counter[str]()
+    for index in FIRSTS:
+        [share] = [it for it in shares if it.to_cross(V1) >> index + 1 & 1]
+        assert share.keeps(index) and not share.foreign() >> index + 1 & 1
+        assert sum(it.keeps(index) for it in shares) == 2 or down
+        crossings[share.name] += 1
+    assert max(crossings.values()) < 1.05 * len(FIRSTS) / len(living)
+
+
+def test_a_range_s_owners_are_on_two_machines_and_stay_when_another_relay_leaves() -> None:
+    relays = tuple((name, f"machine-{place // 4}") for place, name in enumerate(TWELVE))
+    for index in FIRSTS:
+        owners = owners_of(index, relays)
+        assert len({dict(relays)[name] for name in owners}) == 2
+        assert TWELVE[0] in owners or owners_of(index, relays[1:]) == owners
+
+
 @pytest.mark.parametrize("relays", [1, 2, 3, 4])
 @pytest.mark.parametrize("pieces_per_range", [1, PIECES_PER_RANGE])
 def test_each_piece_has_one_owner_and_the_shares_are_even(
     relays: int, pieces_per_range: int
 ) -> None:
-    shares = [owned_by(rank, relays, V1) for rank in range(relays)]
+    names = tuple(f"relay-{number}" for number in range(relays))
+    shares = [Share(name, on_own_machines(names), names).to_cross(V1) for name in names]
     firsts = [*range(0, 120 * PIECES_PER_RANGE, PIECES_PER_RANGE)]
     indexes = [first + part for first in firsts for part in range(pieces_per_range)]
     owners = Counter[int]()

@@ -1,12 +1,15 @@
+from collections import Counter
 from itertools import pairwise
 
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from weightrelay.codec.piece import MAX_SPAN_BYTES, plan_delta_pieces, plan_spans
+from benchmarks.ranks import LAYER
+from weightrelay.codec.piece import MAX_RANGE_BYTES, MAX_SPAN_BYTES
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.ranks.ownership import Holding, Plan, make_plan
+from weightrelay.protocol.placement import deal
+from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
 
 MIB = 1 << 20
 
@@ -26,12 +29,14 @@ def pieces_of(plan: Plan) -> list[range]:
     """As the packers would make them from their own runs and their helpers'."""
     tasks = {(t.index, rank): t for rank, each in enumerate(plan.assignments) for t in each.tasks}
     pieces = []
-    for index in range(1 + max(index for index, _ in tasks)):
+    for index in sorted({index for index, _ in tasks}):
         [rank] = {task.packer for task in tasks.values() if task.index == index}
         ranks = [rank, *tasks[index, rank].helpers]
+        packed = [range(*chunks) for chunks in tasks[index, rank].packs.values()]
         runs = sorted(run for each in ranks for run in tasks.pop((index, each)).runs)
         assert all(stop == start for (_, stop), (start, _) in pairwise(runs))
-        pieces.append(range(runs[0][0], runs[-1][1]))
+        pieces += packed
+        assert (packed[0].start, packed[-1].stop) == (runs[0][0], runs[-1][1])
     assert not tasks
     return pieces
 
@@ -64,10 +69,10 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
     pieces = pieces_of(plan)
     assert [index for piece in pieces for index in piece] == list(range(plan.layout.chunk_count))
     if delta:
-        assert pieces == plan_delta_pieces(plan.layout)
+        assert pieces == list(deal(plan.layout).chunks.values())
     else:
         assert all(plan.layout.span_bytes(piece) <= MAX_SPAN_BYTES for piece in pieces)
-        assert not any(task.helpers for each in plan.assignments for task in each.tasks)
+        assert pieces == list(deal(plan.layout).spans.values())
     chunks = [
         (index, owner)
         for owner, assignment in enumerate(plan.assignments)
@@ -85,15 +90,45 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
         assert reached == size_bytes if edges else holds(owner, index, 0, size_bytes)
 
 
-def test_one_rank_cuts_pieces_as_a_delta_file_does() -> None:
+def test_one_rank_cuts_a_keyframe_as_the_stores_do() -> None:
     plan = make_plan([[Holding(name, "BF16", (3001, 5003)) for name in "abc"]])
-    assert pieces_of(plan) == plan_spans(plan.layout)
+    assert pieces_of(plan) == list(deal(plan.layout).spans.values())
 
 
 def test_replicas_share_the_work_and_make_up_for_a_busy_rank() -> None:
     everyones, extra = Holding("a", "U8", (900, MIB)), Holding("z", "U8", (300, MIB))
     loads = loads_bytes(make_plan([[everyones, extra], [everyones], [everyones]]))
     assert sum(loads) == 1200 * MIB and max(loads) - min(loads) <= MAX_SPAN_BYTES
+
+
+def llama_70b(rank_count: int) -> list[list[Holding]]:
+    """Its 80 layers, cut as FSDP2 cuts them."""
+    shapes = {f"layers.{n}.{name}": shape for n in range(80) for name, shape in LAYER.items()}
+
+    def holding(name: str, rank: int) -> Holding:
+        total = shapes[name][0]
+        start, stop = (min(-(-total // rank_count) * it, total) for it in (rank, rank + 1))
+        return Holding(name, "BF16", shapes[name], (start, stop))
+
+    return [[holding(name, rank) for name in shapes] for rank in range(rank_count)]
+
+
+@pytest.mark.parametrize("rank_count", [20, 64])
+def test_a_large_delta_costs_a_rank_few_messages_and_an_even_share(rank_count: int) -> None:
+    plan = make_plan(llama_70b(rank_count), delta=True)
+    ranges = list(plan.ranges.chunks.values())
+    assert pieces_of(plan) == ranges
+    assert max(len(each.tasks) for each in plan.assignments) < 150
+    packed = [sum(len(task.packs) for task in each.tasks) for each in plan.assignments]
+    assert max(packed) <= len(ranges) / rank_count + 10
+
+
+def test_a_message_holds_no_more_than_a_range() -> None:
+    """A delta may be as large as its weights."""
+    halves = [[rows(n * 40_000, (n + 1) * 40_000, 80_000, width=MIB)] for n in (0, 1)]
+    plan = make_plan(halves, delta=True)
+    for task in (task for each in plan.assignments for task in each.tasks):
+        assert sum(plan.layout.span_bytes(range(*run)) for run in task.runs) <= MAX_RANGE_BYTES
 
 
 def test_only_the_smaller_side_of_an_edge_travels() -> None:
@@ -116,3 +151,43 @@ def test_only_the_smaller_side_of_an_edge_travels() -> None:
 def test_holdings_that_do_not_add_up_say_why(holdings: list[list[Holding]], words: str) -> None:
     with pytest.raises(BadWeights, match=words):
         make_plan(holdings)
+
+
+@pytest.mark.parametrize("rank_count", [1, 16])
+def test_every_pipeline_stage_gets_its_share_of_each_quarter_of_a_delta(rank_count: int) -> None:
+    """In the layers' order, the last host would still have all its part to decode at the end."""
+    plan = make_plan(llama_70b(rank_count), delta=True)
+    tasks = plan.assignments[0].tasks
+    for quarter in range(4):
+        starts = (it.runs[0][0] for it in tasks[quarter * len(tasks) // 4 :][: len(tasks) // 4])
+        by_stage = Counter(8 * start // plan.layout.chunk_count for start in starts)
+        assert len(by_stage) == 8 and max(by_stage.values()) <= 2 * min(by_stage.values())
+
+
+def test_edges_are_lent_in_the_order_of_coding_which_a_keyframe_and_a_delta_share() -> None:
+    """A lender is held back until its messages are taken, so in another order it might deadlock."""
+    orders = []
+    for delta in (False, True):
+        own = make_plan(llama_70b(20), delta=delta).assignments[3]
+        chunks = [index for task in own.tasks for run in task.runs for index in range(*run)]
+        borrowed = dict.fromkeys(edge.chunk for edge in own.edges if edge.owner == 3)
+        assert list(borrowed) == [index for index in chunks if index in borrowed]
+        orders.append((chunks, own.edges))
+    assert orders[0] == orders[1]
+
+
+def test_a_keyframe_that_replaces_a_delta_with_inherited_ranges_has_the_same_owners() -> None:
+    """By then the trainer has its tensors back, so a rank has only the chunks that it coded."""
+    before = [Holding(name, "U8", (9 * MIB,)) for name in ("layers.0.b", "layers.0.c")]
+    replicas = [[Holding("layers.0.a", "U8", (3 * MIB,)), *before]] * 3
+    dealt = deal(layout := layout_of(replicas), 2)
+    inherited = deal(layout_of([before]), 2).inherited_by(layout)
+    assert inherited != dealt
+
+    def chunks_by_rank(plan: Plan) -> list[set[int]]:
+        runs = ([run for task in it.tasks for run in task.runs] for it in plan.assignments)
+        return [{index for run in own for index in range(*run)} for own in runs]
+
+    delta, keyframe = make_plan(replicas, inherited, delta=True), make_plan(replicas, dealt)
+    assert chunks_by_rank(delta) == chunks_by_rank(keyframe)
+    assert pieces_of(delta) == list(inherited.chunks.values())

@@ -28,7 +28,7 @@ def first_of_relays(count: int) -> Link:
 
 @pytest.mark.parametrize(
     ("sibling", "followers", "crossings"),
-    [(Presence.UNKNOWN, 1, 0), (Presence.UP, 0, 0), (Presence.UP, 1, 4), (Presence.DOWN, 0, 8)],
+    [(Presence.UNKNOWN, 1, 0), (Presence.UP, 0, 0), (Presence.UP, 1, 2), (Presence.DOWN, 0, 4)],
 )
 def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
     monkeypatch: pytest.MonkeyPatch, sibling: Presence, followers: int, crossings: int
@@ -37,8 +37,8 @@ def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
     link = first_of_relays(2)
     scheduler, link.count_followers = link.scheduler, lambda: followers
     scheduler.connected("store:1", ACROSS_LINK)
-    scheduler.announced("store:1", SERIES, 0xFF)
-    scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
+    scheduler.announced("store:1", SERIES, 0xF)
+    scheduler.want(SERIES, 0xF, 0.0, is_awaited=True)
     assert len(scheduler.requests(0.0)) == crossings
 
 

@@ -12,10 +12,12 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
+from weightrelay.errors import Missing
 from weightrelay.protocol.announcements import ItemSet, PendingVersion
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.protocol.tracker import Share
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.waiting import Notifier
@@ -42,7 +44,8 @@ class Region:
         self.blobs = self
         self.asked: list[tuple[int, int]] = []  # the version and index of each delta's piece
         self.pending: set[int] = set()  # the versions of which a piece is still awaited
-        self.keyframe_asked = 0
+        self.keyframe_reserved = self.keyframe_asked = 0
+        self.lost_with_sibling: set[int] = set()
         self.is_stuck: Callable[[PieceName], bool] = lambda _: False
         self._held: set[PieceName] = set()
         self._manifests: list[Manifest] = []
@@ -84,6 +87,8 @@ class Region:
     async def obtain(self, item: PieceName, upstream: object = None) -> None:
         if item.compacted:
             self.keyframe_asked = item.attempt.version
+        elif upstream:  # which is another relay, and not the link
+            raise Missing(f"no other relay holds {item}")
         else:
             self.asked.append((item.attempt.version, item.index))
             self.pending.add(item.attempt.version)
@@ -95,7 +100,9 @@ class Region:
             if not item.compacted:
                 self.pending.discard(item.attempt.version)
 
-    async def reserve(self, step: Step) -> None: ...
+    async def reserve(self, step: Step) -> None:
+        self.keyframe_reserved = step.manifest.version
+        self.changes.announce()
 
     async def collect(self, state: LogState) -> None: ...
 
@@ -103,7 +110,9 @@ class Region:
 @contextlib.asynccontextmanager
 async def level_at_version_2() -> AsyncIterator[Region]:
     region: Any = Region()
-    link = Mock(**{"fetcher.changes": Notifier(), "scheduler.announced_series.return_value": []})
+    link = Mock(**{"fetcher.changes": region.changes, "scheduler.announced_series": list})
+    link.was_held_by_failed_sibling = lambda series, _: series.version in region.lost_with_sibling
+    link.share.return_value = Share("relay", (("relay", ""),), ("relay",))
     prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region)
     running = asyncio.create_task(prefetcher.run())
     try:
@@ -175,11 +184,48 @@ def test_a_chain_that_workers_still_want_goes_on_ahead_of_newer_versions() -> No
             await region.until_asked(6, PIECES - 1)
             region.commit()
             region.compact(6, HEAVY_BYTES)
-            await region.changes.until(lambda: region.keyframe_asked == 6)
+            await region.changes.until(lambda: region.keyframe_reserved == 6)
             region.unstick()
             await region.until_asked(7, PIECES - 1)
             chain = [(v, index) for index in range(PIECES) for v in (3, 4, 5, 6)]
             assert region.asked == [*chain, *((7, index) for index in range(PIECES))]
+
+    asyncio.run(scenario())
+
+
+def test_what_a_sibling_held_whole_when_it_failed_crosses_only_if_a_worker_asks() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.is_stuck = lambda name: name.attempt.version < 5
+            region.commit(3)
+            await region.until_asked(5, PIECES - 1)
+            region.lost_with_sibling = {3, 4}
+            region.changes.announce()
+            await region.changes.until(lambda: region.prefetcher._caught_up == region.state.head)
+            region.asked.clear()
+            region.lost_with_sibling = set()  # It is back, with an empty disk.
+            region.commit()
+            await region.until_asked(6, PIECES - 1)
+            assert region.asked == [(6, index) for index in range(PIECES)]
+
+    asyncio.run(scenario())
+
+
+def test_a_compaction_that_needs_missed_deltas_waits_for_new_versions(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("weightrelay.relay.prefetch._LOOK_AGAIN_S", 0.01)
+
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            region.is_stuck, region.lost_with_sibling = lambda _: True, {3}
+            region.commit(2)
+            region.compact(3, HEAVY_BYTES)
+            await region.until_asked(4, PIECES - 1)
+            # A slow machine can only help this to pass.
+            assert not await region.changes.until(lambda: region.keyframe_asked == 3, 0.3)
+            region.unstick()
+            await region.changes.until(lambda: region.keyframe_asked == 3)
 
     asyncio.run(scenario())
 
@@ -210,4 +256,4 @@ def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
     assert not prefetcher.fetch_pending_version(pending)
     watcher.has_read = True
     assert prefetcher.fetch_pending_version(pending)
-    link.fetcher.prefetch.assert_called_once()
+    link.prefetch.assert_called_once()

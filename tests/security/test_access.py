@@ -41,12 +41,14 @@ WRITES = [
     "GET /inventory",
     "PUT /pending",
 ]
+AMONG_HOSTS = ["GET /replica/follow", "POST /replica/read", "POST /replica/rollout"]
 REPORTS = ["GET /report", "GET /history/1/1"]
 DELETES = [f"DELETE /manifests/{ATTEMPT}", f"DELETE /pieces/{ATTEMPT}/p0", "PUT /head"]
 ROUTES = [
     *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
+    *(*AMONG_HOSTS, "POST /replica"),
 ]
 UPGRADE = {
     "Connection": "upgrade",
@@ -77,10 +79,10 @@ GRANTED = {
     | grant([MANIFEST, CHUNK, "POST /head"], "relay", "worker")
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
-    | grant([SUBSCRIBE["worker"], "POST /goodbye"], "worker"),
+    | grant([SUBSCRIBE["worker"], "POST /goodbye", "POST /replica"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")
-    | grant([SUBSCRIBE["worker"]], "worker")
+    | grant([SUBSCRIBE["worker"], *AMONG_HOSTS], "worker")
     | grant(["POST /rollout"], "api key"),
 }
 

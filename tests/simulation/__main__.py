@@ -16,6 +16,7 @@ _CAMPAIGN = [
     *("protocol:100000", "protocol:100:900", "roles:2000"),
     *("service:300", "ambush:200", "roles:2:900"),
     *("crowd:500", "peer:300", "hostile:100"),
+    *("groups:1000", "replicas:1000", "spread:300", "replicas:50:30", "spread:50:30"),
 ]
 
 
@@ -31,17 +32,23 @@ def main() -> int:
     parser.add_argument("--seed", type=int, default=0, help="the first of each run")
     parser.add_argument("--jobs", type=int, default=min(8, len(os.sched_getaffinity(0))))
     parser.add_argument("--stop", action="store_true", help="end a run at its first violation")
-    parser.add_argument("--mutations", action="store_true", help="hunt for planted bugs instead")
+    parser.add_argument(
+        "--mutations",
+        nargs="*",
+        metavar="TIER",
+        choices=TIERS,
+        help="hunt for planted bugs instead: those of some tiers, or all",
+    )
     parser.add_argument("--output", type=Path)
     options = parser.parse_args()
 
-    if options.mutations:
-        results = _hunt_all(options.jobs)
+    if is_hunting := options.mutations is not None:
+        results = _hunt_all(options.mutations or list(TIERS), options.jobs)
     else:
         runs = [_run(spec, options.seed, options.jobs, stop=options.stop) for spec in options.runs]
         totals = {key: sum(each[key] for each in runs) for key in ("schedules", "violations")}
         results = {**totals, "jobs": options.jobs, "runs": runs}
-    name = "simulation-mutations" if options.mutations else "simulation"
+    name = "simulation-mutations" if is_hunting else "simulation"
     output = options.output or Path(f"results/{name}.json")
     output.parent.mkdir(exist_ok=True)
     output.write_text(json.dumps(results, indent=2) + "\n")
@@ -79,9 +86,9 @@ def _run(spec: str, first_seed: int, jobs: int, *, stop: bool) -> dict[str, Any]
     }
 
 
-def _hunt_all(jobs: int) -> dict[str, Any]:
+def _hunt_all(tiers: list[str], jobs: int) -> dict[str, Any]:
     hunts = []
-    for mutation in MUTATIONS:
+    for mutation in (it for it in MUTATIONS if it.tier in tiers):
         caught = hunt(mutation, jobs)
         print(f"{mutation.name}: {caught or 'MISSED'}", flush=True)
         hunts.append({"mutation": mutation.name, "tier": mutation.tier, "caught": caught})

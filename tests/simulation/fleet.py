@@ -1,8 +1,8 @@
-"""What the two tiers share: a fleet's shape, its processes, and the handles that faults pull."""
+"""What the tiers share: a fleet's shape, its processes, and the handles that faults pull."""
 
 import random
 from abc import ABC, abstractmethod
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from typing import Any
 
@@ -28,6 +28,9 @@ class Shape:
     second_lease_s: float  # the second trainer's, whose configuration may differ
     keyframe_every: int
     step_s: float  # the most that a trainer takes between versions: with 0 it never rests
+    groups: int = 1  # of stores, at the start
+    relays: int = 2  # in each region
+    hosts: int = 1  # of each replica: `workers` counts them all
 
     @classmethod
     def draw(cls, rng: random.Random, workers: int | None) -> "Shape":
@@ -47,11 +50,13 @@ class Shape:
 
 
 class Fleet(ABC):
+    stores: Sequence[str] = STORES  # all that may ever run
+
     def __init__(self, world: World, shape: Shape) -> None:
         self.world, self.rng, self.shape = world, world.rng, shape
-        self.relays = [f"relay-{i}" for i in range(2 * shape.regions)]
+        self.relays = [f"relay-{i}" for i in range(shape.relays * shape.regions)]
         self.workers = [f"worker-{i}" for i in range(shape.workers)]
-        sites = dict.fromkeys((*STORES, *MEMBERS, *TRAINERS, OPERATOR), "home")
+        sites = dict.fromkeys((*self.stores, *MEMBERS, *TRAINERS, OPERATOR), "home")
         for names in (self.relays, self.workers):
             sites |= {name: f"region-{i % shape.regions}" for i, name in enumerate(names)}
         self.network = Network(world, sites)
@@ -69,6 +74,10 @@ class Fleet(ABC):
         self.log_era = 0  # Requests that were under way when the log was lost never land.
         self.log_edits = 0  # how often an old record was put back into members that ran on
         self._signed_s: dict[bytes, float] = {}
+
+    @property
+    def listed_stores(self) -> Sequence[str]:
+        return self.stores
 
     def start(self, name: str) -> None:
         if not self.processes[name].alive:
@@ -148,6 +157,10 @@ class Fleet(ABC):
     @abstractmethod
     def copies(self, step: Step) -> int:
         """On how many stores all of it would survive a power cut."""
+
+    def is_everywhere(self, step: Step) -> bool:
+        """Whether every store that should keep some of it does."""
+        return self.copies(step) == len(STORES)
 
     @abstractmethod
     def attempts_on(self, store: str) -> int: ...

@@ -45,6 +45,9 @@ class Ledger:
     def manifest(self, attempt: Attempt) -> Manifest:
         return self._manifests[attempt][0]
 
+    def made_s(self, entry: Entry | None) -> float:
+        return self._manifests[entry.attempt][1] if entry else -math.inf
+
     def chain(self, keyframe_index: int = -1) -> list[Step]:
         """What the head is made from."""
         if self.state.head is None:
@@ -146,7 +149,11 @@ class Ledger:
         self.counts["commits"] += 1
         self._require(new.version == old.version + 1, "1: versions are not consecutive")
         self._require(new.head.attempt.fence == old.fence, "1: a fenced attempt was committed")
-        self._require(self._draw(new.head) not in self._refused, "1: a failed publish landed")
+        # A restore may revive a failed publish, and a rollback may then repeat its bits.
+        if (draw := self._draw(new.head)) in self._refused:
+            is_rollback = "rolled_back_to" in self.manifest(new.head.attempt).labels
+            was_revived = draw in map(self._draw, self._committed.values())
+            self._require(is_rollback and was_revived, "1: a failed publish landed")
         self._committed[new.version] = new.head
         made_s, steps = self._manifests[new.head.attempt][1], self.chain()
         self._check_copies(steps[self._keyframe_recorded_s > made_s :], made_s)
@@ -204,9 +211,12 @@ class Ledger:
     def check_bits(self, worker: str, version: int, bits: object) -> None:
         entry = self._committed.get(version)
         self._require(
-            entry and bits == self.bits[self._draw(entry)],
+            entry and bits == self._due_bits(worker, entry),
             f"2: {worker} has bits that are not those of version {version}",
         )
+
+    def _due_bits(self, worker: str, entry: Entry) -> object:
+        return self.bits[self._draw(entry)]
 
     def admitted(self, worker: str, version: int, head_at_arrival: int, lease_s: float) -> None:
         self.counts["admissions"] += 1

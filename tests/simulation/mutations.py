@@ -15,6 +15,7 @@ from tests.simulation.runs import run
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
 _MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100}
+_MOST_SCHEDULES |= {"groups": 400, "replicas": 400, "spread": 200}
 
 
 class Mutation(NamedTuple):
@@ -81,7 +82,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a restore doesn't wait out the lease", "roles", "publisher/restore.py",
      "await asyncio.sleep(lease_s * DRIFT_MARGIN)", "pass"),
     ("each relay crosses the link", "service", "relay/link.py",
-     "owned_by(living.index(self._node.address), len(living), series)", "owned_by(0, 1, series)"),
+     "share.to_cross(series) if", "-1 if"),
     ("nobody gives up on a frozen store", "ambush", "protocol/scheduler.py",
      "link_deadline_s: float = 2.5", "link_deadline_s: float = 999"),
     ("no margin for drift", "protocol", "protocol/freshness.py",
@@ -91,11 +92,11 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a store vouches alone after a break", "protocol", "protocol/freshness.py",
      "self._gaps_seen += 1", "pass"),
     ("pre-applied chunks are trusted without comparing hashes", "roles", "worker/buffers.py",
-     "return self.has(manifest, span) and min(", "return min("),
-    ("what was pre-applied long ago is not hashed again", "roles", "worker/buffers.py",
-     "span.stop]) > since_s", "span.stop]) > -math.inf"),
+     "return self.has(manifest, span) and ", "return "),
+    ("what was pre-applied long ago is not hashed again", "groups", "worker/buffers.py",
+     "_s(span) > since_s", "_s(span) > -math.inf"),
     ("a swap puts off the scrub", "roles", "worker/buffers.py",
-     "min(self._standby.hashed_at_s, default=now_s())", "now_s()"),
+     "min(self._oldest_hashing_s(range(len(self.holds))), now_s())", "now_s()"),
     ("a pending version is pre-applied in a pinned buffer", "roles", "worker/buffers.py",
      "await self.changes.until(lambda: not standby.pins)", "standby.pins.clear()"),
     ("nobody forwards", "peer", "worker/swarm.py",
@@ -129,6 +130,39 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "subscriber.announced.pop(message.series, None)", "pass"),
     ("a worker that is behind waits to stall", "service", "worker/swarm.py",
      "if version and is_urgent and", "if False and"),
+    ("a range has one copy", "groups", "storage/stores.py",
+     "while len(agreed) < COPIES:", "while len(agreed) < (1 if group else COPIES):"),
+    ("two stores of one machine count as two copies", "groups", "storage/stores.py",
+     "asked.name).failure_domain)", "asked.name).name)"),
+    ("a commit skips a group", "groups", "publisher/session.py",
+     "replicate(Replicate(attempt), groups)", "replicate(Replicate(attempt), max(groups - 1, 1))"),
+    ("a delta deals its ranges anew", "groups", "protocol/placement.py",
+     "if base.groups == 1:\n        return deal(layout)",
+     "if True:\n        return deal(layout, base.groups)"),
+    ("a keyframe is recorded on the first group's word", "groups", "store/replicator.py",
+     "replicate(wish, state.groups)", "replicate(wish, 1)"),
+    ("a restore takes the first group's word", "groups", "publisher/restore.py",
+     "Replicate(attempt, keyframe), newest.groups)", "Replicate(attempt, keyframe), 1)"),
+    ("a rollback takes the first group's word", "groups", "publisher/rollback.py",
+     "attempting(state, head.groups)", "attempting(state, 1)"),
+    ("a keyframe is dealt to groups that are retiring", "groups", "config.py",
+     "for store in self.stores if not store.retiring}", "for store in self.stores}"),
+    ("a host swaps on its own", "spread", "protocol/replica.py",
+     "return serving is not None and held.staged.version <= serving.version", "return True"),
+    ("the first host swaps on its own", "spread", "protocol/replica.py",
+     "return not self._behind(held)", "return True"),
+    ("a host overwrites what the first host has pinned", "spread", "worker/replica.py",
+     "buffers.keep(None if buffers.damaged else order.kept)", "pass"),
+    ("a host ignores the requested version", "replicas", "worker/buffers.py",
+     " and (held.version, held.hash) == (version, hash):", ":"),
+    ("a rollout's host reads whichever version is active", "replicas", "worker/serving/rollouts.py",
+     "await self._replica.pin_exactly(read.version, read.hash)", "await self._admission.admit()"),
+    ("a replica serves without one of its hosts", "replicas", "worker/replica.py",
+     "self._unconnected() or self._absent_hosts() or", "self._unconnected() or"),
+    ("a host builds whatever the first host names", "replicas", "protocol/replica.py",
+     " and target in self._heads and ", " and "),
+    ("a frozen host is noticed late", "spread", "worker/replica.py",
+     "_SILENCE_S = 5.0", "_SILENCE_S = 7.0"),
 ]]
 # fmt: on
 

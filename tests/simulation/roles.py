@@ -9,11 +9,12 @@ import contextlib
 import errno
 import itertools
 import logging
+import math
 import os
 import secrets
 import tempfile
 from collections import Counter
-from collections.abc import Coroutine, Iterable, Iterator
+from collections.abc import Coroutine, Iterable, Iterator, Sequence
 from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
@@ -29,14 +30,22 @@ from numpy.random import default_rng
 from tests import unexpected
 from tests.simulation import gateway
 from tests.simulation.disks import Disks, flipped
-from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
+from tests.simulation.fleet import MEMBERS, OPERATOR, TRAINERS, Fleet, Shape
 from tests.simulation.forger import Forger, item_in
 from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
+from weightrelay.config import (
+    Cluster,
+    RegionNode,
+    RegionNodeT,
+    Settings,
+    StoreNode,
+    WorkerNode,
+    find_node,
+)
 from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring
@@ -51,7 +60,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.manifest import Entry, Manifest, abridged_from, expand
 from weightrelay.protocol.signed_head import HeadAnswer, HeadQuery
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
@@ -73,7 +82,7 @@ _MISCHIEF_S = 0.3  # how often a liar may speak unasked
 
 
 class RealFleet(Fleet):
-    tensors = "abcde"  # their names
+    tensors: Sequence[str] = "abcde"  # their names
 
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape)
@@ -86,13 +95,14 @@ class RealFleet(Fleet):
         self._rotten: set[Buffer] = set()
         # Each byte that has rotted, and when its chunk had been pre-applied and hashed, if it had.
         self._pre_applied_rot: dict[Buffer, list[tuple[int, float]]] = {}
+        self._staged_rot: dict[Buffer, list[tuple[int, float]]] = {}
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
         self._cluster = self._clusters[TRAINERS[0]]
         self.crossings = Counter[tuple[str, str]]()  # by region and item
         self.refusals: dict[str, str] = {}
         self.ambushed: list[str] = []  # Each freezes for good when it is next asked for a piece.
-        for name in (*STORES, *self.relays, *self.workers):
+        for name in (*self.stores, *self.relays, *self.workers):
             self._folder(name).mkdir(parents=True)
         self._make_mischief()
 
@@ -118,7 +128,7 @@ class RealFleet(Fleet):
         remove, serials = DiskBlobStore.remove, itertools.count()
 
         def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
-            if self.world.current.name in STORES:
+            if self.world.current.name in self.stores:
                 self.ledger.deleted(self.world.current.name, attempt)
             remove(blobs, attempt)
 
@@ -160,9 +170,9 @@ class RealFleet(Fleet):
         }
 
     def _configure(self, trainer: str) -> Cluster:
-        def in_regions(names: list[str]) -> list[RegionNode]:
+        def in_regions(kind: type[RegionNodeT], names: list[str]) -> list[RegionNodeT]:
             sites = self.network.sites
-            return [RegionNode(name=n, address=f"{n}:1", region=sites[n]) for n in names]
+            return [kind(name=n, address=f"{n}:1", region=sites[n]) for n in names]
 
         settings = Settings(
             cutoff_s=self.shape.lease_of(trainer),
@@ -176,9 +186,9 @@ class RealFleet(Fleet):
             cluster="sim",
             etcd=[f"{member}:1" for member in MEMBERS],
             settings=settings,
-            stores=[StoreNode(name=store, address=f"{store}:1") for store in STORES],
-            relays=in_regions(self.relays),
-            workers=in_regions(self.workers),
+            stores=[StoreNode(name=store, address=f"{store}:1") for store in self.stores],
+            relays=in_regions(RegionNode, self.relays),
+            workers=in_regions(WorkerNode, self.workers),
             root_dir=str(self._root),
         )
 
@@ -227,16 +237,16 @@ class RealFleet(Fleet):
         loop.create_task(coroutine).add_done_callback(report)
 
     async def _main(self, name: str) -> None:
-        cluster, servers = self._clusters.get(name, self._cluster), self._wire.servers
-        client = Client(cluster, self._keys(name.split("-")[0]))
+        client, servers = await self._client_of(name), self._wire.servers
+        cluster = client.cluster
         if name in MEMBERS:
             servers[name] = partial(gateway.answer, self)
         elif name in TRAINERS:
             await self._train(cluster, client)
         elif name == OPERATOR:
             await self._restore()
-        elif name in STORES:
-            store = Store(cluster, find_node(cluster.stores, name), client)
+        elif name in self.stores:
+            store = Store(cluster, self._store_node(name), client)
             servers[name] = self._watched(serve(store))
             await store.run()
         elif name in self.relays:
@@ -245,9 +255,21 @@ class RealFleet(Fleet):
             await relay.run()
         else:
             cluster.shm_dir(name).mkdir(parents=True, exist_ok=True)
-            worker = Worker(cluster, find_node(cluster.workers, name), client)
+            worker = Worker(cluster, self._worker_node(name), client)
             servers[name] = self._starvable(self._forwarding(serve(worker)))
             await self._work(name, worker)
+
+    async def _client_of(self, name: str) -> Client:
+        return Client(self._file_of(name), self._keys(name.split("-")[0]))
+
+    def _file_of(self, name: str) -> Cluster:
+        return self._clusters.get(name, self._cluster)
+
+    def _store_node(self, name: str) -> StoreNode:
+        return find_node(self._cluster.stores, name)
+
+    def _worker_node(self, name: str) -> WorkerNode:
+        return find_node(self._cluster.workers, name)
 
     def _forwarding(self, worker: Server) -> Server:
         return worker
@@ -261,7 +283,9 @@ class RealFleet(Fleet):
     def _watched(self, store: Server) -> Server:
         async def handle(request: Request) -> Reply:
             if request.method == "PUT" and request.path.startswith("/manifests"):
-                self.ledger.uploaded(manifest := Manifest(request.body))
+                base = abridged_from(request.body)
+                held = {base: self.ledger.manifest(base)} if base else {}
+                self.ledger.uploaded(manifest := Manifest(expand(request.body, held)))
                 self._last_attempted = manifest.entry
             if request.path == "/pending":
                 self._forger.learn(messages.decode(request.body, PendingVersion).attempt)
@@ -319,7 +343,7 @@ class RealFleet(Fleet):
         return self._tamper(end, message)
 
     def _count(self, end: Socket, block: Block) -> None:
-        if end.name in STORES and end.other.name in self.relays:
+        if end.name in self.stores and end.other.name in self.relays:
             self.crossings[self.network.sites[end.other.name], str(item_in(block))] += 1
 
     def _tamper(self, end: Socket, message: object) -> Iterable[object]:
@@ -366,20 +390,26 @@ class RealFleet(Fleet):
                         bits[name] ^= draws.random(_ELEMENTS) < self.rng.choice((0.03, 0.5))
                     for name in self._draw_rewritten(draws):
                         bits[name] = draws.integers(0, 1 << 16, _ELEMENTS, np.uint16)
-                    usual = self.rng.random() < 0.85
-                    names = self.tensors[:-1] if usual else self.tensors[1] + self.tensors[3:]
+                    names = self._draw_layout()
                     await self._publish(leader, {name: bits[name].copy() for name in names})
                     await asyncio.sleep(self.shape.step_s * self.rng.random())
             await leader.close()
             await asyncio.sleep(self.shape.lease_s * self.rng.random())
 
-    def _draw_rewritten(self, draws: np.random.Generator) -> str:
+    def _draw_layout(self) -> Sequence[str]:
+        is_usual = self.rng.random() < 0.85
+        return self.tensors[:-1] if is_usual else [self.tensors[1], *self.tensors[3:]]
+
+    def _draw_keyframe(self) -> bool:
+        return self.rng.random() < 0.04
+
+    def _draw_rewritten(self, draws: np.random.Generator) -> Sequence[str]:
         """The tensors that become noise, which no codec can shrink: all, one or none."""
         chance = draws.random()
         if chance < _DENSE_SHARE:
             return self.tensors
-        one = self.tensors[draws.integers(len(self.tensors))]
-        return one if chance < _DENSE_SHARE + _CONCENTRATED_SHARE else ""
+        one = self.tensors[int(draws.integers(len(self.tensors)))]
+        return [one] if chance < _DENSE_SHARE + _CONCENTRATED_SHARE else []
 
     def _dtype_of(self, name: str) -> Any:
         first, *_, last_but_one, last = list(self.tensors)
@@ -390,7 +420,7 @@ class RealFleet(Fleet):
         draw = self.ledger.offered({name: array.tobytes() for name, array in bits.items()})
         weights = Arrays({name: array.view(self._dtype_of(name)) for name, array in bits.items()})
         try:
-            options = Options({"draw": draw}, self.rng.random() < 0.04, new_layout=True)
+            options = Options({"draw": draw}, self._draw_keyframe(), new_layout=True)
             version = await leader.publish(weights, options)
         except Uncertain:
             self.ledger.counts["uncertain publishes"] += 1
@@ -405,20 +435,25 @@ class RealFleet(Fleet):
     async def _restore(self) -> None:
         while True:
             with contextlib.suppress(WeightRelayError):
-                await restore(self._cluster)
+                await restore(self._file_of(OPERATOR))
                 return self.kill(OPERATOR)
             await asyncio.sleep(2)
 
     async def _work(self, name: str, worker: Worker) -> None:
-        buffers, swap = worker._buffers, worker._buffers.swap
+        buffers, stage, swap = worker._buffers, worker._buffers.stage, worker._buffers.swap
 
-        def watched_swap(manifest: Manifest) -> None:
-            buffer = buffers._standby
-            assert buffer is not None
-            fresh = self._fresh_rot(buffer)
-            swap(manifest)
+        def watched_stage(manifest: Manifest) -> None:
+            assert buffers._standby is not None
+            self._staged_rot[buffers._standby] = self._fresh_rot(buffers._standby)
+            stage(manifest)
+
+        def watched_swap() -> None:
+            buffer, manifest = buffers._standby, buffers.staged
+            assert buffer is not None and manifest is not None
+            swap()
             assert buffers.active is buffer
             # Only if the scrub that will find it is timed from that hashing, not from the swap.
+            fresh = self._staged_rot.pop(buffer)
             forgiven = [at for at, hashed_s in fresh if buffer.scrubbed_at_s <= hashed_s]
             self._rotten.discard(buffer)
             _flip(buffer, forgiven)
@@ -428,6 +463,7 @@ class RealFleet(Fleet):
                 self._rotten.add(buffer)
                 self.ledger.counts["activations of fresh rot"] += 1
 
+        buffers.stage = watched_stage  # type: ignore[method-assign]
         buffers.swap = watched_swap  # type: ignore[method-assign]
         self._workers[name] = worker
         self._spawn(worker.run())
@@ -446,14 +482,17 @@ class RealFleet(Fleet):
         try:
             pin = await worker.admission.admit()
         except Stale as refusal:
-            self.ledger.counts["refusals"] += 1
-            self.refusals[name] = f"at {self.world.now_s:.3f} s: {refusal}"
+            self._note_refusal(name, str(refusal))
             return
         with pin:
             self.ledger.admitted(name, pin.version, head, self.shape.lease_s)
             for _ in range(self.rng.choice((1, 1, 1, 6))):
                 self._read_pinned(name, pin)
                 await asyncio.sleep(self.shape.lease_s * self.rng.random() ** 2)
+
+    def _note_refusal(self, name: str, reason: str) -> None:
+        self.ledger.counts["refusals"] += 1
+        self.refusals[name] = f"at {self.world.now_s:.3f} s: {reason}"
 
     def _read_pinned(self, name: str, pin: Pin) -> None:
         if not (pin.revoked.is_set() or pin.buffer in self._rotten):
@@ -474,7 +513,10 @@ class RealFleet(Fleet):
             *map(str, step.pieces()),
         ]
         return min(
-            sum(self._disks.is_durable(self._folder(store) / "attempts" / item) for store in STORES)
+            sum(
+                self._disks.is_durable(self._folder(store) / "attempts" / item)
+                for store in self.stores
+            )
             for item in items
         )
 
@@ -502,11 +544,14 @@ class RealFleet(Fleet):
         if name not in self.workers:
             self._disks.flip_bit(self._folder(name))
         # No worker could notice a flip between a chunk's hashing and the swap.
-        elif worker and not worker._builder._is_needed():
+        elif worker and not worker.replica.is_build_due():
             for buffer in (worker._buffers.active, worker._buffers._standby):
                 if buffer and self.rng.random() < 0.7:
                     buffer.data[at := self.rng.randrange(len(buffer.data))] ^= 1
                     self._rotten.add(buffer)
+                    if worker._buffers.staged and buffer is worker._buffers._standby:
+                        # It has been verified, and waits for other hosts: only a scrub can tell.
+                        self._staged_rot[buffer].append((at, math.inf))
                     self._pre_applied_rot.setdefault(buffer, []).append(
                         (at, _hashed_at_s(buffer, at))
                     )
@@ -514,7 +559,7 @@ class RealFleet(Fleet):
 
 def _hashed_at_s(buffer: Buffer, offset: int) -> float:
     chunk = next(c for c in buffer.layout.chunks if c.in_data.start <= offset < c.in_data.stop)
-    return buffer.hashed_at_s[chunk.index]
+    return buffer.hashed_at_s[buffer.selection.whole.chunks_of(chunk.tensor.name).start]
 
 
 def _flip(buffer: Buffer, offsets: list[int]) -> None:

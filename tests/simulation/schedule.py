@@ -1,6 +1,6 @@
 """One schedule: start a fleet, inflict faults, heal everything, and demand that it converges."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet
 from tests.simulation.world import Trouble
@@ -14,10 +14,12 @@ _PUBLISH_DUE_S = 150.0
 
 
 class Schedule:
+    _length = 1  # multiplies a storm's duration, and its number of faults
+
     def __init__(self, fleet: Fleet) -> None:
         self._fleet, self._world, self._rng = fleet, fleet.world, fleet.rng
         self._ledger = fleet.ledger
-        self._servers = [*STORES, *MEMBERS, *fleet.relays, *fleet.workers]
+        self._servers = [*fleet.listed_stores, *MEMBERS, *fleet.relays, *fleet.workers]
         self._everyone = frozenset(fleet.processes)
         self._undos: list[Undo] = []
         # The promises cover the loss of one machine's data, or of the log, but not both at once.
@@ -29,9 +31,9 @@ class Schedule:
         if self._lose_log in kinds and self._rng.random() < 0.8:
             self._doomed_store = None
         lease_s = self._fleet.shape.lease_s
-        duration_s = lease_s * self._rng.uniform(2, 4)
+        duration_s = self._length * lease_s * self._rng.uniform(2, 4)
         self._start()
-        for _ in range(self._rng.randint(3, 14) + len(self._fleet.workers) // 10):
+        for _ in range(self._length * self._rng.randint(3, 14) + len(self._fleet.workers) // 10):
             kind, lasts_s = self._rng.choice(kinds), 2.5 * lease_s * self._rng.random() ** 2
             self._at(self._rng.uniform(0, duration_s), self._inflict, kind, lasts_s)
         self._world.run(duration_s)
@@ -45,7 +47,9 @@ class Schedule:
 
     def fail_one(self) -> str:
         """Returns the one server that will soon die or freeze, for good."""
-        name = self._pick(STORES, MEMBERS, self._fleet.relays, self._fleet.workers)
+        name = self._pick(
+            self._fleet.listed_stores, MEMBERS, self._fleet.relays, self._fleet.workers
+        )
         self._ledger.counts["faults"] += 1
         fail = self._rng.choice((self._fleet.kill, self._freeze_one))
         self._at(self._rng.uniform(0, self._fleet.shape.lease_s), fail, name)
@@ -91,11 +95,12 @@ class Schedule:
             self._undos.remove(undo)
             undo()
 
-    def _pick(self, *roles: list[str] | tuple[str, ...]) -> str:
+    def _pick(self, *roles: Sequence[str]) -> str:
         return self._rng.choice(self._rng.choice(roles))
 
     def _anyone(self) -> str:
-        return self._pick(STORES, MEMBERS, TRAINERS[:1], self._fleet.relays, self._fleet.workers)
+        fleet = self._fleet
+        return self._pick(fleet.listed_stores, MEMBERS, TRAINERS[:1], fleet.relays, fleet.workers)
 
     # Faults. Each returns what ends it, or None if it can't happen now.
 
@@ -124,8 +129,9 @@ class Schedule:
     def _isolate(self) -> Undo:
         return self._cut(frozenset([self._anyone()]))
 
-    def _cut(self, side: frozenset[str]) -> Undo:
-        out, back = Trouble(side, self._everyone - side), Trouble(self._everyone - side, side)
+    def _cut(self, side: frozenset[str], others: frozenset[str] | None = None) -> Undo:
+        others = others or self._everyone - side
+        out, back = Trouble(side, others), Trouble(others, side)
         return self._trouble(self._rng.choice(([out], [back], [out, back], [out, back])))
 
     def _noise(self) -> Undo:
@@ -185,7 +191,8 @@ class Schedule:
         return self._enlist(self._fleet.starved, [self._pick(self._fleet.workers)])
 
     def _fill_disk(self) -> Undo:
-        return self._enlist(self._fleet.full, [self._pick(STORES, self._fleet.relays)])
+        fleet = self._fleet
+        return self._enlist(fleet.full, [self._pick(fleet.listed_stores, fleet.relays)])
 
     def _enlist(self, registry: list[str], names: list[str]) -> Undo:
         registry += names
@@ -250,6 +257,6 @@ class Schedule:
         room = len(self._ledger.chain(0)) + 1  # and for one attempt that might still commit
         return (
             state.version - state.keyframes[-1].version < fleet.shape.keyframe_every
-            and all(fleet.copies(step) == len(STORES) for step in self._ledger.chain())
-            and all(fleet.attempts_on(store) <= room for store in STORES)
+            and all(map(fleet.is_everywhere, self._ledger.chain()))
+            and all(fleet.attempts_on(store) <= room for store in fleet.listed_stores)
         )

@@ -149,10 +149,15 @@ def _find_the_chain_broken(
         return await find_route(supply, start, to)
 
     def enough_need_it() -> bool:
-        """A version may change nothing, and then no worker needs any of its pieces."""
-        head = fleet.ledger.state.head
+        """A version may change nothing, or only bring back tensors that a standby buffer still
+        holds. Then no worker needs any of its pieces."""
+        *older, head = (step.manifest for step in fleet.ledger.chain(0))
+        has_new_bits = any(
+            all(it.hash_at(chunk.key) != head.chunk_hash(chunk.index) for it in older)
+            for chunk in head.layout.chunks
+        )
         held = (worker._buffers.manifest for worker in fleet._workers.values())
-        return sum(bool(it and head and it.entry.hash != head.hash) for it in held) >= needy
+        return has_new_bits and sum(bool(it and it.hash != head.hash) for it in held) >= needy
 
     _stop_trainer(fleet, past_compaction=0, when=enough_need_it)
     with patch("weightrelay.worker.building.builder.find_route", from_a_keyframe):

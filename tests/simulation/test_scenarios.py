@@ -7,7 +7,7 @@ import multiprocessing
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any, TypeVar
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
 
 import pytest
 
@@ -170,6 +170,11 @@ def _versions_lost_by_a_worker_whose_store_blinked(fleet: RealFleet) -> int:
     """The log goes back within one publish interval of a commit, and the worker loses its disk as
     well."""
     world, ledger = fleet.world, fleet.ledger
+    # A long rollout pins the standby buffer, and the swap would then come too late for this.
+    with patch.object(RealFleet, "_roll_out", AsyncMock()):
+        world.run(6 * _SHAPE.lease_s)
+        returned = len(ledger.returned_s)
+        assert world.run_until(lambda: len(ledger.returned_s) > returned, 60)
     world.run(4)
     backup, head = fleet.log_history[-1], ledger.head
     fleet.network.troubles.append(Trouble(frozenset(STORES[:1]), frozenset(MEMBERS)))

@@ -20,11 +20,14 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.transport import listening
 from weightrelay.protocol.announcements import ItemSet
-from weightrelay.protocol.scheduler import ACROSS_LINK, Scheduler
+from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.protocol.scheduler import ACROSS_LINK, TIMING, Scheduler
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
 from weightrelay.transfer.uploader import Uploader, in_blocks
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
 
 Blocks = AsyncGenerator[tuple[memoryview, bool], None]
 PIECES = [PieceName(Attempt(1, 1, 1), index) for index in range(400)]
@@ -156,6 +159,27 @@ def test_it_carries_on_after_every_store_has_failed(
     asyncio.run(scenario())
 
 
+def test_a_manifest_abridged_from_one_that_is_not_held_is_fetched_elsewhere(tmp_path: Path) -> None:
+    layout, pieces = Layout([Tensor("w", DTYPES["U8"], (1,))]), [PieceInfo(0, 1, 1, b"")]
+    base = Manifest.make(Attempt(1, 1, 1), None, layout, bytes(32), pieces, {})
+    delta = Manifest.make(Attempt(2, 1, 1), base, layout, bytes(32), pieces, {})
+
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, (abridging, honest)):
+
+            def abridge(_: Store, item: Item) -> Blocks:
+                honest.held.add(item)
+                return in_blocks(delta.shortest)
+
+            abridging.send = abridge
+            abridging.held.add(delta.attempt)
+            await fetcher.fetch(delta.attempt)
+            assert honest.requested == [delta.attempt]
+            assert len(abridging.connections) == 1  # It may have been asked for just that.
+
+    asyncio.run(scenario())
+
+
 def test_a_piece_that_is_wanted_too_early_is_requested_only_from_the_store_that_gets_it(
     tmp_path: Path,
 ) -> None:
@@ -170,13 +194,35 @@ def test_a_piece_that_is_wanted_too_early_is_requested_only_from_the_store_that_
     asyncio.run(scenario())
 
 
+def test_an_announcement_is_waited_for_as_long_as_deltas_fill_the_link(tmp_path: Path) -> None:
+    slow = next(piece for piece in PIECES if len(body_of(piece)) > 1000)
+
+    async def trickle(store: Store, item: Item) -> Blocks:
+        body, ticks = memoryview(body_of(item)), round(TIMING.link_deadline_s / TIMING.tick_s) + 6
+        for start in range(ticks):
+            yield body[start : start + 1], False
+            await asyncio.sleep(TIMING.tick_s)
+            if start == ticks - 3:
+                store.send = honestly
+                store.held.add(UNANNOUNCED)
+        yield body[ticks:], True
+
+    async def scenario() -> None:
+        async with two_stores(tmp_path) as (fetcher, stores):
+            for store in stores:
+                store.send = trickle
+            await asyncio.gather(fetcher.fetch(slow), fetcher.fetch(UNANNOUNCED))
+
+    asyncio.run(scenario())
+
+
 @pytest.mark.parametrize(
     ("urgent", "compacted"), [(UNANNOUNCED, True), (UNANNOUNCED.attempt, False)]
 )
 def test_a_delta_overtakes_snapshot_pieces_and_a_manifest_overtakes_any(
     tmp_path: Path, urgent: Item, compacted: bool
 ) -> None:
-    earlier = [PieceName(Attempt(3, 1, 1), index, compacted) for index in range(4)]
+    earlier = [PieceName(Attempt(3, 1, 1), index, compacted) for index in range(3)]
 
     async def scenario() -> None:
         fetching: list[asyncio.Task[None]] = []

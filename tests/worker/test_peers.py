@@ -4,8 +4,10 @@ import asyncio
 from typing import Any
 from unittest.mock import Mock
 
+import pytest
+
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import Unavailable
+from weightrelay.errors import Declined, Unavailable
 from weightrelay.protocol.announcements import Hello, ItemSet, Series, Stalled
 from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.transfer.uploader import Subscriber
@@ -95,3 +97,8 @@ def test_a_fourth_caller_takes_the_place_of_a_pick() -> None:
         assert await worker.hear("liar:1", "d:1") == [f"{name}:1" for name in "bcwxyz"]
 
     asyncio.run(scenario())
+
+
+def test_a_caller_that_holds_another_part_is_declined() -> None:
+    with pytest.raises(Declined, match="another part"):
+        Worker().peers._on_message(Subscriber(), Hello("other:1", "2/3"))

@@ -8,7 +8,6 @@ import typer
 Config = Annotated[
     Path, typer.Option("--config", envvar="WEIGHTRELAY_CONFIG", help="The cluster's cluster.toml.")
 ]
-Name = Annotated[str, typer.Option("--name", help="This node's name in the configuration.")]
 AsJson = Annotated[bool, typer.Option("--json", help="Print JSON.")]
 DataRoot = Annotated[
     Path | None,
@@ -32,5 +31,21 @@ OwnAddress = Annotated[
         envvar="WEIGHTRELAY_ADDRESS",
         help="HOST:PORT, HOST or :PORT, where the region reaches a worker that joins.",
         show_default="the one that faces the relays, port 7402",
+    ),
+]
+
+# For a host that holds a part of the model.
+Replica = Annotated[
+    str | None,
+    typer.Option(envvar="WEIGHTRELAY_REPLICA", help="Serve one model with this replica's hosts."),
+]
+LayerPart = Annotated[
+    str | None,
+    typer.Option(metavar="I/N", envvar="WEIGHTRELAY_PART", help="Hold pipeline stage I of N."),
+]
+TensorPattern = Annotated[
+    str | None,
+    typer.Option(
+        metavar="REGEX", envvar="WEIGHTRELAY_TENSORS", help="Hold the tensors that match."
     ),
 ]

@@ -1,9 +1,10 @@
-from weightrelay.cli.options import Config, DataRoot, Name
-from weightrelay.config import load_cluster
-from weightrelay.net.service import run_node
+from weightrelay.cli.options import Config, DataRoot
+from weightrelay.cli.several import Machine, Names, run_nodes
 from weightrelay.relay.node import run_relay
 
 
-def run(config: Config, name: Name, data_root: DataRoot = None) -> None:
+def run(
+    config: Config, names: Names = None, machine: Machine = None, data_root: DataRoot = None
+) -> None:
     """Run a relay, which brings each version into its region once."""
-    run_node(name, run_relay(load_cluster(config, data_root), name))
+    run_nodes("relay", run_relay, config, data_root, names, machine)

@@ -19,13 +19,18 @@ from weightrelay.monitor.collector import open_collector, read_fleet_status
 from weightrelay.monitor.fleet import (
     DiskReport,
     FleetStatus,
+    GroupReport,
     NodeReport,
     RegionReport,
+    RelayReport,
+    StoreReport,
     WorkerReport,
+    numbers_of,
 )
 
 _WATCH_S = 1.0
 _MOST_GROUPS = 6
+_MOST_DISKS = 9  # that are named in the summary
 _SLOWEST = 3
 _SLOW_S = 2.0  # Reports are a second or so old.
 _REASON_CHARACTERS = 100
@@ -71,7 +76,8 @@ async def _watch(cluster: Cluster, as_json: bool, every: bool) -> None:
 
 
 def screen(found: FleetStatus, every: bool = False) -> Group:
-    parts = [_verdict(found), _summary(found), _disks(found, every), _regions(found)]
+    parts = [_verdict(found), _summary(found), _store_groups(found, every)]
+    parts += [_disks(found, every), _regions(found)]
     parts += [_every_node(found)] if every else [_notable_nodes(found), _slowest(found)]
     shown = [part for part in parts if not isinstance(part, Table) or part.row_count]
     return Group(*[each for part in shown for each in ("", part)][1:])
@@ -101,8 +107,36 @@ def _summary(found: FleetStatus) -> Table:
     groups = ("etcd", found.etcd), ("stores", found.stores), ("relays", found.relays)
     counts = (f"{kind} {sum(n.state == 'up' for n in its)}/{len(its)}" for kind, its in groups)
     rows.add_row("up", ", ".join(counts))
-    if shares := [f"{node.name} {node.disk_share:.0%}" for node in _with_disks(found)]:
-        rows.add_row("disks", ", ".join(shares))
+    if disks := _with_disks(found):
+        rows.add_row("disks", ", ".join(_disk_shares(disks)))
+    return rows
+
+
+def _disk_shares(nodes: list[DiskReport]) -> Iterator[str]:
+    if len(nodes) <= _MOST_DISKS:
+        yield from (f"{node.name} {node.disk_share:.0%}" for node in nodes)
+        return
+    for role, kind in ("stores", StoreReport), ("relays", RelayReport):
+        if its := sorted((it.disk_share or 0, it.name) for it in nodes if isinstance(it, kind)):
+            (least, _), (most, fullest) = its[0], its[-1]
+            yield f"{role} {least:.0%} to {most:.0%} ({fullest})"
+
+
+def _store_groups(found: FleetStatus, every: bool) -> Table:
+    """Groups that stand alike share a row. The summary says all there is of a single sound one."""
+    rows = table("group", "state", ">up", ">head's copies", "stores" if every else "warning")
+    if len(found.groups) == 1 and not found.groups[0].warning:
+        return rows
+    alike = defaultdict[object, list[GroupReport]](list)
+    for it in found.groups:
+        alike[it.number if every else (it.state, it.up, it.head_copies, it.warning)].append(it)
+    for groups in alike.values():
+        first = groups[0]
+        note = Text(first.warning or "", "yellow")
+        if every:
+            note = Text.assemble(", ".join(first.stores), ": " if note else "", note)
+        copies = str(first.head_copies) if first.has_ranges else UNKNOWN
+        rows.add_row(numbers_of(groups), first.state, str(first.up), copies, note)
     return rows
 
 
@@ -189,7 +223,9 @@ def _alike(found: FleetStatus) -> list[list[NodeReport]]:
 
 
 def _notable(found: FleetStatus) -> Iterator[NodeReport]:
-    yield from (node for node in [*found.etcd, *found.stores, *found.relays] if node.state != "up")
+    yield from (
+        node for node in [*found.etcd, *found.needed_stores, *found.relays] if node.state != "up"
+    )
     workers = (w for w in found.workers if w.state != "serving" or w.lag_s > _SLOW_S)
     yield from sorted(workers, key=lambda w: (_WORST_FIRST.index(w.state), -w.lag_s))
 

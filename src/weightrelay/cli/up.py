@@ -4,12 +4,12 @@ from typing import Annotated, Literal
 
 import typer
 
-from weightrelay.config import BucketSettings, EngineSettings, Settings
+from weightrelay.config import STORES_PER_GROUP, BucketSettings, EngineSettings, Settings
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import Loopback, ShapedProxy
 from weightrelay.local.signals import interruptible
-from weightrelay.local.topology import MONITOR
+from weightrelay.local.topology import MONITOR, RELAYS_PER_REGION
 
 WATCH_S = 0.5
 DEFAULTS = Settings()
@@ -17,8 +17,15 @@ DEFAULTS = Settings()
 
 def run(
     folder: Annotated[Path, typer.Option("--dir", help="For cluster.toml, the data and logs.")],
-    regions: Annotated[int, typer.Option(min=1, help="Each has two relays.")] = 3,
-    workers: Annotated[int, typer.Option(min=0, help="In each region.")] = 2,
+    regions: Annotated[int, typer.Option(min=1, help="Each has its own relays and workers.")] = 3,
+    workers: Annotated[int, typer.Option(min=0, help="Replicas in each region.")] = 2,
+    hosts_per_replica: Annotated[
+        int, typer.Option(min=1, help="Split each replica by layer over this many workers.")
+    ] = 1,
+    stores: Annotated[
+        int, typer.Option(help="A multiple of three. Each three keep a share of the model.")
+    ] = STORES_PER_GROUP,
+    relays: Annotated[int, typer.Option(min=1, help="In each region.")] = RELAYS_PER_REGION,
     engine: Annotated[
         str | None,
         typer.Option(help="Serve OpenAI's API with this kind. `standin` takes any weights."),
@@ -55,6 +62,9 @@ def run(
         workers,
         settings,
         network,
+        stores=stores,
+        hosts_per_replica=hosts_per_replica,
+        relays=relays,
         tls=tls,
         engine=EngineSettings(kind=engine) if engine else None,
         monitor=True,

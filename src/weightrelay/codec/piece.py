@@ -3,32 +3,37 @@
 import math
 import re
 import struct
-from bisect import bisect_left
-from collections.abc import Iterable, Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from functools import lru_cache
-from itertools import accumulate, pairwise, starmap
+from itertools import accumulate, compress, pairwise, starmap
 
 import msgspec
+import numpy as np
 
 from weightrelay.codec import envelope
 from weightrelay.errors import Corrupt
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
 MAGIC, _SLICE_MAGIC = b"WRP1", b"WRS1"
+# These begin their table of sizes with a bitmap, and leave the unchanged chunks out of it.
+_SPARSE_MAGIC, _SPARSE_SLICE_MAGIC = b"WRP2", b"WRS2"
+_MAGICS = (MAGIC, _SLICE_MAGIC, _SPARSE_MAGIC, _SPARSE_SLICE_MAGIC)
+_NOTHING = memoryview(b"")
 # magic, attempt (version, fence, nonce), index, compacted, first chunk, chunk count
 _HEADER = struct.Struct("<4sQQQIBII")
 # A slice's header goes on: the index of the first slice, and how many there are.
 _SLICES = struct.Struct("<II")
 
 # A span is a run of chunks that a thread codes at one go. A keyframe's piece holds one, so that it
-# is cheap to keep in memory. A delta is planned in ranges of several spans, since each piece costs
-# every node a request. A range is usually one piece, but see `cut_range`.
+# is cheap to keep in memory. A range (`protocol/placement.py`) is several spans. Each piece costs
+# every node a request, so in a delta a range is usually one piece, but see `cut_range`.
 MAX_SPAN_BYTES = 16 << 20
 MAX_SPAN_CHUNKS = 4096
 MAX_RANGE_BYTES = 8 * MAX_SPAN_BYTES  # of the weights
 PIECES_PER_RANGE = 16
 MAX_PIECES = 1 << 19  # Every index is below this, which is enough for 3 TB of weights.
+MAX_RANGES = MAX_PIECES // PIECES_PER_RANGE
 # The largest piece is a span that doesn't shrink at all, with its framing. A delta's is at most a
 # sixteenth of a range and one chunk more.
 MAX_PIECE_BYTES = MAX_SPAN_BYTES + CHUNK_BYTES
@@ -76,11 +81,11 @@ class PieceName:
     def leaf(self) -> str:
         return f"{'k' if self.compacted else 'p'}{self.index}"
 
-    @property
-    def turn(self) -> int:
-        """For dealing pieces out among nodes, modulo their number. The index won't do, since in a
-        usual delta every index is a multiple of PIECES_PER_RANGE."""
-        return self.index + self.index // PIECES_PER_RANGE
+    def turn(self, groups: int = 1) -> int:
+        """For dealing one group's pieces out among its stores, modulo their number. The index won't
+        do, since in a usual delta those are all a multiple of `groups * PIECES_PER_RANGE` apart."""
+        number, within = divmod(self.index, PIECES_PER_RANGE)
+        return number // groups + within
 
     @classmethod
     def parse(cls, attempt: str, leaf: str) -> "PieceName":
@@ -125,42 +130,66 @@ def encode_piece(
     slices: Sequence[int] = (),
 ) -> bytes:
     attempt = msgspec.structs.astuple(name.attempt)
-    magic = _SLICE_MAGIC if len(slices) > 1 else MAGIC
+    sizes = np.fromiter(map(len, coded), "<u4")
+    sparse = np.packbits(sizes > 0, bitorder="little").tobytes() + sizes[sizes > 0].tobytes()
+    if len(sparse) < sizes.nbytes:
+        table, magic = sparse, _SPARSE_SLICE_MAGIC if len(slices) > 1 else _SPARSE_MAGIC
+    else:
+        table, magic = sizes.tobytes(), _SLICE_MAGIC if len(slices) > 1 else MAGIC
     header = _HEADER.pack(magic, *attempt, name.index, name.compacted, first_chunk, len(coded))
-    if magic == _SLICE_MAGIC:
+    if len(slices) > 1:
         header += _SLICES.pack(slices[0], len(slices))
-    sizes = struct.pack(f"<{len(coded)}I", *map(len, coded))
-    return envelope.seal([header, sizes, *coded], sign)
+    return envelope.seal([header, table, *filter(None, coded)], sign)
 
 
 def decode_piece(data: bytes | memoryview) -> Piece:
     """Checks the checksum and the framing. The chunks stay coded, as views of `data`."""
     sealed = envelope.unseal(data, "a piece")
     body = sealed.body
-    if len(body) < _HEADER.size or body[:4] not in (MAGIC, _SLICE_MAGIC):
+    if len(body) < _HEADER.size or body[:4] not in _MAGICS:
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
     magic, version, fence, nonce, index, compacted, first, count = _HEADER.unpack_from(body)
-    table_start = _HEADER.size + (_SLICES.size if magic == _SLICE_MAGIC else 0)
-    table_end = table_start + 4 * count
-    if compacted > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
+    is_slice = magic in (_SLICE_MAGIC, _SPARSE_SLICE_MAGIC)
+    table_start = _HEADER.size + (_SLICES.size if is_slice else 0)
+    if compacted > 1 or count > MAX_SPAN_CHUNKS or table_start > len(body):
         raise Corrupt("a piece has a malformed header")
     slices = range(index, index + 1)
-    if magic == _SLICE_MAGIC:
+    if is_slice:
         first_slice, slice_count = _SLICES.unpack_from(body, _HEADER.size)
         slices = range(first_slice, first_slice + slice_count)
         if compacted or index not in slices or not 1 < slice_count <= PIECES_PER_RANGE:
             raise Corrupt("a slice has a malformed header")
-    sizes = struct.unpack_from(f"<{count}I", body, table_start)
-    edges = list(accumulate(sizes, initial=table_end))
-    if edges[-1] != len(body):
-        raise Corrupt("a piece's chunks do not add up to its size")
+    coded = _split(body[table_start:], count, magic in (_SPARSE_MAGIC, _SPARSE_SLICE_MAGIC))
     name = PieceName(Attempt(version, fence, nonce), index, bool(compacted))
-    coded = [body[start:end] for start, end in pairwise(edges)]
     return Piece(name, range(first, first + count), coded, sealed, slices)
 
 
-def cut_slices(coded: Sequence[bytes], count: int) -> list[list[memoryview]]:
+def _split(rest: memoryview, count: int, is_sparse: bool) -> list[memoryview]:
+    """Each chunk's coding, given a piece's body from its table of sizes on."""
+    listed: Sequence[int] = range(count)
+    bitmap_bytes = math.ceil(count / 8) if is_sparse else 0
+    if is_sparse:
+        bits = np.unpackbits(np.frombuffer(rest[:bitmap_bytes], np.uint8), bitorder="little")
+        listed = np.flatnonzero(bits).tolist()
+    table_end = bitmap_bytes + 4 * len(listed)
+    if table_end > len(rest) or (listed and listed[-1] >= count):
+        raise Corrupt("a piece has a malformed header")
+    sizes = struct.unpack_from(f"<{len(listed)}I", rest, bitmap_bytes)
+    if is_sparse and (0 in sizes or table_end >= 4 * count):
+        raise Corrupt("a piece's table of sizes is longer than it need be")
+    edges = list(accumulate(sizes, initial=table_end))
+    if edges[-1] != len(rest):
+        raise Corrupt("a piece's chunks do not add up to its size")
+    coded = [_NOTHING] * count
+    for position, (start, end) in zip(listed, pairwise(edges), strict=True):
+        coded[position] = rest[start:end]
+    return coded
+
+
+def cut_slices(coded: Sequence[bytes], count: int) -> list[list[bytes | memoryview]]:
     """For each of `count` slices, its part of each chunk's coding."""
+    if count == 1:  # A view of every chunk would keep the garbage collector busy.
+        return [list(coded)]
     return [
         [memoryview(it)[len(it) * part // count : len(it) * (part + 1) // count] for it in coded]
         for part in range(count)
@@ -180,19 +209,26 @@ def join_slices(pieces: Sequence[Piece]) -> Piece:
 
 def plan_spans(layout: Layout, within: slice = slice(None)) -> list[range]:
     """Cuts the chunks `within` into spans, whose size follows the whole layout's."""
-    limit_bytes = min(max(layout.size_bytes // _LEAST_SPANS, _LEAST_SPAN_BYTES), MAX_SPAN_BYTES)
-    chunks = (range(index, index + 1) for index in range(layout.chunk_count)[within])
-    return _join(layout, chunks, limit_bytes)
+    return cut_chunks(layout, range(layout.chunk_count)[within], span_limit_bytes(layout))
 
 
-@lru_cache(maxsize=4)
-def all_spans(layout: Layout) -> list[range]:
-    return plan_spans(layout)
+def span_limit_bytes(layout: Layout) -> int:
+    return min(max(layout.size_bytes // _LEAST_SPANS, _LEAST_SPAN_BYTES), MAX_SPAN_BYTES)
 
 
-def plan_delta_pieces(layout: Layout) -> list[range]:
-    """The chunks of each range, which are whole spans. `cut_range` makes a range's pieces."""
-    return _join(layout, all_spans(layout), _range_bytes(layout))
+def range_bytes(layout: Layout) -> int:
+    """The most that one range holds. That is never more than PIECES_PER_RANGE spans."""
+    return min(max(layout.size_bytes // _LEAST_RANGES, _LEAST_RANGE_BYTES), MAX_RANGE_BYTES)
+
+
+def cut_chunks(layout: Layout, chunks: range, limit_bytes: int) -> list[range]:
+    """Fills each run to the limit, but with at least one chunk."""
+    runs, start, edges_bytes = [], chunks.start, layout.chunk_edges_bytes
+    while start < chunks.stop:
+        stop = bisect_right(edges_bytes, edges_bytes[start] + limit_bytes) - 1
+        runs.append(range(start, min(max(stop, start + 1), start + MAX_SPAN_CHUNKS, chunks.stop)))
+        start = runs[-1].stop
+    return runs
 
 
 def cut_range(
@@ -210,7 +246,7 @@ def cut_range(
     def count_at(limit_bytes: int) -> int:
         return sum(_runs(sizes_bytes, limit_bytes).values())
 
-    limit_bytes = int(_CUT_SHARE * _range_bytes(layout))
+    limit_bytes = int(_CUT_SHARE * range_bytes(layout))
     if (count := min(count_at(limit_bytes), PIECES_PER_RANGE)) > 1:
         limits = range(sum(sizes_bytes) + 1)
         limit_bytes = bisect_left(limits, True, lo=1, key=lambda limit: count_at(limit) <= count)
@@ -224,26 +260,10 @@ def _runs(sizes_bytes: Sequence[int], limit_bytes: int) -> dict[int, int]:
     """Fills each piece to the limit. Gives where each run of chunks starts, and how many pieces it
     takes: one, unless a single chunk is over the limit. Unchanged chunks never need their own."""
     start, filled_bytes, runs = 0, 0, {0: 1}
-    for position, size_bytes in enumerate(sizes_bytes):
-        if size_bytes and filled_bytes and filled_bytes + size_bytes > limit_bytes:
+    for position, size_bytes in compress(enumerate(sizes_bytes), sizes_bytes):
+        if filled_bytes and filled_bytes + size_bytes > limit_bytes:
             start, filled_bytes = position, 0
-        if size_bytes and not filled_bytes:
+        if not filled_bytes:
             runs[start] = math.ceil(size_bytes / limit_bytes)
         filled_bytes += size_bytes
     return runs
-
-
-def _range_bytes(layout: Layout) -> int:
-    return min(max(layout.size_bytes // _LEAST_RANGES, _LEAST_RANGE_BYTES), MAX_RANGE_BYTES)
-
-
-def _join(layout: Layout, runs: Iterable[range], limit_bytes: int) -> list[range]:
-    """Joins each run to the one before it, as long as the two stay within the limits."""
-    joined: list[range] = []
-    for run in runs:
-        both = range(joined[-1].start if joined else run.start, run.stop)
-        if joined and len(both) <= MAX_SPAN_CHUNKS and layout.span_bytes(both) <= limit_bytes:
-            joined[-1] = both
-        else:
-            joined.append(run)
-    return joined

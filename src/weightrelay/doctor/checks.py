@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from rich.filesize import decimal
 
-from weightrelay.config import Cluster, Node, RegionNode
+from weightrelay.config import Cluster, Node, RegionNode, StoreNode, WorkerNode
 from weightrelay.doctor import host, network
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.keys import check_keys
@@ -14,12 +14,16 @@ from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import SIGNERS, Keyring, Role
+from weightrelay.weights.parts import WHOLE
 
 _DELTA_SHARE = 0.011  # of the model, with 3% of its elements changed
 _HEAD_TIMEOUT_S = 20.0
+_MOST_PEERS_LISTED = 6
 
 
 class _Model(NamedTuple):
+    """For a worker, only its part."""
+
     size_bytes: int = 0
     delta_bytes: int = 0
 
@@ -29,6 +33,8 @@ class Doctor:
 
     def __init__(self, cluster: Cluster, role: Role, node: Node | None, size_bytes: int) -> None:
         self._cluster, self._role, self._node = cluster, role, node
+        self._part = node.model_part if isinstance(node, WorkerNode) else WHOLE
+        size_bytes //= self._part.count  # Without a layout, stages are taken to be equal.
         self._model = _Model(size_bytes, int(_DELTA_SHARE * size_bytes))
 
     async def examine(self) -> AsyncIterator[Finding]:
@@ -57,7 +63,7 @@ class Doctor:
             *(network.check_peer(client, peer) for peer in peers),
             *(network.check_etcd(client, member) for member in members),
         )
-        for finding in findings:
+        for finding in _briefly(findings[: len(peers)]) + findings[len(peers) :]:
             yield finding
         if cluster.bucket and self._role is Role.STORE:
             yield await network.check_bucket(cluster)
@@ -66,9 +72,10 @@ class Doctor:
         if not self._model.size_bytes:
             yield await self._find_model(client, sources)
         if sources:
-            yield await network.check_speed(
-                cluster, client, sources[0], node, self._model.delta_bytes
-            )
+            # A region's relays share one link, which all of a delta crosses.
+            share = host.share_of(cluster, node) if isinstance(node, StoreNode) else 1
+            delta_bytes = int(share * self._model.delta_bytes)
+            yield await network.check_speed(cluster, client, sources[0], node, delta_bytes)
 
     async def _find_model(self, client: Client, sources: list[Node]) -> Finding:
         advice = "give the model's size, as in --size 140GB, to have room and speed judged"
@@ -84,10 +91,12 @@ class Doctor:
         if head is None:
             return Finding("model", "warn", "nothing is published yet", advice)
         size_bytes = head.layout.size_bytes
-        self._model = _Model(
-            size_bytes, head.size_bytes if head.base else int(_DELTA_SHARE * size_bytes)
-        )
-        return Finding("model", "ok", f"version {head.version} is {decimal(size_bytes)}")
+        part_bytes = sum(tensor.size_bytes for tensor in self._part.tensors(head.layout))
+        delta_share = head.size_bytes / max(size_bytes, 1) if head.base else _DELTA_SHARE
+        self._model = _Model(part_bytes, round(delta_share * part_bytes))
+        text = f"version {head.version} is {decimal(size_bytes)}"
+        text += f", and this host's part {decimal(part_bytes)}" * (self._part != WHOLE)
+        return Finding("model", "ok", text)
 
     def _examine_host(self) -> Iterator[Finding]:
         role, node, size_bytes = self._role, self._node, self._model.size_bytes
@@ -99,3 +108,11 @@ class Doctor:
             yield host.check_disk(self._cluster, role, node, size_bytes)
         if role in (Role.STORE, Role.RELAY):
             yield host.check_tcp()
+
+
+def _briefly(of_peers: list[Finding]) -> list[Finding]:
+    """Many peers that answer share a line, so that those that don't stand out."""
+    troubles = [finding for finding in of_peers if finding.verdict != "ok"]
+    if (count := len(of_peers) - len(troubles)) <= _MOST_PEERS_LISTED:
+        return of_peers
+    return [Finding("peers", "ok", f"{count} of {len(of_peers)} answer"), *troubles]

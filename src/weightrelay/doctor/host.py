@@ -5,11 +5,12 @@ import os
 import re
 import shutil
 from collections.abc import Iterator
+from dataclasses import replace
 from pathlib import Path
 
 from rich.filesize import decimal
 
-from weightrelay.config import Cluster, Node
+from weightrelay.config import Cluster, Node, RegionNode, StoreNode
 from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
 
@@ -18,6 +19,7 @@ _MODELS_IN_MEMORY = {Role.WORKER: 2.025, Role.TRAINER: 1.0}
 _PROCESS_BYTES = {Role.WORKER: 200_000_000}
 _LARGEST_PROCESS_BYTES = 1_000_000_000
 _MODELS_ON_DISK = 5
+_RELAYS_PER_RANGE = 2
 _TCP_BUFFER_BYTES = 128 << 20
 
 
@@ -63,10 +65,29 @@ def check_disk(cluster: Cluster, role: Role, node: Node, size_bytes: int) -> Fin
         return refusal
     if role is Role.WORKER:
         return Finding("disk", "ok", f"{folder} can be written")
-    if limit_bytes < (need_bytes := _MODELS_ON_DISK * size_bytes):
+    whole_bytes = _MODELS_ON_DISK * size_bytes
+    if limit_bytes < (need_bytes := round(whole_bytes * share_of(cluster, node))):
         return _room("disk", limit_bytes, need_bytes, "raise disk_limit_bytes under [settings]")
-    free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
-    return _room("disk", free_bytes, need_bytes, f"make room in {folder}, or set --data-root")
+    sharing = [  # Of its own role only, since another may be given another --data-root.
+        other
+        for other in (cluster.stores if role is Role.STORE else cluster.relays)
+        if other.failure_domain == node.failure_domain
+        and _nearest(cluster.data_dir(other)).stat().st_dev == _nearest(folder).stat().st_dev
+    ]
+    need_bytes = round(whole_bytes * sum(share_of(cluster, each) for each in sharing))
+    free_bytes = shutil.disk_usage(_nearest(folder)).free
+    free_bytes += sum(bytes_under(cluster.data_dir(each)) for each in sharing)
+    found = _room("disk", free_bytes, need_bytes, f"make room in {folder}, or set --data-root")
+    others = f" by the {len(sharing)} nodes that share it" * bool(need_bytes and sharing[1:])
+    return replace(found, text=found.text + others)
+
+
+def share_of(cluster: Cluster, node: Node) -> float:
+    """The fraction of the model's ranges that a store or a relay keeps."""
+    if isinstance(node, StoreNode):
+        return 1 / (len(cluster.groups) if node.retiring else cluster.groups_to_fill)
+    assert isinstance(node, RegionNode)
+    return min(1.0, _RELAYS_PER_RANGE / len(cluster.relays_of(node.region)))
 
 
 def check_tcp() -> Finding:

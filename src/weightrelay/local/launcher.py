@@ -14,6 +14,7 @@ from typing import Any, Literal, Self
 from msgspec.structs import replace
 
 from weightrelay.config import (
+    STORES_PER_GROUP,
     BucketSettings,
     Cluster,
     EngineSettings,
@@ -26,7 +27,13 @@ from weightrelay.local import etcd, folder, s3
 from weightrelay.local.network import Loopback, Network
 from weightrelay.local.probe import Probe
 from weightrelay.local.processes import Processes
-from weightrelay.local.topology import BUCKET, MONITOR, RELAYS_PER_REGION, plan_cluster, plan_hosts
+from weightrelay.local.topology import (
+    BUCKET,
+    MONITOR,
+    RELAYS_PER_REGION,
+    plan_cluster,
+    plan_hosts,
+)
 from weightrelay.net.authority import Authority
 from weightrelay.net.keyring import Keyring, Role
 
@@ -41,7 +48,9 @@ class LocalCluster:
 
     `workers` and `relays` count each region's. `cpus` maps a node's name to the cores it may use.
     Nodes are named like etcd-1, store-1, eu-relay-1, eu-worker-1 and monitor. A `bucket` that is
-    "local" is served by one more node, of that name.
+    "local" is served by one more node, of that name. `stores` is a multiple of three: store-1 to
+    store-3 are group 0, store-4 to store-6 are group 1, and so on. With several
+    `hosts_per_replica`, `workers` counts replicas, each split by layer over consecutive workers.
     """
 
     cluster: Cluster
@@ -59,11 +68,15 @@ class LocalCluster:
         engine: EngineSettings | None = None,
         monitor: bool = False,
         bucket: BucketSettings | Literal["local"] | None = None,
+        stores: int = STORES_PER_GROUP,
+        hosts_per_replica: int = 1,
     ) -> None:
         self.dir = Path(dir).absolute()
         self.config_path = self.dir / "cluster.toml"
         self.network = network or Loopback()
-        hosts = plan_hosts(regions, workers, relays, monitor, bucket == "local")
+        hosts = plan_hosts(
+            regions, workers, relays, monitor, bucket == "local", stores, hosts_per_replica
+        )
         self.hosts = {host.name: host for host in hosts}
         self.names = [host.name for host in self.hosts.values() if host.role != "trainer"]
         self.regions = list(dict.fromkeys(h.region for h in self.hosts.values() if h.region))

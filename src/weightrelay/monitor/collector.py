@@ -78,7 +78,7 @@ class StatusCollector:
         cluster, count = self._client.cluster, min(count, HISTORY_VERSIONS)
         path = f"/history/{min(up_to or _LATEST, _LATEST)}/{count}"
         lists, told = await asyncio.gather(
-            self._ask.reports(cluster.stores, path, list[Publication]),
+            self._ask.reports(cluster.groups[0], path, list[Publication]),
             self._ask.reports(cluster.relays, path, Spreads),
         )
         publications = {it.version: it for its in lists.values() for it in its}
@@ -93,22 +93,27 @@ class StatusCollector:
     # The trainer's region.
 
     async def _collect_log(self, fleet_status: FleetStatus, ages_s: dict[int, float]) -> None:
-        stores = self._client.cluster.stores
+        """Only the first group of stores answers for the log."""
+        stores, first_group = self._client.cluster.stores, self._client.cluster.groups[0]
         state, fleet_status.stores, by_store = await asyncio.gather(
             self._ask.cache.get("head", self._read_head),
             asyncio.gather(*(self._ask.status(store, fleet.StoreReport) for store in stores)),
-            self._ask.reports(stores, "/report", LogReport),
+            self._ask.reports(first_group, "/report", LogReport),
         )
         for store, status in zip(stores, fleet_status.stores, strict=True):
             status.machine, status.region = store.failure_domain, None
+            if status.state != "unreachable" and status.group != store.group:
+                status.state, status.reason = "unreachable", f"it runs in group {status.group}"
+            status.group, status.retiring = store.group, store.retiring
         reports = list(by_store.values())
         if isinstance(state, LogState):
             fleet_status.head = HeadReport(state.version, state.head.hash if state.head else None)
-            fleet_status.floor = state.floor
+            fleet_status.floor, fleet_status.groups_in_use = state.floor, state.groups
         else:
             fleet_status.log_error = str(state)
             if last := max(reports, key=lambda report: report.head, default=None):
                 fleet_status.head, fleet_status.floor = HeadReport(last.head, last.hash), last.floor
+                fleet_status.groups_in_use = last.groups
         for report in reports:
             ages_s |= {v: max(age_s, ages_s.get(v, 0.0)) for v, age_s in report.ages_s.items()}
         if fleet_status.head and any(
@@ -169,10 +174,13 @@ class StatusCollector:
         await map_bounded(
             list(roster.addresses) if is_small else roster.to_ask(has_relay), ask, width=256
         )
-        reports = []
+        reports, split = [], {node.name: node for node in cluster.workers if node.replica}
         for name, address in roster.addresses.items():
             report = roster.report(name, said.get(name), cluster.settings.lease_s)
             report.name, report.region, report.url = name, region, self._client.url(address)
+            if report.replica is None and (node := split.get(name)):  # It has not been heard.
+                report.replica, report.part = node.replica, str(node.model_part)
+            report.replica = report.replica or name
             if name in roster.listed or report.state != "stopped":
                 reports.append(report)
         return reports
@@ -218,6 +226,8 @@ def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
         node.reason = readable(node.reason and node.reason.replace(f"{_at(node)}: ", ""))
     for worker in fleet_status.workers:
         worker.slowest = readable(worker.slowest)
+        worker.replica, worker.part = readable(worker.replica), readable(worker.part)
+        worker.waits_for = tuple(map(printable, worker.waits_for))
     for store in fleet_status.stores:
         store.bucket_trouble = store.bucket_trouble and printable(store.bucket_trouble)
 

@@ -10,6 +10,7 @@ from typing import Literal
 import msgspec
 from rich.filesize import decimal
 
+from weightrelay.config import STORES_PER_GROUP
 from weightrelay.protocol.manifest import Natural
 from weightrelay.protocol.reports import printable
 from weightrelay.storage.stores import COPIES
@@ -24,6 +25,15 @@ WORKER_STATES = ("serving", "starting", "stale", "draining", "stopped", "unreach
 # Guarantees 1, 5 and 6 of docs/guarantees.md, and that versions can be published at all.
 Promise = Literal["safe", "fresh", "timely", "publishable"]
 PROMISES: tuple[Promise, ...] = ("safe", "fresh", "timely", "publishable")
+# A group of stores gains or loses its ranges only at a trainer's keyframe. Until that comes, one
+# that was added is `waiting`, and one that is to go is `retiring`. After it, that is `removable`.
+GroupState = Literal["active", "waiting", "retiring", "removable"]
+GROUP_STATES: tuple[GroupState, ...] = ("active", "waiting", "retiring", "removable")
+_GROUP_ADVICE = {
+    "waiting": "empty until the trainer publishes a keyframe",
+    "retiring": "needed until the trainer publishes a keyframe",
+    "removable": "no longer needed: remove it from cluster.toml",
+}
 
 
 class HeadReport(msgspec.Struct):
@@ -58,7 +68,9 @@ class DiskReport(NodeReport, kw_only=True):
 
 class StoreReport(DiskReport, kw_only=True):
     machine: str = ""
-    oldest: int = 0  # It holds every version from this to `version`.
+    group: int = 0
+    retiring: bool = False
+    oldest: int = 0  # It holds its group's share of every version from this to `version`.
     compaction_shortfall_bytes: Natural = 0
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
     bucket_trouble: str | None = None
@@ -77,6 +89,9 @@ class WorkerReport(NodeReport, kw_only=True):
     took_s: float | None = None  # from the commit of its version until it served it
     slowest: str | None = None  # what most of that time went on
     connected_s: int = 0  # since it joined, or was last cut off
+    replica: str | None = None  # A worker that holds the whole model is a replica of its own name.
+    part: str | None = None
+    waits_for: tuple[str, ...] = ()  # the hosts that keep its replica from serving or swapping
 
     @property
     def is_following(self) -> bool:
@@ -89,6 +104,22 @@ class WorkerReport(NodeReport, kw_only=True):
             return self.lag_s > LATE_S
         has_had_long = min(self.lag_s, self.connected_s) > JOINING_S
         return has_had_long and self.state in ("serving", "starting")
+
+
+class GroupReport(msgspec.Struct, kw_only=True):
+    """Of a group of stores. Its counts are of machines."""
+
+    number: int
+    state: GroupState = "active"
+    stores: list[str] = []
+    up: int = 0
+    head_copies: int = 0  # that hold its share of the head, with the chain
+    copies: int = 0  # the fewest that hold its share of any one version that is kept
+    warning: str | None = None
+
+    @property
+    def has_ranges(self) -> bool:
+        return self.state in ("active", "retiring")
 
 
 class RegionReport(msgspec.Struct, kw_only=True):
@@ -121,14 +152,21 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     head_age_s: float | None = None  # since its commit
     floor: int = 0  # the oldest version that is kept
     log_error: str | None = None
-    copies: int = 0  # The fewest machines that hold any one version that is kept.
+    groups_in_use: int = 0  # that the kept versions are dealt over, or 0 if none is known
+    copies: int = 0  # The fewest machines that hold any one range of a version that is kept.
     bucket: BucketReport | None = None  # With one, those copies are only caches.
     risks: list[Risk] = []
+    groups: list[GroupReport] = []
     regions: list[RegionReport] = []
     etcd: list[NodeReport] = []
     stores: list[StoreReport] = []
     relays: list[RelayReport] = []
     workers: list[WorkerReport] = []
+
+    @property
+    def needed_stores(self) -> list[StoreReport]:
+        """All but those that may be stopped for good."""
+        return [it for it in self.stores if not it.retiring or it.group < self.groups_in_use]
 
 
 def conclude(fleet_status: FleetStatus, ages_s: Mapping[int, float]) -> FleetStatus:
@@ -146,11 +184,16 @@ def conclude(fleet_status: FleetStatus, ages_s: Mapping[int, float]) -> FleetSta
             head,
         )
     settled = max((v for v, age_s in ages_s.items() if age_s > _SETTLING_S), default=0)
-    fleet_status.copies = _copies(
-        fleet_status.stores, range(max(1, fleet_status.floor), min(settled, head) + 1)
-    )
+    kept = range(max(1, fleet_status.floor), min(settled, head) + 1)
+    listed = 1 + max((store.group for store in fleet_status.stores), default=0)
+    # One group that is in use but not listed shows the trouble, and a store may claim thousands.
+    fleet_status.groups = [
+        _sum_up_group(fleet_status, number, head, kept)
+        for number in range(listed + (fleet_status.groups_in_use > listed))
+    ]
+    fleet_status.copies = min(group.copies for group in fleet_status.groups if group.has_ranges)
     if fleet_status.bucket:
-        _sum_up_bucket(fleet_status.bucket, fleet_status.stores, min(settled, head))
+        _sum_up_bucket(fleet_status.bucket, fleet_status, min(settled, head))
     for node in [*fleet_status.stores, *fleet_status.relays]:
         node.disk_warning = _disk_warning(node)
     fleet_status.risks = risks(fleet_status)
@@ -174,6 +217,27 @@ def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int)
     region.lag_s = max((worker.lag_s for worker in following), default=0.0)
 
 
+def _sum_up_group(fleet_status: FleetStatus, number: int, head: int, kept: range) -> GroupReport:
+    stores = [store for store in fleet_status.stores if store.group == number]
+    group = GroupReport(number=number, stores=[store.name for store in stores])
+    is_in_use = number < fleet_status.groups_in_use
+    if any(store.retiring for store in stores):
+        group.state = "retiring" if is_in_use else "removable"
+    elif fleet_status.groups_in_use and not is_in_use:
+        group.state = "waiting"
+    group.up = len({store.machine for store in stores if store.state == "up"})
+    warnings = [_GROUP_ADVICE[group.state]] if group.state in _GROUP_ADVICE else []
+    if group.has_ranges:
+        group.copies = _copies(stores, kept)
+        group.head_copies = _copies(stores, range(head, head + 1)) if head else 0
+        if not stores:
+            warnings.append("in use, but missing from cluster.toml: put it back")
+        elif head and group.copies < STORES_PER_GROUP:
+            warnings.insert(0, f"only {group.copies} of {STORES_PER_GROUP} copies")
+    group.warning = "; ".join(warnings) or None
+    return group
+
+
 def _copies(stores: list[StoreReport], versions: range) -> int:
     """The count can fall only just outside some store's range, so only those are looked at."""
     answering = [store for store in stores if store.state != "unreachable"]
@@ -185,8 +249,14 @@ def _copies(stores: list[StoreReport], versions: range) -> int:
     )
 
 
-def _sum_up_bucket(bucket: BucketReport, stores: list[StoreReport], due: int) -> None:
-    bucket.version = max((store.bucket_version for store in stores), default=0)
+def _sum_up_bucket(bucket: BucketReport, fleet_status: FleetStatus, due: int) -> None:
+    """Each store looks there only for its group's share."""
+    stores = fleet_status.needed_stores
+    bucket.version = min(
+        max((store.bucket_version for store in stores if store.group == group.number), default=0)
+        for group in fleet_status.groups
+        if group.has_ranges
+    )
     bucket.is_behind = bucket.version < due
     if troubled := [store for store in stores if store.bucket_trouble]:
         bucket.reason = printable(f"{_names(troubled)}: {troubled[0].bucket_trouble}")
@@ -203,22 +273,27 @@ def _disk_warning(node: DiskReport) -> str | None:
 
 
 def _risks_to_versions(fleet_status: FleetStatus) -> Iterator[Risk]:
+    stores, has_several = fleet_status.needed_stores, len(fleet_status.groups) > 1
+    in_use = [group for group in fleet_status.groups if group.has_ranges]
     if bucket := fleet_status.bucket:
         if bucket.is_behind:
             yield Risk("safe", f"no store finds the head whole in {bucket.url}")
         if bucket.reason:
             yield Risk("publishable", bucket.reason)
     elif fleet_status.copies < COPIES:
-        yield Risk(
-            "safe", f"a version has only {fleet_status.copies} of its {COPIES} copies in reach"
-        )
+        fewest = [group for group in in_use if group.copies == fleet_status.copies]
+        detail = f"a version has only {fleet_status.copies} of its {COPIES} copies in reach"
+        yield Risk("safe", detail + f", in {_groups(fewest)}" * has_several)
+    if has_several and (short := [group for group in in_use if group.up < COPIES]):
+        detail = f"publishing has stopped: fewer than {COPIES} machines are up in {_groups(short)}"
+        yield Risk("publishable", detail)
     if fleet_status.log_error:
         yield Risk("publishable", f"the log can't be read: {fleet_status.log_error}")
-    for kind, nodes in ("etcd members", fleet_status.etcd), ("stores", fleet_status.stores):
+    for kind, nodes in ("etcd members", fleet_status.etcd), ("stores", stores):
         if down := [node for node in nodes if node.state not in ("up", "unknown")]:
             yield Risk("publishable", f"{len(down)} of {len(nodes)} {kind} are out: {_names(down)}")
-    if filling := [store for store in fleet_status.stores if store.disk_warning]:
-        count = f"{len(filling)} of {len(fleet_status.stores)}"
+    if filling := [store for store in stores if store.disk_warning]:
+        count = f"{len(filling)} of {len(stores)}"
         yield Risk("publishable", f"{count} stores are short of disk space: {_names(filling)}")
 
 
@@ -239,6 +314,20 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
         if workers := list(found):
             count = f"{len(workers)} workers are" if workers[1:] else "1 worker is"
             yield Risk(promise, f"{count} {what}: {_names(workers)}")
+
+
+def numbers_of(groups: Sequence[GroupReport]) -> str:
+    """As in `0-3, 7`."""
+    runs: list[list[int]] = []
+    for group in groups:
+        if not runs or runs[-1][-1] != group.number - 1:
+            runs.append([])
+        runs[-1].append(group.number)
+    return ", ".join(f"{run[0]}-{run[-1]}" if run[1:] else str(run[0]) for run in runs)
+
+
+def _groups(groups: Sequence[GroupReport]) -> str:
+    return f"group{'s' * (len(groups) > 1)} {numbers_of(groups)}"
 
 
 def _names(nodes: Sequence[NodeReport]) -> str:

@@ -7,7 +7,15 @@ from typing import Any
 
 from prometheus_client.core import GaugeMetricFamily, Metric
 
-from weightrelay.monitor.fleet import PROMISES, WORKER_STATES, FleetStatus, NodeReport
+from weightrelay.monitor.fleet import (
+    GROUP_STATES,
+    PROMISES,
+    WORKER_STATES,
+    FleetStatus,
+    GroupReport,
+    NodeReport,
+    StoreReport,
+)
 from weightrelay.monitor.history import VersionRecord
 
 _STATES = ("up", "unready", "unreachable")
@@ -22,6 +30,10 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
         "promise",
     )
     yield _gauge("nodes", "By their state.", _census(fleet_status), "role", "region", "state")
+    waiting = (it for it in fleet_status.workers if it.waits_for and it.state != "serving")
+    refusing = {(worker.region, worker.replica) for worker in waiting if worker.state != "stopped"}
+    yield _gauge("replicas_refusing", "While they wait for a host.", {(): len(refusing)})
+    yield from _of_groups(fleet_status)
     if fleet_status.head and fleet_status.head.version:
         yield from _of_head(fleet_status, fleet_status.head.version, fleet_status.head.hash)
     done = [record.time_to_fleet_s for record in history if record.time_to_fleet_s is not None]
@@ -37,11 +49,39 @@ def targets(fleet_status: FleetStatus, role: str) -> list[dict[str, Any]]:
     return [
         {
             "targets": [node.url.partition("//")[2]],
-            "labels": {"role": role, "node": node.name, "region": node.region or ""},
+            "labels": {"role": role, "node": node.name, "region": node.region or ""}
+            | ({"group": str(node.group)} if isinstance(node, StoreReport) else {}),
         }
         for node in _nodes(fleet_status)[role]
         if node.url and node.state != "stopped"
     ]
+
+
+def _of_groups(fleet_status: FleetStatus) -> Iterator[Metric]:
+    states = Counter(group.state for group in fleet_status.groups)
+    yield _gauge("groups", "Of stores.", {(it,): states[it] for it in GROUP_STATES}, "state")
+    in_use: dict[tuple[str, ...], GroupReport] = {
+        (str(group.number),): group for group in fleet_status.groups if group.has_ranges
+    }
+    yield _gauge(
+        "group_machines_up",
+        "In each group that is in use. A commit needs two.",
+        {key: group.up for key, group in in_use.items()},
+        "group",
+    )
+    if fleet_status.head and fleet_status.head.version:
+        yield _gauge(
+            "group_head_copies",
+            "The machines that hold the group's share of the head.",
+            {key: group.head_copies for key, group in in_use.items()},
+            "group",
+        )
+        yield _gauge(
+            "group_copies",
+            "The fewest machines that hold the group's share of any kept version.",
+            {key: group.copies for key, group in in_use.items()},
+            "group",
+        )
 
 
 def _of_head(fleet_status: FleetStatus, version: int, head_hash: str | None) -> Iterator[Metric]:

@@ -15,7 +15,7 @@ from weightrelay.monitor.fleet import NodeReport
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Natural
-from weightrelay.protocol.reports import MAX_WORD, Condition
+from weightrelay.protocol.reports import MAX_WORD, Condition, HostNames, PartName, Word
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -82,6 +82,9 @@ class _WorkerStatus(msgspec.Struct):
     staging: bool = False
     connected_s: Natural = 0
     members_tag: Natural | None = None
+    replica: Word | None = None
+    part: PartName | None = None
+    waits_for: HostNames = ()
 
 
 class Questions:

@@ -13,13 +13,17 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
     """The reasons to wait. A worker that is down is none: among hundreds, some always are."""
     if fleet_status.log_error:
         yield f"the log can't be read: {fleet_status.log_error}"
-    for node in [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays]:
+    for node in [*fleet_status.etcd, *fleet_status.needed_stores, *fleet_status.relays]:
         if node.state not in ("up", "unknown"):  # Older stores do not report on etcd.
             yield f"{node.name} is {node.state}"
-    oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
-    for store in fleet_status.stores:
-        if store.version < version or store.oldest > oldest:
-            yield f"{store.name} is still copying"
+    for group in range(fleet_status.groups_in_use or 1):  # Any others have nothing to copy.
+        stores = [store for store in fleet_status.stores if store.group == group]
+        if not stores:
+            yield f"group {group} is in use, but missing from cluster.toml"
+        oldest = max(fleet_status.floor, min((store.oldest for store in stores), default=0))
+        for store in stores:
+            if store.version < version or store.oldest > oldest:
+                yield f"{store.name} is still copying"
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
 
@@ -29,7 +33,7 @@ def unaware(
 ) -> Iterator[str]:
     """Those whom an edit of `cluster.toml` has not reached."""
     following: list[NodeReport] = [worker for worker in fleet_status.workers if worker.is_following]
-    for node in [*fleet_status.stores, *fleet_status.relays, *following]:
+    for node in [*fleet_status.needed_stores, *fleet_status.relays, *following]:
         if node.members_tag not in (None, members_tag):
             yield f"{node.name} goes by a cluster.toml with other members"
     if _tag_of_trainer(fleet_status, records) not in (None, members_tag):

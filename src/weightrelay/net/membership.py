@@ -2,6 +2,7 @@
 
 Nodes needn't agree, so the file may take its time to go round. Each publish counts two machines of
 one list, and with one store replaced, any such two include one that is on the other list as well.
+Groups of stores come and go in the same way, since each manifest says how many it is dealt over.
 """
 
 import asyncio
@@ -10,7 +11,15 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, ConfigFile, Node, RegionNode, parse_cluster, read_config
+from weightrelay.config import (
+    Cluster,
+    ConfigFile,
+    Node,
+    RegionNode,
+    StoreNode,
+    parse_cluster,
+    read_config,
+)
 from weightrelay.errors import BadConfig
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import DaemonThread
@@ -43,6 +52,13 @@ def with_members(cluster: Cluster, edited: Cluster, node: Node | None) -> Cluste
         raise BadConfig(f"the file is that of cluster {edited.cluster!r}: put this one's back")
     if node and _is_member(node, cluster) and not _is_member(node, edited):
         raise BadConfig(f"the file no longer has {node.name} at {node.address}: stop this node")
+    if isinstance(node, StoreNode) and any(
+        store.name == node.name and store.group != node.group for store in edited.stores
+    ):
+        raise BadConfig(
+            f"{node.name} holds the ranges of group {node.group}, and the file moves it to another:"
+            " put it back, and add a new store there"
+        )
     if isinstance(node, RegionNode) and not edited.relays_of(node.region):
         raise BadConfig(f"the file has no relay in {node.region!r}: add one, or stop this node")
     return replace(

@@ -16,9 +16,10 @@ from typing import Annotated, NamedTuple
 
 import msgspec
 
-from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Attempt, Item, PieceName
+from weightrelay.codec.piece import MAX_PIECES, MAX_RANGES, Attempt, Item, PieceName
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.log import LogState
+from weightrelay.weights.parts import MAX_PATTERN_LENGTH, WHOLE
 
 ALL = -1  # the bitmap that has every bit set, however many pieces there turn out to be
 
@@ -122,9 +123,13 @@ class Ping(_Message, frozen=True, tag=0):
 
 
 class Hello(_Message, frozen=True, tag=1):
-    """A worker says where it listens. A relay answers with peers, and a peer subscribes back."""
+    """A worker says where it listens. A relay answers with peers, and a peer subscribes back.
+
+    Peers hold the same part of the model. Others only compare its name, and never interpret it.
+    """
 
     address: Address
+    part: Annotated[str, msgspec.Meta(max_length=MAX_PATTERN_LENGTH + 1)] = str(WHOLE)
 
 
 class Request(_Message, frozen=True, tag=2):
@@ -148,6 +153,12 @@ class Due(_Message, frozen=True, tag=10):
 
     series: Series
     items: Bitmap
+
+
+class HeldManifest(_Message, frozen=True, tag=11):
+    """A manifest that is based on this one may be sent abridged. It replaces the last one named."""
+
+    attempt: Attempt | None
 
 
 class Stalled(_Message, frozen=True, tag=3):
@@ -201,10 +212,12 @@ class PendingVersion(_Message, frozen=True, tag=8):
 
     attempt: Attempt
     base: Attempt | None  # only if it is a delta, and has the same layout as its base
-    ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
+    ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_RANGES)] = 0  # Their numbers are all lower.
+    groups: Annotated[int, msgspec.Meta(ge=1, le=MAX_RANGES)] = 1
+    is_delta: bool = True
 
 
-FromSubscriber = Ping | Hello | Request | StandingRequest | Due | Stalled
+FromSubscriber = Ping | Hello | Request | StandingRequest | Due | HeldManifest | Stalled
 FromSource = Ping | Announcement | Block | Refusal | PeerList | PendingVersion
 
 

@@ -1,9 +1,8 @@
 """The cheapest way from the bits at hand to a version."""
 
-from bisect import bisect_right
 from collections.abc import Container, Iterable, Mapping
 from dataclasses import dataclass
-from operator import attrgetter, itemgetter
+from operator import itemgetter
 from typing import NamedTuple
 
 from weightrelay.codec.piece import PieceName
@@ -23,14 +22,14 @@ class Step:
 
     @property
     def piece_chunks(self) -> dict[int, range]:
-        """Those of each piece, by its index, in order. A delta's indexes have gaps."""
-        return self.manifest.compacted_chunks if self.compacted else self.manifest.piece_chunks
+        """Those of each piece, by its index, in order. The indexes have gaps."""
+        return self.manifest.ranges.spans if self.compacted else self.manifest.piece_chunks
 
     def pieces_of(self, chunk_index: int) -> range:
         """The index of the piece that holds this chunk, or those of its slices."""
         if self.compacted:
-            stop = bisect_right(self.manifest.spans, chunk_index, key=attrgetter("start"))
-            return range(stop - 1, stop)
+            index = self.manifest.ranges.span_at(chunk_index)
+            return range(index, index + 1)
         return self.manifest.pieces_of(chunk_index)
 
     def pieces(self) -> list[PieceName]:
@@ -42,7 +41,7 @@ class Step:
     def size_bytes(self, index: int) -> int:
         """Of one piece. A compacted one has no recorded size, and is counted as if raw."""
         if self.compacted:
-            return self.manifest.layout.span_bytes(self.manifest.spans[index])
+            return self.manifest.layout.span_bytes(self.piece_chunks[index])
         return self.manifest.pieces[index].size_bytes
 
 

@@ -10,7 +10,7 @@ from typing import Annotated
 
 import msgspec
 
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import MAX_RANGES, Attempt
 from weightrelay.errors import BadLog, Corrupt, Fenced
 from weightrelay.protocol.manifest import Entry, Natural
 
@@ -24,6 +24,8 @@ class Keyframe(msgspec.Struct, frozen=True, array_like=True):
     size_bytes: Natural
     # Made by the stores from a chain. Otherwise the trainer published it without a base.
     compacted: bool
+    # Of stores. The deltas after it are dealt over the same groups.
+    groups: Annotated[int, msgspec.Meta(ge=1, le=MAX_RANGES)] = 1
 
     @property
     def version(self) -> int:
@@ -59,6 +61,11 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         """The oldest version that can still be rebuilt."""
         return self.keyframes[0].version if self.keyframes else 0
 
+    @property
+    def groups(self) -> int:
+        """How many groups of stores are in use."""
+        return self.keyframes[-1].groups if self.keyframes else 0
+
     def is_after(self, other: "LogState") -> bool:
         return (self.epoch, self.revision) > (other.epoch, other.revision)
 
@@ -91,14 +98,16 @@ def check_fence(state: LogState, token: int) -> None:
         raise Fenced("another publisher has taken over this cluster: stop one of the two")
 
 
-def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> LogState:
+def commit(
+    state: LogState, token: int, entry: Entry, base: Entry | None, groups: int = 1
+) -> LogState:
     if state.head == entry:
         return state
     check_fence(state, token)
     if entry.version != state.version + 1 or base not in (None, state.head):
         raise BadLog(f"the head moved under this publisher's fence: {RESTORE_ADVICE}")
     if base is None:
-        keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
+        keyframe = Keyframe(entry, entry.total_bytes, compacted=False, groups=groups)
         state = msgspec.structs.replace(state, keyframes=(keyframe,), compacting=None)
     return _changed(state, head=entry, former_lease_s=0.0)
 

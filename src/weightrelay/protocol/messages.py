@@ -13,10 +13,11 @@ T = TypeVar("T")
 
 
 class Replicate(msgspec.Struct, frozen=True, array_like=True):
-    """Asks a store to hold a version and its chain, fsynced, fetching what it lacks."""
+    """Asks a store to hold its share of a version and its chain, fsynced, fetching if need be."""
 
     attempt: Attempt
     keyframe: Keyframe | None = None  # where the chain begins: by default, the log's newest
+    group: int = 0  # that the asker takes the store to be in
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):
@@ -24,6 +25,7 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
 
     missing_pieces: int
     store: str = ""  # the name of the one that answers
+    keyframe_bytes: int = 0  # its share of the keyframe that was asked for, once nothing is missing
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):
@@ -31,8 +33,8 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
 
     seen: LogState
     attempts: list[Attempt]
-    whole: list[Attempt]  # those of which it holds the manifest and all the trainer's pieces
-    keyframes: list[Keyframe]
+    whole: list[Attempt]  # those of which it holds the manifest and its share of the pieces
+    keyframes: list[Keyframe]  # likewise, each with the size of that share
     store: str = ""
     # The highest in the names of the bucket's marks, damaged ones too.
     marked_version: int = 0

@@ -9,9 +9,11 @@ from typing import Annotated, Any
 
 import msgspec
 
+from weightrelay.codec.piece import MAX_RANGES
 from weightrelay.protocol.address import Address
 from weightrelay.protocol.manifest import Manifest, Natural
 from weightrelay.protocol.tracker import MAX_WORKERS
+from weightrelay.weights.parts import MAX_PATTERN_LENGTH
 
 MAX_TEXT = 300
 MAX_WORD = 64
@@ -22,6 +24,8 @@ SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is abo
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
+PartName = Annotated[str, msgspec.Meta(max_length=MAX_PATTERN_LENGTH + 1)]
+HostNames = Annotated[tuple[Word, ...], msgspec.Meta(max_length=16)]
 Seconds = Annotated[float, msgspec.Meta(ge=-1e10, le=1e10)]
 Age = Annotated[float, msgspec.Meta(ge=0, le=1e9)]  # Sums of a few of these fit in Seconds.
 Stages = Annotated[dict[Word, Seconds], msgspec.Meta(max_length=8)]  # by the names in STAGES
@@ -42,6 +46,7 @@ STAGES = {
     "receive": "waiting for pieces",
     "drain": "draining a pin on the standby buffer",
     "build": "decoding, hashing and swapping",
+    "agree": "waiting for the replica's other hosts",
     "finish": "the engine's rollouts finishing",
     "load": "the engine loading",
 }
@@ -62,14 +67,20 @@ class Condition(_Record, frozen=True):
     staging: bool
     connected_s: Natural  # since it joined, or was last cut off
     members_tag: Natural | None = None
+    # Of a host that holds a part of the model.
+    replica: Word | None = None
+    part: PartName | None = None
+    waits_for: HostNames = ()
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
-        """From what its `/status` says. A worker of an earlier release says less."""
-        reason = "; ".join(filter(None, (refusal, status.get("delay"))))[:MAX_TEXT] or None
+        """From what its `/status` says."""
+        reason = "; ".join(filter(None, (refusal, status["delay"])))[:MAX_TEXT] or None
         known = status["version"], status["hash"], status["state"], reason
-        staging, connected_s = status.get("staging", False), status.get("connected_s", 0)
-        return cls(name, *known, staging, connected_s, status.get("members_tag"))
+        part = status["part"]
+        of_host = status["replica"] if part else None, part, tuple(status["waits_for"])
+        staging, connected_s = status["staging"], status["connected_s"]
+        return cls(name, *known, staging, connected_s, status["members_tag"], *of_host)
 
 
 class Report(_Record, frozen=True):
@@ -111,6 +122,7 @@ class LogReport(_Record, frozen=True):
     first_version: Natural  # the head when the store started, which is older than its age says
     # Each of etcd's, and what is wrong with it.
     members: Annotated[list[tuple[Address, Text | None]], msgspec.Meta(max_length=16)]
+    groups: Annotated[int, msgspec.Meta(ge=0, le=MAX_RANGES)] = 0  # of stores, that are in use
 
 
 class Publication(_Record, frozen=True):
@@ -138,7 +150,7 @@ class Publication(_Record, frozen=True):
             wall_clock_s,
             manifest.base is None,
             changed,
-            manifest.size_bytes + len(manifest.encoded),
+            manifest.sent_bytes,
             manifest.layout.size_bytes,
             ended_s,
         )

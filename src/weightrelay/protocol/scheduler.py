@@ -3,34 +3,35 @@
 Workers, relays, stores and the fan-out simulator all run this class. It does no I/O and reads no
 clock: events and the time go in, and requests come out. journal/mesh.md says why it is like this.
 
-1. Only what a source has announced is requested from it, so its silence means failure. (All
-   stores get the same pieces, so a busy store may also be asked for what another has announced.)
+1. Only what a source has announced is requested from it, so its silence means failure. (A
+   group's stores get the same pieces, so a busy one may be asked for what another has announced.)
 2. The least busy source is asked for the lowest missing item that it has announced.
 3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
    are asked for what it owes, and it gets no new request until it replies. If it never does, it is
    disconnected. Bytes may be mere padding, so in the region no request is waited on for ever.
 4. An item should cross the link between regions once. So a relay asks a store only for the items
-   that it owns, and that no other relay of its region holds or is fetching. It uses one store until
-   that has a full queue, since pieces that share the link would all arrive late.
+   that it owns, and that no other relay of its region holds or is fetching. Connections share a
+   full link very unevenly, and a request can't be taken back. So a relay keeps to a short *window*
+   of requests, uses one store unless the link is fast, and *claims* what a slower relay has left.
 5. A round trip over the link takes long. For a delta that is being published, a relay places a
-   *standing request* for its items, and the store sends each as it arrives. An item is owed, and
-   rule 3 applies, from the moment that any store announces it.
+   *standing request* for its share of each range's first piece, and the store sends each as it
+   arrives. An item is owed, and rule 3 applies, from the moment that any store announces it.
 6. A series is *awaited* once a node needs it, which is after its commit. If no item of its version
    or an earlier one, and no snapshot piece, then arrives for a while, the series has *stalled*.
    A relay then ignores rule 4, and a worker asks its relays for help.
 """
 
 import math
-from bisect import bisect_left
-from collections import deque
-from collections.abc import Callable
+from collections import defaultdict
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
-from itertools import accumulate, cycle, product
+from itertools import cycle
 from typing import NamedTuple
 
 from weightrelay.codec.piece import PIECES_PER_RANGE, Item, attempt_of, is_compacted
-from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest
+from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest, positions
+from weightrelay.protocol.pace import SLOWDOWN, Pace, Window
 
 
 @dataclass(frozen=True)
@@ -71,12 +72,6 @@ def worker_timing(min_publish_interval_s: float) -> Timing:
     return Timing(stall_s=min(max(min_publish_interval_s, TIMING.deadline_s), TIMING.stall_s))
 
 
-# A source is making progress as long as it is at most this many times slower than is usual.
-_SLOWDOWN = 6
-# The usual pace is that of this many recent replies.
-_PACE_REPLIES = 16
-# However slow the link is, a store may owe this many, so that a small delta needs only one store.
-_LEAST_LINK_DEPTH = 10
 # The standing requests that a store and a relay each remember on one connection.
 STANDING_SERIES = 16
 
@@ -104,51 +99,26 @@ class TickResult(NamedTuple):
     stalled: list[Series]
 
 
-class _Pace:
-    """The seconds that a byte has lately taken to come from one source.
+class _Offer(NamedTuple):
+    """An item that a source may be asked for. The least is the most urgent."""
 
-    It is the median over bytes. A mean would let one slow source set the pace that it is held to.
-    """
-
-    def __init__(self) -> None:
-        self._replies = deque[tuple[float, int]](maxlen=_PACE_REPLIES)
-        self._s_per_byte = math.inf
-        self._reply_bytes = math.inf
-
-    def add(self, size_bytes: int, took_s: float) -> None:
-        if size_bytes:
-            self._replies.append((took_s / size_bytes, size_bytes))
-            paces, sizes = zip(*sorted(self._replies), strict=True)
-            middle = bisect_left(list(accumulate(sizes)), sum(sizes) / 2)
-            self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
-
-    @property
-    def is_known(self) -> bool:
-        return self._s_per_byte < math.inf
-
-    @property
-    def usual_allowance_s(self) -> float:
-        return _SLOWDOWN * self._reply_bytes * self._s_per_byte
-
-    def replies_in(self, duration_s: float) -> float:
-        """How many usual replies come in this time. Before any have been timed, no limit."""
-        reply_s = self._s_per_byte * self._reply_bytes
-        return duration_s / reply_s if 0 < reply_s < math.inf else math.inf
-
-    def allowance_s(self, size_bytes: int) -> float:
-        """How long this many bytes may take. Before any have been timed, there is no limit."""
-        return _SLOWDOWN * max(size_bytes, 1) * self._s_per_byte
+    is_snapshot: bool
+    turn: int  # A manifest waits for no earlier version.
+    position: int
+    series: Series
 
 
 @dataclass(eq=False)
 class _Source:
     name: str
     kind: Kind
+    group: int  # of a store
     state: State = State.IDLE
     announced: ItemSet = field(default_factory=ItemSet)
     crossing: ItemSet = field(default_factory=ItemSet)
     requested: ItemSet = field(default_factory=ItemSet)
     standing: ItemSet = field(default_factory=ItemSet)  # and not yet owed
+    fallen_due: ItemSet = field(default_factory=ItemSet)  # owed, of a standing request
     requested_at_s: dict[Item, float] = field(default_factory=dict)  # oldest first
     refusals: int = 0  # of items that it had announced, since its last delivery
     # What a store has refused that only other stores had announced, since it was last idle.
@@ -156,14 +126,25 @@ class _Source:
     deadline_s: float = 0.0
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
+    asked_at_s: float = -math.inf
 
     @property
     def owed(self) -> int:
         return len(self.requested_at_s)
 
     @property
+    def has_room(self) -> bool:
+        return self.state is not State.OVERDUE and self.owed < self.kind.depth
+
+    @property
     def is_reliable(self) -> bool:
         return self.state is not State.OVERDUE and not self.refusals
+
+    def offers(self, series: Series, group: "Sequence[_Source]") -> int:
+        """A busy store's announcements arrive late, behind its pieces, so its group's count too."""
+        others = group if self.owed and self.is_reliable else ()
+        theirs = _union([store.announced[series] for store in others if store.is_reliable])
+        return self.announced[series] | theirs & ~self.lacking[series]
 
 
 @dataclass
@@ -172,6 +153,8 @@ class _Want:
     is_awaited: bool = False  # Otherwise it is only being fetched ahead of need, and can't stall.
     stalls_at_s: float = math.inf
     stalled: int = 0  # the items that were wanted when it stalled
+    claimed: int = 0  # of another relay's share, and announced as if they had been requested
+    adopted: int = 0  # those that were claimed a tick ago, and so may be requested
     awaited_since_s: float = math.inf
     largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
 
@@ -183,14 +166,18 @@ class _Want:
 
 class Scheduler:
     def __init__(
-        self, owned: Callable[[Series], int] = lambda _: ALL, timing: Timing = TIMING
+        self,
+        owned: Callable[[Series], int] = lambda _: ALL,
+        timing: Timing = TIMING,
+        group_of: Callable[[str], int] = lambda _: 0,
     ) -> None:
         """`owned` gives the items of a series that this relay should bring over the link."""
-        self._owned = owned
+        self._owned, self._group_of = owned, group_of
         self._timing = timing
         self._sources: dict[str, _Source] = {}
         self._wants: dict[Series, _Want] = {}
-        self._region_pace, self._link_pace = _Pace(), _Pace()
+        self._region_pace, self._link_pace = Pace(), Pace()
+        self._window = Window(timing.deadline_s)
         self.crossing = ItemSet()  # what has been requested over the link, for other relays to know
 
     # Events.
@@ -209,14 +196,16 @@ class Scheduler:
             want.largest_bytes = max(want.largest_bytes, size_bytes)
 
     def connected(self, name: str, kind: Kind) -> None:
-        self._sources[name] = _Source(name, kind)
+        self._sources[name] = _Source(name, kind, self._group_of(name))
 
-    def disconnected(self, name: str, now_s: float) -> None:
+    def disconnected(self, name: str, now_s: float) -> ItemSet:
+        """Returns what the source had announced."""
         source = self._sources.pop(name)
         if source.owed and source.reply_bytes:  # It may be the network that has become slow.
             self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
         for series in [*source.requested.series, *source.standing.series]:
             self._update_crossing(series)
+        return source.announced
 
     def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
         source = self._sources[name]
@@ -246,6 +235,9 @@ class Scheduler:
         source, (series, position) = self._sources[name], locate(item)
         if position or not source.kind.is_across_link:  # A manifest times only the round trip.
             self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
+        # A standing request brings every empty range at once, which would widen the window.
+        if source.kind.is_across_link and item not in source.fallen_due:
+            self._window.add(size_bytes, now_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
         self._replied(source, item, now_s)
         # A peer earns time only for its bytes, so small replies can't keep renewing its deadline.
@@ -266,45 +258,41 @@ class Scheduler:
         self._replied(source, item, now_s)
 
     def tick(self, now_s: float) -> TickResult:
+        self._claim_for_window(self._window.size(now_s))
         return TickResult(self._check_deadlines(now_s), self._check_stalls(now_s))
 
     # Decisions.
 
     def requests(self, now_s: float) -> list[tuple[str, Item]]:
         """What to request now, and from whom. The caller must send them all."""
-        missing = {series: self._unrequested(series) for series in self._wants}
+        missing = {it: self._unrequested(it) & self.announced_by_any(it) for it in self._wants}
         if not (missing := {series: bits for series, bits in missing.items() if bits}):
             return []
-        ready = [source for source in self._sources.values() if self._has_room(source)]
-        requests = []
+        # Stores come first, since all that they may be asked for is what the region can't supply.
+        requests = self._ask_stores(missing, now_s)
+        ready = [source for source in self._in_region() if source.has_room]
         while ready:
-            source = min(ready, key=_preference)
-            offered = {
-                series: bits & self._may_ask(source, series) for series, bits in missing.items()
-            }
-            if item := self._most_urgent(offered):
-                series, position = locate(item)
-                missing[series] &= ~(1 << position)
-                self._request(source, item, now_s)
-                requests.append((source.name, item))
-            if not (item and self._has_room(source)):
+            source = min(ready, key=lambda it: (it.refusals, it.owed))
+            if offer := self._best_offer(source, missing):
+                requests.append(self._take(source, offer, missing, now_s))
+            else:
                 ready.remove(source)
         return requests
 
     def place_standing_requests(
-        self, series: Series, ranges: int, stores: list[str]
+        self, series: Series, ranges: range, stores: list[str]
     ) -> list[tuple[str, int]]:
-        """What to ask each store for. The first of `stores` gets all, unless it is a large delta.
+        """What to ask one group for. The first of `stores` gets all, unless it is a large delta.
 
         A relay that is still fetching older deltas places none, as it may yet skip this version.
         """
         sources = [self._sources[name] for name in stores if name in self._sources]
         sources = [store for store in sources if store.is_reliable]
-        if not sources or any(not it.compacted for s in sources for it in s.requested.series):
+        if not sources or self.is_crossing_deltas():
             return []
         bits = self._unrequested(series) & self._own_share(series)
         sources.sort(key=lambda store: store.owed)  # One may be busy with a keyframe.
-        for store, turn in zip(cycle(sources), _in_turns(ranges, 2 * sources[0].kind.depth)):
+        for store, turn in zip(cycle(sources), _in_turns(ranges, bits, sources[0].kind.depth)):
             store.standing[series] |= bits & turn
         for store in sources:
             for old in store.standing.series[:-STANDING_SERIES]:
@@ -316,11 +304,13 @@ class Scheduler:
         """The items of standing requests that have just become owed. The caller tells the store."""
         due = []
         stores = self._stores()
-        for store, series in product(stores, self._wants):
-            if bits := store.standing[series] & _union([it.announced[series] for it in stores]):
-                for item in series.items(bits):
-                    self._request(store, item, now_s)
-                due.append((store.name, series, bits))
+        for series in self._wants if stores else ():
+            announced = _union([store.announced[series] for store in stores])
+            for store in stores:
+                if bits := store.standing[series] & announced:
+                    for item in series.items(bits):
+                        self._request(store, item, now_s)
+                    due.append((store.name, series, bits))
         return due
 
     def is_reply(self, name: str, item: Item, now_s: float) -> bool:
@@ -334,6 +324,9 @@ class Scheduler:
         """The oldest version of which a store owes something over the link, or infinity."""
         stores = self._stores()
         return min((it.version for s in stores for it in s.requested.series), default=math.inf)
+
+    def is_crossing_deltas(self) -> bool:
+        return any(not it.compacted for store in self._stores() for it in store.requested.series)
 
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE
@@ -375,14 +368,43 @@ class Scheduler:
     def _in_region(self) -> list[_Source]:
         return [source for source in self._sources.values() if not source.kind.is_across_link]
 
-    def _has_room(self, source: _Source) -> bool:
-        """A request can't be taken back. If a store's queue were long in seconds, and its share of
-        the link small, the next version would overtake the pieces in it."""
-        depth: float = source.kind.depth
-        if source.kind.is_across_link:
-            timely = self._link_pace.replies_in(self._timing.link_deadline_s)
-            depth = min(depth, max(timely, _LEAST_LINK_DEPTH))
-        return source.state is not State.OVERDUE and source.owed < depth
+    def _ask_stores(self, missing: dict[Series, int], now_s: float) -> list[tuple[str, Item]]:
+        """Fills the window. There may be dozens of stores, so this relay's share is worked out
+        once, and only for what one of them can send."""
+        stores, requests = self._stores(), list[tuple[str, Item]]()
+        if not (owed := sum(store.owed for store in stores)):
+            self._window.begin(now_s)
+        room = self._window.size(now_s) - owed
+        to_cross = {
+            series: own
+            for series, bits in (missing.items() if stores and room > 0 else ())
+            if (own := bits & (self._own_share(series) | self._wants[series].stalled))
+        }
+        groups = defaultdict[int, list[_Source]](list)
+        for store in stores if to_cross else ():
+            groups[store.group].append(store)
+        while groups and len(requests) < room:
+            offers: dict[_Source, _Offer] = {}
+            for number, group in list(groups.items()):
+                in_use = group if self._window.is_fast(now_s) else _in_use_on_a_slow_link(group)
+                found = {it: self._best_offer(it, to_cross, group) for it in in_use}
+                offers |= {store: offer for store, offer in found.items() if offer}
+                if not any(found.values()):
+                    del groups[number]
+            if offers:
+                store = min(
+                    offers, key=lambda it: (it.refusals, offers[it], it.owed, -it.asked_at_s)
+                )
+                requests.append(self._take(store, offer := offers[store], missing, now_s))
+                to_cross[offer.series] &= missing[offer.series]
+        return requests
+
+    def _take(
+        self, source: _Source, offer: _Offer, missing: dict[Series, int], now_s: float
+    ) -> tuple[str, Item]:
+        missing[offer.series] &= ~(1 << offer.position)
+        self._request(source, item := offer.series.item_at(offer.position), now_s)
+        return source.name, item
 
     def _unrequested(self, series: Series) -> int:
         """What an overdue source owes counts as unrequested, so that another is asked too."""
@@ -392,48 +414,57 @@ class Scheduler:
                 bits &= ~(source.requested[series] | source.standing[series])
         return bits
 
-    def _may_ask(self, source: _Source, series: Series) -> int:
-        if not source.kind.is_across_link:
-            return source.announced[series]
-        stores = [store for store in self._stores() if store.is_reliable]
-        if not source.owed and any(store.owed and self._has_room(store) for store in stores):
-            return 0
-        # A busy store's announcements arrive late, behind its pieces, so the others' count too.
-        announcers = stores if source.owed and source.is_reliable else [source]
-        announced = _union([store.announced[series] for store in announcers])
-        announced &= source.announced[series] | ~source.lacking[series]
-        return announced & (self._own_share(series) | self._wants[series].stalled)
-
     def _own_share(self, series: Series) -> int:
-        """What this relay owns, and no other relay holds or is fetching."""
+        """What this relay owns or has adopted, and no other relay holds or is fetching."""
+        adopted = self._wants[series].adopted if series in self._wants else 0
+        return (self._owned(series) | adopted) & ~self._taken(series)
+
+    def _taken(self, series: Series) -> int:
         near = self._in_region()
-        taken = [it.announced[series] | it.crossing[series] for it in near if it.is_reliable]
-        return self._owned(series) & ~_union(taken)
+        return _union([it.announced[series] | it.crossing[series] for it in near if it.is_reliable])
 
-    def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
-        """Deltas come before snapshots, and versions that are still being published come last.
+    def _best_offer(
+        self, source: _Source, missing: dict[Series, int], group: Sequence[_Source] = ()
+    ) -> _Offer | None:
+        """Versions that were wanted while pending come in their order. Those that were missed form
+        a chain, and a worker takes each span through a whole chain before it begins the next. So
+        among those the position counts first, and the worker can build as they arrive."""
+        pending = [series.version for series, want in self._wants.items() if want.is_pending]
+        offers = []
+        for series, bits in missing.items() if source.has_room else ():
+            if (position := lowest(bits & source.offers(series, group))) >= 0:
+                turn = sum((it < series.version) + (it <= series.version) for it in pending)
+                offers.append(_Offer(series.compacted, turn if position else 0, position, series))
+        return min(offers, default=None)
 
-        A worker takes each span through a whole chain before it begins the next span. So among the
-        deltas of a chain the position counts first, and the worker can build as they arrive.
-        A version that was wanted while pending is part of the chain once a later one is.
-        """
-        chain = (it for it, want in self._wants.items() if not (want.is_pending or it.compacted))
-        chain_end = max((series.version for series in chain), default=0)
-
-        def urgency(series: Series) -> tuple[bool, int, int, int]:
-            is_ahead = self._wants[series].is_pending and series.version > chain_end
-            turn = series.version if is_ahead else 0
-            return series.compacted, turn, lowest(offered[series]), series.version
-
-        series = min((series for series in offered if offered[series]), key=urgency, default=None)
-        return series.item_at(lowest(offered[series])) if series else None
+    def _claim_for_window(self, room: int) -> None:
+        """A relay that is running out of its own share claims the last items of a busy relay's,
+        or it would go on to the next version and keep the link from this one. The owner may have
+        just requested them, so they are requested only at the next tick, if it has not said so."""
+        stores, near = self._stores(), [it for it in self._in_region() if it.is_reliable]
+        backlog = 0  # of the other relays, which are left as many again
+        for series in sorted(it for it in self._wants if stores and not it.compacted):
+            want, owned = self._wants[series], self._owned(series)
+            backlog += sum((it.crossing[series] & want.bits).bit_count() for it in near)
+            free = self._unrequested(series) & ~self._taken(series)
+            free &= _union([store.announced[series] for store in stores])
+            want.adopted = want.claimed = want.claimed & free
+            spare = free & ~(owned | want.claimed)
+            room -= (free & ~spare).bit_count()
+            # One that owns nothing is not known to be up, so its claims would not be heard.
+            while owned and room > 0 and 0 < backlog < spare.bit_count():
+                last = 1 << spare.bit_length() - 1
+                want.claimed, spare, room = want.claimed | last, spare ^ last, room - 1
+            self._update_crossing(series)
 
     # A source's states.
 
     def _request(self, source: _Source, item: Item, now_s: float) -> None:
-        source.standing.discard(item)
+        if item in source.standing:
+            source.standing.discard(item)
+            source.fallen_due.add(item)
         source.requested.add(item)
-        source.requested_at_s[item] = now_s
+        source.requested_at_s[item] = source.asked_at_s = now_s
         if source.kind.is_across_link:
             self.crossing.add(item)
         if source.state is State.IDLE:
@@ -441,6 +472,7 @@ class Scheduler:
 
     def _replied(self, source: _Source, item: Item, now_s: float) -> None:
         source.requested.discard(item)
+        source.fallen_due.discard(item)
         del source.requested_at_s[item]
         if source.kind.is_across_link:
             self.crossing.discard(item)
@@ -450,10 +482,10 @@ class Scheduler:
             source.state, source.lacking = State.IDLE, ItemSet()
 
     def _update_crossing(self, series: Series) -> None:
-        """A standing request names indexes that may never be used, so it counts while wanted."""
-        stores = self._stores()
-        standing = [store.standing[series] for store in stores if series in self._wants]
-        self.crossing[series] = _union([*(store.requested[series] for store in stores), *standing])
+        """Standing requests and claims count for as long as the series is wanted."""
+        stores, want = self._stores(), self._wants.get(series)
+        planned = [want.claimed, *(store.standing[series] for store in stores)] if want else []
+        self.crossing[series] = _union([*(store.requested[series] for store in stores), *planned])
 
     def _await_reply(self, source: _Source, now_s: float) -> None:
         source.state, source.deadline_s = State.SENDING, self._deadline_for(source, now_s)
@@ -477,7 +509,7 @@ class Scheduler:
         timing = self._timing
         return now_s + (timing.link_deadline_s if source.kind.is_across_link else timing.deadline_s)
 
-    def _pace_of(self, source: _Source) -> _Pace:
+    def _pace_of(self, source: _Source) -> Pace:
         return self._link_pace if source.kind.is_across_link else self._region_pace
 
     # Stalls.
@@ -526,32 +558,35 @@ class Scheduler:
         near = self._in_region()
         if not (want.largest_bytes and any(it.crossing[series] & want.bits for it in near)):
             return 0.0
-        usual_s = self._link_pace.allowance_s(want.largest_bytes) / _SLOWDOWN
+        usual_s = self._link_pace.allowance_s(want.largest_bytes) / SLOWDOWN
         return 2 * min(usual_s, self._timing.stall_s)
 
     def _measure_link(self, series: Series, want: _Want) -> None:
         """A relay that has never used the link can't tell whether the link is slow or another relay
-        is dawdling. So it crosses for one item: the last, which the other would reach last."""
-        if not (self._link_pace.is_known or series.compacted or want.stalled):
-            stores = self._stores()
-            unrequested = self._unrequested(series) & _union([s.announced[series] for s in stores])
-            want.stalled = 1 << unrequested.bit_length() >> 1
+        is dawdling. So it crosses for the last items, which the other would reach last."""
+        count = self._link_pace.samples_wanted(self._timing.deadline_s)
+        if count and not (series.compacted or want.stalled & want.bits):
+            announced = _union([store.announced[series] for store in self._stores()])
+            for position in list(positions(self._unrequested(series) & announced))[-count:]:
+                want.stalled |= 1 << position
 
 
-def _preference(source: _Source) -> tuple[int, int, int]:
-    """Stores come first, since all that they may be asked for is what the region can't supply."""
-    if source.kind.is_across_link:
-        return source.refusals, 0, -source.owed
-    return source.refusals, 1, source.owed
+def _in_use_on_a_slow_link(group: list[_Source]) -> list[_Source]:
+    """A connection that starts on a full link stays slow for seconds, so an idle store is left
+    alone while a busy one of its group has room."""
+    busy = [store for store in group if store.owed]
+    return busy if any(store.is_reliable and store.has_room for store in busy) else group
 
 
-def _in_turns(ranges: int, per_turn: int) -> list[int]:
-    """Divides the positions of a delta into bitmaps of at most `per_turn` ranges each. They are
-    interleaved, so that all have work from the start. The manifest goes with the first."""
-    count, run = -(-ranges // per_turn), 8 * PIECES_PER_RANGE
-    turns, every_position = [1] + [0] * (count - 1), (2 << ranges * PIECES_PER_RANGE) - 1
-    for number, start in enumerate(range(1, ranges * PIECES_PER_RANGE, run)):
-        turns[number % count] |= ((1 << run) - 1) << start & every_position
+def _in_turns(ranges: range, wanted: int, per_turn: int) -> list[int]:
+    """Divides the wanted first pieces of these ranges into bitmaps of about `per_turn` at most.
+    Those are all of a usual delta. The rest of a dense one must keep to the window, or no other
+    relay could claim it. The bitmaps are interleaved, and the manifest goes with range 0."""
+    firsts = [bit for number in ranges if (bit := wanted & 2 << number * PIECES_PER_RANGE)]
+    count = max(-(-len(firsts) // per_turn), 1)
+    turns = [wanted & 1 if 0 in ranges else 0] + [0] * (count - 1)
+    for place, bit in enumerate(firsts):
+        turns[place // 4 % count] |= bit
     return turns
 
 

@@ -11,13 +11,14 @@ and it introduces the stalled workers to each other.
 
 import math
 import random
-from collections.abc import Container, Hashable, Iterable
+from collections.abc import Container, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from functools import lru_cache
 from typing import Generic, TypeVar
 
-from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Item, attempt_of
+from weightrelay.codec.piece import MAX_RANGES, PIECES_PER_RANGE, Item, attempt_of
 from weightrelay.protocol.announcements import ALL, ItemSet, Series
+from weightrelay.protocol.placement import OWNERS, OWNERS_PERIOD, Relays, rankings
 
 W = TypeVar("W", bound=Hashable)
 
@@ -36,21 +37,70 @@ _FAST_GROWTH, _SLOW_GROWTH = 8, 2
 _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 
 
-def owned_by(rank: int, relay_count: int, series: Series) -> int:
-    """The items of a series that one of a region's relays brings over the link."""
-    return _turns(relay_count)[(rank + series.version) % relay_count]
+@dataclass(frozen=True)
+class Share:
+    """One relay's part of its region's work. Sets of items are bitmaps."""
+
+    name: str
+    relays: Relays
+    living: tuple[str, ...]  # the names of those that are not known to be down
+
+    def keeps(self, piece_index: int) -> bool:
+        return self.name in _keepers(self)[piece_index // PIECES_PER_RANGE % OWNERS_PERIOD]
+
+    def foreign(self) -> int:
+        """The items of any series that only other relays keep."""
+        return _foreign(self)
+
+    def to_cross(self, series: Series) -> int:
+        """The items of a series that it brings over the link."""
+        return _to_cross(self, series.version % len(self.living))
 
 
-@lru_cache(maxsize=4)
-def _turns(count: int) -> list[int]:
-    """Relays take turns by range, and within a range, since most ranges have only one piece."""
-    period = count * PIECES_PER_RANGE
-    one_period = (1).to_bytes(period // 8, "little")
-    repeats = int.from_bytes(one_period * (MAX_PIECES // period + 1), "little")
-    turns = [0] * count
-    for position in range(period):
-        turns[(position + position // PIECES_PER_RANGE) % count] |= repeats << position
-    return turns
+@lru_cache(maxsize=16)
+def _keepers(share: Share) -> list[list[str]]:
+    """Those of each range of a period: its living owners, or else the next relay in line."""
+    return [
+        [name for name in ranking[:OWNERS] if name in share.living]
+        or [next(name for name in ranking if name in share.living)]
+        for ranking in rankings(share.relays)
+    ]
+
+
+@lru_cache(maxsize=16)
+def _foreign(share: Share) -> int:
+    firsts = _first_pieces(share.name not in keepers for keepers in _keepers(share))
+    return (firsts << PIECES_PER_RANGE) - firsts
+
+
+@lru_cache(maxsize=64)
+def _to_cross(share: Share, turn: int) -> int:
+    """The turn moves on with each version, and with each piece of a range, so that all relays have
+    work even if the model or its changes are in one range."""
+    bits = int(share.living[turn] == share.name)  # the manifest
+    for within in range(PIECES_PER_RANGE):
+        bits |= _firsts_to_cross(share, (turn + 1 + within) % len(share.living)) << within
+    return bits
+
+
+@lru_cache(maxsize=64)
+def _firsts_to_cross(share: Share, turn: int) -> int:
+    """Hashing deals ranges unevenly, and the busiest relay would hold up the region. So of a
+    range's keepers, the one crosses that has had fewer of the ranges before it."""
+    count = len(share.living)
+    loads = {name: (place - turn) % count for place, name in enumerate(share.living)}
+    is_own = []
+    for keepers in _keepers(share):
+        name = min(keepers, key=loads.__getitem__)
+        loads[name] += count
+        is_own.append(name == share.name)
+    return _first_pieces(is_own)
+
+
+def _first_pieces(is_chosen: Iterable[bool]) -> int:
+    """The first piece of each chosen range of a period, in every period."""
+    period = b"".join(int(it).to_bytes(PIECES_PER_RANGE // 8, "little") for it in is_chosen)
+    return int.from_bytes(period * (MAX_RANGES // OWNERS_PERIOD), "little") << 1
 
 
 @dataclass
@@ -96,10 +146,12 @@ class Tracker(Generic[W]):
     def __len__(self) -> int:
         return len(self._workers)
 
+    def __iter__(self) -> Iterator[W]:
+        return iter(self._workers)
+
     def join(self, worker: W, address: str) -> list[str]:
         """Returns some peers for it. A worker calls again when it has lost one."""
-        if len(self._workers) < MAX_WORKERS:
-            self._workers.setdefault(worker, _Worker(address))
+        self._workers.setdefault(worker, _Worker(address))
         return self._sample(self._workers, worker)
 
     def leave(self, worker: W) -> None:

@@ -6,8 +6,9 @@ delta is coded, so a failed publish or a flipped bit can cost bytes, but can't m
 
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
-from typing import Any, NamedTuple
+from typing import Any
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
@@ -18,10 +19,14 @@ from weightrelay.storage.rebuild import Slot
 from weightrelay.weights.layout import Chunk, ChunkKey
 
 _SPARE_SIZES = 8  # Fresh memory costs a page fault for every 4 kB. Most models have few sizes.
+# The views of a span of tiny tensors would outlive the garbage collector's young generations, and
+# have it go through the trainer's whole heap several times in each publish.
+_CHUNKS_PER_CALL = 64
+_CACHE_LINE_BYTES = 64  # The kernel is slower where each of its vectors lies in two lines.
 _SAMPLE_SIZE = 480  # numpy keeps the GIL for under 500 elements, which saves two handovers.
 
 
-class _Held(NamedTuple):
+class _Held(msgspec.Struct, frozen=True, gc=False):
     bits: memoryview
     hash: bytes
     checksum: int  # several times cheaper to check than the hash
@@ -53,6 +58,11 @@ class Base:
     def close_slot(self, slot: Slot, chunk_hash: bytes) -> None:
         self._chunks[slot.chunk.key] = _Held(slot.out, chunk_hash, checksum(slot.out))
 
+    def peek(self, chunk: Chunk) -> memoryview | None:
+        """Its bits, unchecked: they may have rotted."""
+        held = self._chunks.get(chunk.key)
+        return held.bits if held else None
+
     def view(self, chunk: Chunk) -> memoryview:
         held = self._chunks[chunk.key]
         if checksum(held.bits) != held.checksum:
@@ -77,6 +87,17 @@ class Base:
         Each is hashed and coded from one private copy, so the two agree even if the trainer writes
         on. The kernel takes them in order, so it may copy one into an earlier one's old base.
         """
+        coded, hashes = list[bytes](), list[bytes]()
+        for start in range(0, len(chunks), _CHUNKS_PER_CALL):
+            batch = chunks[start : start + _CHUNKS_PER_CALL]
+            for coding, chunk_hash, _ in self._advance(weights, batch, delta):
+                coded.append(coding)
+                hashes.append(chunk_hash)
+        return coded, hashes
+
+    def _advance(
+        self, weights: Readable, chunks: Sequence[Chunk], delta: bool
+    ) -> list[tuple[bytes, bytes, int]]:
         keys = [chunk.key for chunk in chunks]
         jobs: list[Capture] = []
         spent = defaultdict[int, list[memoryview]](list)  # old bases, by size
@@ -96,7 +117,7 @@ class Base:
         for key, job, (_, chunk_hash, summed) in zip(keys, jobs, made, strict=True):
             self._chunks[key] = _Held(job.copy, chunk_hash, summed)
         self._keep_spares(spent)
-        return [coded for coded, _, _ in made], [chunk_hash for _, chunk_hash, _ in made]
+        return made
 
     def _keep_spares(self, by_size: Mapping[int, list[memoryview]]) -> None:
         for size_bytes, buffers in by_size.items():
@@ -107,4 +128,5 @@ class Base:
         try:
             return self._spares[chunk.size_bytes].pop()
         except LookupError:
-            return np.empty(chunk.size_bytes, np.uint8).data
+            room = np.empty(chunk.size_bytes + _CACHE_LINE_BYTES, np.uint8)
+            return room[-room.ctypes.data % _CACHE_LINE_BYTES :][: chunk.size_bytes].data

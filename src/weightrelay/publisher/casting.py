@@ -7,9 +7,10 @@ wrongly taken for one is merely published exactly.
 """
 
 import re
-from collections.abc import Container, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from fnmatch import fnmatchcase
-from typing import Any
+from functools import cache, lru_cache
+from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
@@ -24,14 +25,37 @@ _CASTABLE = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and
 _ALWAYS_A_SCALE = re.compile(r"(^|[._])(weight|input|q|k|v|kv|prob)_scale|scale_inv")
 _SCALE_IF_QUANTISED = re.compile(r"scal(e|ing)|amax|absmax|zero_?point", re.IGNORECASE)
 
+_Rules = tuple[tuple[str, DType | None], ...]  # patterns of names, and what each is cast to
 
-class Cast:
-    def __init__(self, wanted: object, uncast: Container[str], own: Mapping[str, DType]) -> None:
-        """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
-        rules = wanted if isinstance(wanted, Mapping) else {"*": wanted}
-        self._rules = [(pattern, _target(dtype)) for pattern, dtype in rules.items()]
-        self._uncast, self._own = uncast, own
-        self._scales = set() if wanted is None else find_scales(own)
+
+class Cast(NamedTuple):
+    dtype: DType  # as the tensor is published
+    is_by_default: bool = False  # It is cast, and would not be if it were known to be a scale.
+
+
+def choose_casts(
+    wanted: object, uncast: Collection[str], names: Sequence[str], own: Sequence[DType]
+) -> Sequence[Cast]:
+    """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
+    by_pattern = wanted if isinstance(wanted, Mapping) else {"*": wanted}
+    rules = tuple((pattern, _target(dtype)) for pattern, dtype in by_pattern.items())
+    return _choose_casts(rules, frozenset(uncast), tuple(names), tuple(it.name for it in own))
+
+
+@lru_cache(maxsize=2)  # Each step has the same tensors, and matching 100,000 names takes seconds.
+def _choose_casts(
+    rules: _Rules, uncast: frozenset[str], names: tuple[str, ...], own: tuple[str, ...]
+) -> Sequence[Cast]:
+    if not any(dtype for _, dtype in rules):
+        return tuple(map({name: Cast(it) for name, it in DTYPES.items()}.__getitem__, own))
+    caster = _Caster(rules, uncast, dict(zip(names, map(DTYPES.__getitem__, own), strict=True)))
+    return tuple(Cast(caster.of(name), caster.is_by_default(name)) for name in names)
+
+
+class _Caster:
+    def __init__(self, rules: _Rules, uncast: frozenset[str], own: Mapping[str, DType]) -> None:
+        self._rules, self._uncast, self._own = rules, uncast, own
+        self._scales = find_scales(own)
 
     def of(self, name: str) -> DType:
         own = self._own[name]
@@ -43,7 +67,6 @@ class Cast:
         return next((to for _, to in fitting), None) or own
 
     def is_by_default(self, name: str) -> bool:
-        """Whether the tensor is cast, and would not be if it were known to be a scale."""
         is_named = any(_singles_out(pattern, name) for pattern, _ in self._rules)
         return not is_named and self.of(name) != self._own[name]
 
@@ -93,6 +116,12 @@ def dtype_of(name: str, array_name: str) -> DType:
     if array_name not in _BY_ARRAY_NAME:
         raise BadWeights(f"safetensors has no dtype {array_name}: convert tensor {name!r}")
     return _BY_ARRAY_NAME[array_name]
+
+
+@cache
+def name_of(dtype: np.dtype[Any]) -> str:
+    """Numpy works this out anew each time, which takes longer than all else for a small tensor."""
+    return dtype.name
 
 
 def _target(dtype: object) -> DType | None:

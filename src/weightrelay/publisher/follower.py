@@ -9,6 +9,7 @@ from weightrelay.protocol import messages
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.messages import Offer, Order, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.ranks.place import LEADER
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
@@ -24,6 +25,7 @@ class Follower:
         self._stores = Stores(cluster, client)
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
         self._has_uploaded = False  # Until then, rank 0 can't commit.
+        self._accepted: list[Holding] | None = None  # by rank 0, as far as this rank knows
 
     async def open(self) -> None:
         """The log is rank 0's business."""
@@ -34,7 +36,10 @@ class Follower:
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._has_uploaded = False
-        offer = Offer(options.labels.get("step"), tensors.holdings)
+        if tensors.holdings != self._accepted:
+            self._accepted = None
+        holdings = tensors.holdings if self._accepted is None else None
+        offer = Offer(options.labels.get("step"), holdings)
         try:
             return await first_of(self._group.ending(), self._obey(offer, tensors))
         except Uncertain as error:
@@ -47,7 +52,7 @@ class Follower:
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
-            self._has_uploaded = False
+            self._has_uploaded, self._accepted = False, tensors.holdings
             if isinstance(order, Recall):
                 reply = await self._share.recall(order)
             else:

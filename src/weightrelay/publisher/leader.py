@@ -5,9 +5,10 @@ check against the last version -> plan who codes what -> recall the base
 """
 
 from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
 from typing import NoReturn, TypeVar
 
-from weightrelay.codec.piece import Attempt, plan_delta_pieces
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
 from weightrelay.net.client import Client
@@ -15,6 +16,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.placement import deal
 from weightrelay.protocol.retention import compaction_has_stalled
 from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.files import WithFiles
@@ -28,6 +30,7 @@ from weightrelay.publisher.tensors import Tensors
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
@@ -38,6 +41,7 @@ class Leader:
     def __init__(self, cluster: Cluster, client: Client, threads: int, group: Group) -> None:
         timeout_s = cluster.settings.publish_timeout_s
         self._keyframe_every = cluster.settings.keyframe_every
+        self._client = client
         self._group, self._sign = group, client.keys.sign
         self._session = Session(cluster, client)
         self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
@@ -45,7 +49,9 @@ class Leader:
         self._offered: list[list[Holding]] = []  # the weights, by rank
         self._layout = Layout([])  # of those
         self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
+        self._layout_with_files = Layout([])
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
+        self._assigned: Plan | None = None  # the one that every rank is known to have
 
     async def open(self) -> None:
         await self._session.open()
@@ -63,6 +69,7 @@ class Leader:
         tensors = WithFiles(weights, files)
         holdings = [tensors.holdings, *self._offered[1:]]
         if holdings != self._holdings:
+            self._layout_with_files = layout_of(holdings)
             self._holdings, self._plans = holdings, {}
         if not options.keyframe:
             try:
@@ -76,10 +83,12 @@ class Leader:
         self, state: LogState, tensors: WithFiles, labels: dict[str, str], keyframe: bool
     ) -> Version:
         base = None if keyframe or await self._should_end_chain(state) else state.head
-        await self._recall(base)
+        head = await self._previous.manifest_of(base) if base else None
+        plan = await self._plan(head)
+        await self._recall(plan, base)
         self._session.mark("prepare")
-        async with self._session.attempting(state) as attempt:
-            manifest, changed = await self._upload(attempt, tensors, base, labels)
+        async with self._session.attempting(state, plan.ranges.groups) as attempt:
+            manifest, changed = await self._upload(attempt, plan, tensors, head, labels)
         version = Version.of(manifest, changed)
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
@@ -93,8 +102,10 @@ class Leader:
         """A keyframe in place of a stalled compaction is optional, so it must fit."""
         if not compaction_has_stalled(state, self._keyframe_every):
             return False
+        groups = self._client.cluster.groups_to_fill
         try:
-            await self._session.stores.check_room(self._plan(state.head).layout.size_bytes)
+            share_bytes = self._layout_with_files.size_bytes // groups
+            await self._session.stores.check_room(share_bytes, range(groups))
         except (NoSpace, Unavailable):
             return False
         return True
@@ -108,41 +119,60 @@ class Leader:
                     f"rank 0 is publishing step {own.step}, and rank {rank} step {offer.step}:"
                     " have every rank call publish each time"
                 )
-        holdings = [offer.holdings for offer in offers]
+        holdings = [
+            self._offered[rank] if offer.holdings is None else offer.holdings
+            for rank, offer in enumerate(offers)
+        ]
         if holdings != self._offered:
             layout = layout_of(holdings)
             _check_scales(layout, holdings)
             self._offered, self._layout = holdings, layout
 
-    def _plan(self, base: Entry | None) -> Plan:
-        delta = base is not None
-        if delta not in self._plans:
-            self._plans[delta] = make_plan(self._holdings, delta=delta)
+    async def _plan(self, base: Manifest | None) -> Plan:
+        delta, layout = base is not None, self._layout_with_files
+        if base:
+            ranges = base.ranges.inherited_by(layout)
+            if ranges.groups > len(self._client.cluster.groups):
+                raise Missing(f"group {ranges.groups - 1} of the stores is no longer listed")
+        else:
+            ranges = deal(layout, self._client.cluster.groups_to_fill)
+        if delta not in self._plans or self._plans[delta].ranges != ranges:
+            plan = partial(make_plan, self._holdings, ranges, delta=delta)
+            self._plans[delta] = await in_thread(None, plan)
         return self._plans[delta]
 
-    async def _recall(self, base: Entry | None) -> None:
+    async def _recall(self, plan: Plan, base: Entry | None) -> None:
         """Raises Missing unless each rank then holds the base's bits of its own chunks."""
-        own, *orders = (Recall(assignment, base) for assignment in self._plan(base).assignments)
-        for ready in await self._order(orders, lambda: self._share.recall(own), Ready):
+        is_known, self._assigned = plan is self._assigned, None
+        own, *orders = (Recall(None if is_known else it, base) for it in plan.assignments)
+        replies = await self._order(orders, lambda: self._share.recall(own), Ready)
+        self._assigned = plan
+        for ready in replies:
             if ready.missing is not None:
                 raise Missing(ready.missing)
 
     async def _upload(
-        self, attempt: Attempt, tensors: Tensors, base: Entry | None, labels: dict[str, str]
+        self,
+        attempt: Attempt,
+        plan: Plan,
+        tensors: Tensors,
+        base: Manifest | None,
+        labels: dict[str, str],
     ) -> tuple[Manifest, float]:
         """Returns the manifest, and about what share of the weights changed."""
-        plan, stores = self._plan(base), self._session.stores
+        groups, stores = plan.ranges.groups, self._session.stores
         # Workers pre-apply a pending version only on a base that has the same layout.
         pending_base = base.attempt if base and self._share.has_head_layout else None
-        ranges = len(plan_delta_pieces(plan.layout)) if base else 0
-        stores.announce(PendingVersion(attempt, pending_base, ranges))
+        stores.announce(PendingVersion(attempt, pending_base, plan.ranges.stop, groups, bool(base)))
         orders = [Upload(attempt) for _ in self._group.followers]
         uploads = await self._order(orders, lambda: self._share.upload(attempt, tensors), Uploaded)
         pieces = _in_order([upload.pieces for upload in uploads])
         runs = _in_order([upload.hashes for upload in uploads])
         hashes = b"".join(runs)
-        manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
-        await stores.put(attempt, manifest.encoded)
+        manifest = Manifest.make(
+            attempt, base, plan.layout, hashes, pieces, labels, self._sign, groups
+        )
+        await stores.put(attempt, manifest.shortest)
         changed_bytes = sum(upload.changed_bytes for upload in uploads)
         return manifest, changed_bytes / max(plan.layout.size_bytes, 1)
 

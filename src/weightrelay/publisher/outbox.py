@@ -30,14 +30,16 @@ class Outbox:
         self._cost = _DELTA_COST if delta else _KEYFRAME_COST
         self._coded = defaultdict[int, dict[int, list[bytes]]](dict)  # by piece and first chunk
         self._line = asyncio.Lock()  # Room is given in the order that it was asked for.
-        self._changes = Notifier()
+        self._freeings = Notifier()
+        self._is_coded = defaultdict[int, asyncio.Event](asyncio.Event)  # by piece
 
     @contextlib.asynccontextmanager
-    async def room_to_code(self, span: range) -> AsyncIterator[None]:
-        """Waits for as much as coding the span should take. `put` counts what it did take."""
-        size_bytes = int(self._cost * self._layout.span_bytes(span))
+    async def room_to_code(self, *spans: range) -> AsyncIterator[None]:
+        """Waits for as much as coding the spans should take. `put` counts what it did take."""
+        size_bytes = int(self._cost * sum(map(self._layout.span_bytes, spans)))
         async with self._line:
-            await self._changes.until(lambda: size_bytes <= self._free_bytes)
+            while size_bytes > self._free_bytes:
+                await self._freeings.next()
             self._free_bytes -= size_bytes
         yield
         self._free(size_bytes)
@@ -48,16 +50,17 @@ class Outbox:
         self._cost = min(max(cost, _COST_FADE * self._cost), _KEYFRAME_COST)
         self._free_bytes -= size_bytes
         self._coded[index][span.start] = coded
-        self._changes.announce()
+        if len(self._coded[index]) == len(self._spans[index]):
+            self._is_coded[index].set()
 
     @contextlib.asynccontextmanager
     async def take(self, index: int) -> AsyncIterator[dict[int, list[bytes]]]:
         """Waits for all that this rank codes of a piece. Gives each span's, by its first chunk."""
-        await self._changes.until(lambda: len(self._coded[index]) == len(self._spans[index]))
-        size_bytes = sum(len(one) for coded in self._coded[index].values() for one in coded)
+        await self._is_coded[index].wait()
+        size_bytes = sum(sum(map(len, coded)) for coded in self._coded[index].values())
         yield self._coded.pop(index)
         self._free(size_bytes)
 
     def _free(self, size_bytes: int) -> None:
         self._free_bytes += size_bytes
-        self._changes.announce()
+        self._freeings.announce()

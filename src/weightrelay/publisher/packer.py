@@ -5,6 +5,7 @@ import asyncio
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, cut_range, cut_slices, encode_piece
 from weightrelay.protocol.manifest import PieceInfo
+from weightrelay.protocol.placement import group_of
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.stores import Stores
@@ -13,9 +14,16 @@ from weightrelay.weights.layout import Layout
 
 class Packer:
     def __init__(
-        self, stores: Stores, sign: envelope.Sign, attempt: Attempt, layout: Layout, width: int
+        self,
+        stores: Stores,
+        sign: envelope.Sign,
+        attempt: Attempt,
+        layout: Layout,
+        groups: int,
+        width: int,
     ) -> None:
         self._stores, self._sign, self._attempt, self._layout = stores, sign, attempt, layout
+        self._groups = groups
         # If all the pieces of several ranges shared the network, none of them would arrive early.
         self._turns = asyncio.Semaphore(width)
         self.stored: dict[int, PieceInfo] = {}  # by index: those that are on two stores
@@ -33,12 +41,12 @@ class Packer:
         of `coded`, so they aren't held twice while the stores write."""
         slices = cut_slices([coded.pop(chunk) for chunk in chunks], len(indexes))
 
-        async def put(index: int, parts: list[memoryview]) -> None:
+        async def put(index: int, parts: list[bytes | memoryview]) -> None:
             name, sign = PieceName(self._attempt, index), self._sign
             async with self._turns:
                 data = await in_thread(None, encode_piece, name, chunks.start, parts, sign, indexes)
                 parts.clear()
-                await self._stores.put(name, data)
+                await self._stores.put(name, data, group_of(index, self._groups))
             self.stored[index] = PieceInfo.of(
                 index, range(0) if index > indexes[0] else chunks, data
             )

@@ -59,6 +59,14 @@ class Previous:
                 f" {difference}. If that is meant, say new_layout=True (--new-layout)"
             )
 
+    async def manifest_of(self, head: Entry) -> Manifest:
+        """Raises Missing if it can't be had, so that a keyframe is sent instead."""
+        if self._manifest is None or self._manifest.entry != head:
+            await self._fetch_manifest(head, is_needed=False)
+        if self._manifest is None or self._manifest.entry != head:
+            raise Missing(f"the manifest of version {head.version} is lost")
+        return self._manifest
+
     async def files_for(self, layout: Layout, options: Options) -> Files:
         """The files of the next version, whose weights have passed `check`."""
         last, given = self._manifest, options.files

@@ -3,19 +3,24 @@
 import asyncio
 import secrets
 from contextlib import AsyncExitStack
+from functools import reduce
+from itertools import chain
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
-from weightrelay.codec.piece import Attempt, PieceName, encode_piece
-from weightrelay.config import Cluster
-from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
+from weightrelay.codec.piece import PIECES_PER_RANGE, Attempt, PieceName, encode_piece
+from weightrelay.config import Cluster, StoreNode
+from weightrelay.errors import BadConfig, Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import (
     Keyframe,
+    LogState,
     begin_restore,
     best_to_restore,
     check_cluster,
@@ -23,6 +28,7 @@ from weightrelay.protocol.log import (
 )
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Replicate
+from weightrelay.protocol.placement import group_of
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.chain import Supply, named_manifest
@@ -44,8 +50,9 @@ async def restore(cluster: Cluster) -> Manifest:
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
         log, stores = Log(cluster, client), Stores(cluster, client)
         stack.push_async_callback(stores.close)
-        inventories = await _inventories(cluster, client)
-        newest, _ = await _newest_whole(stores.supply, inventories)
+        by_group = await _inventories(cluster, client)
+        inventories = list(chain.from_iterable(by_group))
+        newest, _ = await _newest_whole(stores.supply, by_group)
         _, fence, epoch = _highest(inventories, newest)  # If either fails, nothing has changed.
         lease_s = max(
             cluster.settings.lease_s,
@@ -59,12 +66,13 @@ async def restore(cluster: Cluster) -> Manifest:
         progress.begin(f"waiting {lease_s:g} s for reads of the old log to expire")
         await asyncio.sleep(lease_s * DRIFT_MARGIN)
 
-        inventories = await _inventories(cluster, client)
-        newest, keyframe = await _newest_whole(stores.supply, inventories)
+        by_group = await _inventories(cluster, client)
+        inventories = list(chain.from_iterable(by_group))
+        newest, keyframe = await _newest_whole(stores.supply, by_group)
         version = max(state.version, _highest(inventories, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         manifest = await _upload_again(stores, newest, attempt, client.keys.sign)
-        await stores.replicate(Replicate(attempt, keyframe))
+        await stores.replicate(Replicate(attempt, keyframe), newest.groups)
         entry = manifest.entry
         await retry(
             lambda: log.change(lambda state: finish_restore(state, token, entry, keyframe)),
@@ -74,10 +82,21 @@ async def restore(cluster: Cluster) -> Manifest:
         return manifest
 
 
-async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
-    """Every version is on two machines, so one may be missing, but no more."""
+async def _inventories(cluster: Cluster, client: Client) -> list[list[Inventory]]:
+    by_group = [await _inventories_of(group, client) for group in cluster.groups]
+    seen = reduce(LogState.or_later, (each.seen for group in by_group for each in group))
+    if seen.groups > len(by_group):  # The head would look lost, and an older version be restored.
+        raise BadConfig(
+            f"version {seen.version} is dealt over {seen.groups} groups of stores, and the"
+            f" configuration lists {len(by_group)}: list them all"
+        )
+    return by_group
+
+
+async def _inventories_of(group: list[StoreNode], client: Client) -> list[Inventory]:
+    """Every range is on two machines of its group, so one may be missing, but no more."""
     inventories, silent = [], {}
-    for store in cluster.stores:
+    for store in group:
         try:
             reply = await client.request(store.address, "GET", "/inventory", timeout_s=20)
             inventory = messages.decode(reply, Inventory)
@@ -87,9 +106,10 @@ async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
         except WeightRelayError as error:
             silent[store.failure_domain] = str(error)
     if len(silent) > 1:
-        raise Unavailable(f"too few stores: start all but one ({'; '.join(silent.values())})")
+        why = "; ".join(silent.values())
+        raise Unavailable(f"too few stores: start all but one of group {group[0].group} ({why})")
     for inventory in inventories:
-        check_cluster(inventory.seen, cluster.cluster)
+        check_cluster(inventory.seen, client.cluster.cluster)
     return inventories
 
 
@@ -110,12 +130,28 @@ def _highest(inventories: list[Inventory], newest: Manifest) -> _Numbers:
     return highest
 
 
-async def _newest_whole(supply: Supply, inventories: list[Inventory]) -> tuple[Manifest, Keyframe]:
-    whole = {attempt for inventory in inventories for attempt in inventory.whole}
-    keyframes = {k.entry.attempt: k for inventory in inventories for k in inventory.keyframes}
-    seen = [inventory.seen for inventory in inventories]
+def _held(groups: list[list[Inventory]]) -> tuple[set[Attempt], dict[Attempt, Keyframe]]:
+    """The versions and the keyframes of which each of these groups holds its share."""
+    whole = [{attempt for each in group for attempt in each.whole} for group in groups]
+    shares = [{k.entry.attempt: k for each in group for k in each.keyframes} for group in groups]
+    keyframes = {
+        attempt: replace(keyframe, size_bytes=sum(share[attempt].size_bytes for share in shares))
+        for attempt, keyframe in shares[0].items()
+        if all(attempt in share for share in shares)
+    }
+    return set.intersection(*whole), keyframes
+
+
+async def _newest_whole(
+    supply: Supply, by_group: list[list[Inventory]]
+) -> tuple[Manifest, Keyframe]:
+    whole, keyframes = _held(by_group[:1])
+    seen = [inventory.seen for group in by_group for inventory in group]
     for candidate in best_to_restore(whole | keyframes.keys(), seen):
         newest = manifest = await supply.manifest(candidate)
+        whole, keyframes = _held(by_group[: newest.groups])
+        if newest.groups > len(by_group) or not (candidate in whole or candidate in keyframes):
+            continue
         while manifest.attempt not in keyframes:
             base = manifest.base
             if base is None or not (base.attempt in whole or base.attempt in keyframes):
@@ -131,14 +167,15 @@ async def _upload_again(
 ) -> Manifest:
     """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
-    for span in dict.fromkeys(old.piece_chunks.values()):  # A chunk's slices share one span.
-        index = old.pieces_of(span.start).start
-        name = PieceName(attempt, index)
+    for number, span in old.ranges.chunks.items():
+        name = PieceName(attempt, index := number * PIECES_PER_RANGE)
         data = encode_piece(name, span.start, [UNCHANGED] * len(span), sign)
         pieces.append(PieceInfo.of(index, span, data))
-        await stores.put(name, data)
+        await stores.put(name, data, group_of(index, old.groups))
         stage.done_bytes += old.layout.span_bytes(span)
     labels = {**old.labels, "restored_from": str(old.version)}
-    manifest = Manifest.make(attempt, old.entry, old.layout, old.chunk_hashes, pieces, labels, sign)
+    manifest = Manifest.make(
+        attempt, old.entry, old.layout, old.chunk_hashes, pieces, labels, sign, old.groups
+    )
     await stores.put(attempt, manifest.encoded)
     return manifest

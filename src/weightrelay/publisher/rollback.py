@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
-from weightrelay.codec.piece import Attempt, plan_delta_pieces
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
@@ -40,7 +40,7 @@ async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
         head, _ = await find_kept(stores.supply, state, state.version)
         to_head = await find_route(stores.supply, good, head)
         undo = _Undo(stores, client.keys.sign, threads, timeout_s, good, to_good, head, to_head)
-        async with session.attempting(state) as attempt:
+        async with session.attempting(state, head.groups) as attempt:
             manifest = await undo.upload(attempt)
         await session.finish(state, manifest)
         return manifest
@@ -60,8 +60,10 @@ class _Undo:
     to_head: Route  # from `good`
 
     async def upload(self, attempt: Attempt) -> Manifest:
-        good, head, runs = self.good, self.head, plan_delta_pieces(self.good.layout)
-        packer = Packer(self.stores, self.sign, attempt, good.layout, self.threads)
+        good, head = self.good, self.head
+        ranges = head.ranges.inherited_by(good.layout)
+        runs, groups = ranges.chunks, ranges.groups
+        packer = Packer(self.stores, self.sign, attempt, good.layout, groups, self.threads)
         stage = progress.begin("rolling back", good.layout.size_bytes)
 
         async def put(number: int) -> None:
@@ -70,15 +72,15 @@ class _Undo:
             stage.done_bytes += good.layout.span_bytes(runs[number])
 
         pending_base = head.attempt if head.layout == good.layout else None
-        self.stores.announce(PendingVersion(attempt, pending_base, len(runs)))
+        self.stores.announce(PendingVersion(attempt, pending_base, ranges.stop, groups))
         with ThreadPoolExecutor(self.threads) as pool:
-            await map_bounded(range(len(runs)), put, width=self.threads)
+            await map_bounded(runs, put, width=self.threads)
         labels = {**good.labels, "rolled_back_to": str(good.version)}
         pieces = [packer.stored[index] for index in sorted(packer.stored)]
         manifest = Manifest.make(
-            attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign
+            attempt, head, good.layout, good.chunk_hashes, pieces, labels, self.sign, groups
         )
-        await self.stores.put(attempt, manifest.encoded)
+        await self.stores.put(attempt, manifest.shortest)
         return manifest
 
     async def _code(self, run: range, pool: ThreadPoolExecutor) -> dict[int, bytes]:

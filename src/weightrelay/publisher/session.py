@@ -1,6 +1,6 @@
 """One publisher's hold on the log: the fence, and the commit of each version under it.
 
-    begin -> attempting: the pieces are stored, then two stores vouch for the chain -> finish
+    begin -> attempting: the pieces are stored, each group vouches for its chain -> finish
 
 Until the commit nothing is visible. After any failure the fence is taken anew, which ends the
 failed attempt for good, and only then is the log asked what the head is.
@@ -68,14 +68,14 @@ class Session:
         return await self._check_fence()
 
     @contextlib.asynccontextmanager
-    async def attempting(self, state: LogState) -> AsyncIterator[Attempt]:
+    async def attempting(self, state: LogState, groups: int) -> AsyncIterator[Attempt]:
         """For the upload of the next version's pieces and manifest, which are then made safe."""
         self._fence_is_spent = True
         attempt = Attempt(state.version + 1, state.fence, secrets.randbits(63))
         try:
             yield attempt
             self.mark("code")
-            await self.stores.replicate(Replicate(attempt))
+            await self.stores.replicate(Replicate(attempt), groups)
             self.mark("replicate")
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
@@ -125,7 +125,9 @@ class Session:
         async def commit() -> None:
             try:
                 self._seen = await self._log.change(
-                    lambda state: changes.commit(state, token, entry, manifest.base)
+                    lambda state: changes.commit(
+                        state, token, entry, manifest.base, manifest.groups
+                    )
                 )
             except Fenced:  # An earlier try may have landed, and been built on since.
                 if await self._log.committed(entry.version) != entry:

@@ -4,16 +4,17 @@ import math
 import operator
 import threading
 from abc import ABC, abstractmethod
-from collections.abc import Container, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from dataclasses import KW_ONLY, dataclass
 from types import EllipsisType
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol
 
+import msgspec
 import numpy as np
 import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.casting import Cast, convert, dtype_of
+from weightrelay.publisher.casting import choose_casts, convert, dtype_of, name_of
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
@@ -21,6 +22,8 @@ from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import Chunk
 
 Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
+
+_BYTE, _NUMPY_TYPES = np.dtype(np.uint8), (np.ndarray, np.generic)
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,41 +80,55 @@ class Lazy(ABC):
         """Called from many threads. The result may have a dtype that has yet to be converted."""
 
 
-class _Array(NamedTuple):
+class _Array(msgspec.Struct, frozen=True, gc=False):
     source: npt.NDArray[Any] | Lazy
     dtype: DType  # as it is published
-    run: memoryview | None  # the published bytes, if they lie in memory in that order
+    is_cast: bool
     start_bytes: int  # within the whole tensor
 
 
 class Arrays(Tensors):
-    """Numpy arrays, Lazy tensors or Rows of either. Those named in `uncast` keep their dtype."""
+    """Numpy arrays, Lazy tensors or Rows of either. Those named in `uncast` keep their dtype.
+
+    A mixture of experts has about 100,000, so as little as possible is done for each.
+    """
 
     def __init__(
-        self, tensors: Mapping[str, object], dtype: object = None, uncast: Container[str] = ()
+        self, tensors: Mapping[str, object], dtype: object = None, uncast: Collection[str] = ()
     ) -> None:
         if not isinstance(tensors, Mapping):
             raise BadWeights("publish takes tensors by name: pass a module or a state dict")
         super().__init__([])
         self._arrays: dict[str, _Array] = {}
-        own, sources = {}, {}
-        for name, value in tensors.items():
-            if not isinstance(name, str):
-                raise BadWeights(f"name every tensor with a string, unlike {name!r}")
-            own[name], sources[name] = _source(name, value)
-        cast = Cast(dtype, uncast, own)
-        for name, value in tensors.items():
-            self._add(name, value, sources[name], own[name], cast)
+        names, values = list(tensors), list(tensors.values())
+        sources = list(map(_source, names, values))
+        dtypes = list(map(_dtype_of, names, sources))
+        casts = choose_casts(dtype, uncast, names, dtypes)
+        for name, value, source, own, (published, is_by_default) in zip(
+            names, values, sources, dtypes, casts, strict=True
+        ):
+            shape, rows, start_bytes = source.shape, None, 0
+            if isinstance(value, Rows):
+                shape, rows = _place_rows(name, value, shape)
+                start_bytes = rows[0] * math.prod(shape[1:]) * published.bits // 8
+            self._arrays[name] = _Array(source, published, published is not own, start_bytes)
+            self.holdings.append(Holding(name, published.name, shape, rows, is_by_default))
 
     def view(self, chunk: Chunk) -> memoryview | None:
-        _, _, run, start_bytes = self._arrays[chunk.tensor.name]
-        start = chunk.offset_bytes - start_bytes
-        return None if run is None else run[start : start + chunk.size_bytes]
+        array = self._arrays[chunk.tensor.name]
+        source = array.source
+        if array.is_cast or not (isinstance(source, np.ndarray) and source.flags.c_contiguous):
+            return None
+        start = chunk.offset_bytes - array.start_bytes
+        return np.frombuffer(source, _BYTE, chunk.size_bytes, start).data
 
     def read(self, chunk: Chunk, out: memoryview) -> None:
-        source, dtype, _, start_bytes = self._arrays[chunk.tensor.name]
+        array = self._arrays[chunk.tensor.name]
+        source, dtype = array.source, array.dtype
+        if isinstance(source, np.ndarray) and source.flags.c_contiguous:
+            source = source.reshape(-1)
         into = np.frombuffer(out, numpy_dtype(dtype))
-        start = (chunk.offset_bytes - start_bytes) // into.itemsize
+        start = (chunk.offset_bytes - array.start_bytes) // into.itemsize
         for box in _boxes(source.shape, start, start + len(into)):
             part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
             convert(part, into[: part.size].reshape(part.shape))
@@ -121,39 +138,40 @@ class Arrays(Tensors):
         self._arrays.clear()  # They may be copies that the caller made, and would now be rid of.
         super().release()
 
-    def _add(
-        self, name: str, value: object, source: npt.NDArray[Any] | Lazy, own: DType, cast: Cast
-    ) -> None:
-        dtype = cast.of(name)
-        shape, rows, start_bytes, run = source.shape, None, 0, None
-        if isinstance(value, Rows):
-            start, total = operator.index(value.start), operator.index(value.total)
-            # A rank that is left no rows may well count its start beyond the end.
-            if not shape or start < 0 or total < 0 or (shape[0] and start + shape[0] > total):
-                raise BadWeights(
-                    f"{name!r} has the shape {shape}, which doesn't fit from row {start} of"
-                    f" {total}: check its Rows"
-                )
-            shape, rows = (total, *shape[1:]), (start, start + shape[0])
-            start_bytes = start * math.prod(shape[1:]) * dtype.bits // 8
-        if isinstance(source, np.ndarray) and source.flags.c_contiguous:
-            source = source.reshape(-1)
-            run = source.view(np.uint8).data if dtype == own else None
-        self._arrays[name] = _Array(source, dtype, run, start_bytes)
-        self.holdings.append(Holding(name, dtype.name, shape, rows, cast.is_by_default(name)))
 
-
-def _source(name: str, value: object) -> tuple[DType, npt.NDArray[Any] | Lazy]:
+def _source(name: str, value: object) -> npt.NDArray[Any] | Lazy:
+    if not isinstance(name, str):
+        raise BadWeights(f"name every tensor with a string, unlike {name!r}")
     if isinstance(value, Rows):
         value = value.array
-    if isinstance(value, Lazy):
-        return dtype_of(name, value.array_name), value
-    if isinstance(value, np.ndarray | np.generic):
+    if isinstance(value, _NUMPY_TYPES):
         array = np.asarray(value)
         if array.dtype.byteorder == ">":
             array = array.byteswap().view(array.dtype.newbyteorder())
-        return dtype_of(name, array.dtype.name), array
+        return array
+    if isinstance(value, Lazy):
+        return value
     raise BadWeights(f"{name!r} is a {type(value).__name__}: pass a numpy array or a torch tensor")
+
+
+def _dtype_of(name: str, source: npt.NDArray[Any] | Lazy) -> DType:
+    if isinstance(source, np.ndarray):
+        return dtype_of(name, name_of(source.dtype))
+    return dtype_of(name, source.array_name)
+
+
+def _place_rows(
+    name: str, rows: Rows, shape: tuple[int, ...]
+) -> tuple[tuple[int, ...], tuple[int, int]]:
+    """The whole tensor's shape, and where rows of this shape start and stop in it."""
+    start, total = operator.index(rows.start), operator.index(rows.total)
+    # A rank that is left no rows may well count its start beyond the end.
+    if not shape or start < 0 or total < 0 or (shape[0] and start + shape[0] > total):
+        raise BadWeights(
+            f"{name!r} has the shape {shape}, which doesn't fit from row {start} of"
+            f" {total}: check its Rows"
+        )
+    return (total, *shape[1:]), (start, start + shape[0])
 
 
 def _boxes(shape: tuple[int, ...], start: int, stop: int) -> Iterator[Box]:

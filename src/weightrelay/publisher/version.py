@@ -20,7 +20,7 @@ class Version:
         return cls(
             manifest.version,
             manifest.hash,
-            manifest.size_bytes + len(manifest.encoded),
+            manifest.sent_bytes,
             manifest.layout.size_bytes,
             keyframe=manifest.base is None,
             changed=changed if manifest.base else None,

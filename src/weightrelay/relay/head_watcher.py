@@ -43,7 +43,7 @@ class HeadWatcher:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
         self._client = client
         self._stores = Sources(
-            client, lambda now: addresses_of(now.stores), first=cluster.relays.index(node)
+            client, lambda now: addresses_of(now.groups[0]), first=cluster.relays.index(node)
         )
         self._period_s = read_period_s(cluster.settings.lease_s)
         self._timeout_s = max(3.0, cluster.settings.min_publish_interval_s)

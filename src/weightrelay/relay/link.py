@@ -1,22 +1,24 @@
 """Brings each piece into the region once.
 
-A relay subscribes to every store, and to the other relays of its region. The relays that are up
-divide each series between them, each requests only its own share over the link, and they copy the
-rest from each other. They also announce what they have requested, so a relay that starts or wakes
-up never crosses for a piece that another has taken on in its place.
+A relay subscribes to every store, and to the other relays of its region. Of the two relays that own
+a range, one requests each piece over the link, and the other copies it, or takes over if the first
+is down. They also announce what they have requested, so a relay that starts or wakes up never
+crosses for a piece that another has taken on in its place.
 """
 
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from functools import reduce
+from operator import or_
 
-from weightrelay.codec.piece import Item, is_compacted
+from weightrelay.codec.piece import PIECES_PER_RANGE, Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import ItemSet, PendingVersion, Series
 from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler
-from weightrelay.protocol.tracker import owned_by
+from weightrelay.protocol.tracker import Share
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -46,7 +48,7 @@ class Link:
         self._paid_until_s = -math.inf
         self._unshared = ItemSet()
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
-        self.scheduler = Scheduler(self._owned)
+        self.scheduler = Scheduler(self._owned, group_of=self._group_of)
         self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
         self.fetcher.on_stalled = _log_stall
         self.traffic = Traffic()
@@ -65,11 +67,17 @@ class Link:
     def redial_stores(self) -> None:
         self.fetcher.redial(addresses_of(self._client.cluster.stores))
 
-    def place_standing_requests(self, series: Series, ranges: int) -> None:
-        """Not under a limit, which is kept by holding requests back."""
-        if ranges and self._limit_bits_per_s == math.inf:
-            stores = rotated(addresses_of(self._client.cluster.stores), self._first_store)
-            self.fetcher.place_standing_requests(series, ranges, stores)
+    def prefetch(self, pending: PendingVersion, held: int) -> None:
+        """Wants this relay's ranges as the stores get them. It places no standing request under a
+        limit, which is kept by holding requests back."""
+        series, cluster = Series(pending.attempt), self._client.cluster
+        every_item = (2 << pending.ranges * PIECES_PER_RANGE) - 1
+        self.fetcher.prefetch(series, ~(held | self.share().foreign() & every_item))
+        if pending.is_delta and self._limit_bits_per_s == math.inf:
+            for group, stores in enumerate(cluster.groups[: pending.groups]):
+                numbers = range(group, pending.ranges, pending.groups)
+                addresses = rotated(addresses_of(stores), self._first_store)
+                self.fetcher.place_standing_requests(series, numbers, addresses)
 
     async def fetch_unshared(self, item: Item) -> None:
         """For an item that the other relays have no reason to want. Its usual owner would never
@@ -80,10 +88,27 @@ class Link:
         finally:
             self._unshared.discard(item)
 
+    def share(self) -> Share:
+        cluster, region, living = self._client.cluster, self._node.region, self._living_relays()
+        names = tuple(relay.name for relay in cluster.relays_of(region) if relay.address in living)
+        return Share(self._node.name, cluster.relay_machines(region), names)
+
     def knows_siblings(self) -> bool:
         """Whether each has said what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)
         return Presence.UNKNOWN not in map(self.fetcher.presence_of, siblings)
+
+    def _group_of(self, address: str) -> int:
+        return next((it.group for it in self._client.cluster.stores if it.address == address), 0)
+
+    def was_held_by_failed_sibling(self, series: Series, bits: int) -> bool:
+        """Whether the other relays had announced all of these items, and one that had some of them
+        is no longer up."""
+        siblings, fetcher = self._siblings(self._client.cluster), self.fetcher
+        failed = (it for it in siblings if fetcher.presence_of(it) is not Presence.UP)
+        if not any(bits & fetcher.last_announced(it, series) for it in failed):
+            return False
+        return not bits & ~reduce(or_, (fetcher.last_announced(it, series) for it in siblings))
 
     def _siblings(self, cluster: Cluster) -> list[str]:
         return addresses_of(cluster.relays_of(self._node.region), but=self._node)
@@ -94,10 +119,9 @@ class Link:
 
     def _owned(self, series: Series) -> int:
         """Until the others know that this relay is up, they take its share themselves."""
-        living = self._living_relays()
-        is_agreed = self.knows_siblings() and self.count_followers() >= len(living) - 1
-        share = owned_by(living.index(self._node.address), len(living), series) if is_agreed else 0
-        return share | self._unshared[series]
+        share = self.share()
+        is_agreed = self.knows_siblings() and self.count_followers() >= len(share.living) - 1
+        return (share.to_cross(series) if is_agreed else 0) | self._unshared[series]
 
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)

@@ -1,4 +1,5 @@
-"""A relay's routes and loops. It holds what a new worker needs: a keyframe and the chain after it.
+"""A relay's routes and loops. Between them, a region's relays hold what a new worker needs: a
+keyframe and the chain after it.
 
 Everything on its disk can be fetched again, so nothing is fsynced.
 """
@@ -46,7 +47,12 @@ class Relay:
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         self._link = Link(cluster, node, client, self._keep)
         self._cache = PieceCache(
-            DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
+            DiskBlobStore(
+                cluster.data_dir(node),
+                settings.disk_limit_bytes,
+                durable=False,
+                keeps=lambda _: self._link.share().keeps,
+            ),
             client.keys,
             self._link.fetcher.fetch,
             lambda: self._watcher.state,
@@ -61,7 +67,15 @@ class Relay:
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
-        self._seeder = Seeder(held, read, stall_s, self._prefetcher.fetch_for_worker)
+        self._seeder = Seeder(
+            held,
+            read,
+            stall_s,
+            self._prefetcher.fetch_for_worker,
+            lambda: self._link.share().foreign(),
+        )
+        for user in (self._link.fetcher, self._for_siblings, self._seeder):
+            user.open_manifests = self._cache.open_manifests
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
@@ -105,6 +119,7 @@ class Relay:
             (Role.WORKER,): [
                 web.get("/subscribe/worker", self._seeder.handle),
                 web.post("/goodbye", self._goodbye),
+                web.post("/replica", self._registry.get_replica),
             ],
             STATUS_READERS: [
                 web.get("/report", self._registry.get_report),

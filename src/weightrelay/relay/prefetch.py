@@ -1,8 +1,9 @@
-"""What a relay fetches: the version that is being published, the deltas, and a keyframe.
+"""What a relay fetches: its ranges of the version being published, the deltas, and a keyframe.
 
 Only what is new crosses the link unasked. The region's workers may well hold the rest, and they
 give it to new workers themselves. So that is compacted here or copied from another relay, or else
-left until a stalled worker says that it needs it.
+left until a stalled worker says that it needs it. A version that another relay held whole before
+it failed is not new either, since that relay has given it to the workers.
 """
 
 import contextlib
@@ -12,7 +13,7 @@ from functools import partial
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
-from weightrelay.protocol.announcements import ALL, PendingVersion, Series, locate, may_commit
+from weightrelay.protocol.announcements import ItemSet, PendingVersion, Series, locate, may_commit
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -28,8 +29,8 @@ from weightrelay.storage.chain import manifests_after, named_manifest
 
 # Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
 _WIDTH = 2048
-# A keyframe that no worker is waiting for has one piece on its way to each of two relays.
-_BACKGROUND_WIDTH = 2
+# Pieces of a keyframe that no worker is waiting for, which are copied or compacted at once.
+_BACKGROUND_WIDTH = 4
 _LOOK_AGAIN_S = 5.0
 
 
@@ -43,6 +44,7 @@ class Prefetcher:
         self._cache = cache
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
+        self._region_version = 0  # the newest that another relay held whole when it failed
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
         self._for_workers = SingleFlight[Series, None]()
         # The head when it last had all the deltas that it wants.
@@ -63,8 +65,7 @@ class Prefetcher:
         if attempt in self._pending_versions or not is_pending:
             return False
         self._pending_versions.append(attempt)
-        self._link.fetcher.prefetch(series, ALL & ~self._cache.held[series])
-        self._link.place_standing_requests(series, pending.ranges)
+        self._link.prefetch(pending, self._cache.held[series])
         self._end_pending_versions()
         return True
 
@@ -94,23 +95,40 @@ class Prefetcher:
         self._fetched = {series for series in self._fetched if series.version >= state.floor}
         self._end_pending_versions()
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
-        new: list[Step] = []
-        for step in filter(self._is_unfetched, map(Step, chain)):
-            if step.manifest.version > self._watcher.first_version:
-                new.append(step)
-            else:
-                await self._fetch([step], _WIDTH, self._from_region)
+        steps = list(filter(self._is_unfetched, map(Step, chain)))
+        while steps := await self._fetch_steps(steps):
+            if self._is_overtaken(steps):  # The log has changed, so the next pass begins at once.
+                return
+        self._caught_up = state.head
+        self._end_pending_versions()
+        self._watcher.changes.announce()
 
-        def is_overtaken() -> bool:
-            """By a keyframe that workers will skip to. If so the next pass begins at once."""
-            after = wanted_after(self._watcher.state, self._caught_up)
-            return any(step.manifest.version <= after for step in new)
+    async def _fetch_steps(self, steps: list[Step]) -> list[Step]:
+        """Returns those that it left off, because they are no longer new or will be skipped."""
+        pieces = ItemSet(name for step in steps for name in step.pieces())
 
-        await first_of(self._fetch(new, _WIDTH), self._watcher.changes.until(is_overtaken))
-        if not is_overtaken():
-            self._caught_up = state.head
-            self._end_pending_versions()
-            self._watcher.changes.announce()
+        def is_old(step: Step) -> bool:
+            series = Series(step.manifest.attempt)
+            if pieces[series] and self._link.was_held_by_failed_sibling(series, pieces[series]):
+                self._region_version = max(self._region_version, series.version)
+            return series.version <= max(self._watcher.first_version, self._region_version)
+
+        old_version = max((step.manifest.version for step in steps if is_old(step)), default=0)
+        new = [step for step in steps if step.manifest.version > old_version]
+        for step in steps[: len(steps) - len(new)]:
+            self._link.fetcher.prefetch(Series(step.manifest.attempt), 0)
+            await self._fetch([step], _WIDTH, self._from_region)
+        await first_of(
+            self._fetch(new, _WIDTH),
+            self._watcher.changes.until(lambda: self._is_overtaken(new)),
+            self._link.fetcher.changes.until(lambda: any(map(is_old, new))),
+        )
+        return new if self._is_overtaken(new) else list(filter(self._is_unfetched, new))
+
+    def _is_overtaken(self, steps: list[Step]) -> bool:
+        """By a keyframe that workers will skip to."""
+        after = wanted_after(self._watcher.state, self._caught_up)
+        return any(step.manifest.version <= after for step in steps)
 
     async def _chain_after(self, version: int, head: Entry) -> list[Manifest]:
         """Each manifest names the one before, which would cost a round trip for each version. So
@@ -151,9 +169,10 @@ class Prefetcher:
             if is_new and not keyframe.compacted:
                 await self._fetch([step], _WIDTH)
             elif is_new and is_sent(state, keyframe.version, self._send_every):
-                await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
+                await self._cross_in_background(step)
+                await self._fetch([step], _BACKGROUND_WIDTH, self._from_region)
             else:
-                await self._fetch([step], 2 * _BACKGROUND_WIDTH, self._from_region)
+                await self._fetch([step], _BACKGROUND_WIDTH, partial(self._compact, state))
 
     async def _fetch_needed(self, series: Series, needed: int) -> None:
         """The worker will need the rest of the series too. A worker may ask for anything, so only
@@ -164,8 +183,11 @@ class Prefetcher:
         if series.attempt in kept:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
-                await self._fetch([step], _WIDTH)
-            items: list[Item] = [series.attempt, *step.pieces()]
+                # A compaction asks for a few spans' deltas at a time. Two relays that were at
+                # different spans would each wait for pieces that only the other may download.
+                deltas = list(filter(self._is_unfetched, await self._cache.deltas_under(step)))
+                await gather_or_cancel(self._fetch(deltas, _WIDTH), self._fetch([step], _WIDTH))
+            items: list[Item] = [series.attempt, *self._cache.blobs.share(step)]
             named = set(series.items(needed))
             await gather_or_cancel(*(self._cache.obtain(item) for item in items if item in named))
 
@@ -186,7 +208,7 @@ class Prefetcher:
             for step in steps:
                 self._fetched.add(Series(step.manifest.attempt, step.compacted))
                 if obtain is None and not step.compacted:
-                    metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))
+                    metrics.VERSION_BYTES.inc(step.manifest.sent_bytes)
 
     async def _from_region(self, item: Item) -> None:
         async def from_sibling(item: Item, _size_bytes: int) -> None:
@@ -199,16 +221,34 @@ class Prefetcher:
         except (Missing, Unavailable):
             raise _NotInRegion from None
 
-    async def _after_deltas(self, item: Item) -> None:
-        """A keyframe that is sent whole leaves the link to any delta that is being published."""
+    async def _cross_in_background(self, step: Step) -> None:
+        """A keyframe that is sent whole leaves the link to any delta that is being published. The
+        other relays hold back too, so to await their pieces would look like a stall."""
+        for name in await in_thread(None, self._cache.blobs.missing_pieces, step):
+            series, position = locate(name)
+            if self._link.share().to_cross(series) >> position & 1:
+                await self._watcher.changes.until(self._is_link_free, _LOOK_AGAIN_S)
+                await self._cache.obtain(name)
 
-        def is_link_free() -> bool:
-            state = self._watcher.state
-            is_publishing = any(may_commit(attempt, state) for attempt in self._pending_versions)
-            return self._caught_up == state.head and not is_publishing
+    async def _compact(self, state: LogState, item: Item) -> None:
+        """Compaction fetches the deltas that this relay has missed, and if no other relay holds
+        them they cross the link. No worker needs them, so new versions go first."""
+        base, newest = state.keyframes[-2:][0].version, state.keyframes[-1].version
 
-        await self._watcher.changes.until(is_link_free, _LOOK_AGAIN_S)
-        await self._cache.obtain(item)
+        def has_deltas() -> bool:
+            fetched = {series.version for series in self._fetched if not series.compacted}
+            return fetched.issuperset(range(base + 1, newest + 1))
+
+        # A version may stay pending for ever, if its publisher has died.
+        changes = self._watcher.changes
+        await changes.until(lambda: has_deltas() or self._is_link_free(), _LOOK_AGAIN_S)
+        await changes.until(lambda: has_deltas() or self._caught_up == self._watcher.state.head)
+        await self._from_region(item)
+
+    def _is_link_free(self) -> bool:
+        state = self._watcher.state
+        is_publishing = any(may_commit(attempt, state) for attempt in self._pending_versions)
+        return self._caught_up == state.head and not is_publishing
 
 
 class _NotInRegion(Missing):

@@ -10,7 +10,10 @@ from pathlib import Path
 from aiohttp import web
 from msgspec.structs import replace
 
+from weightrelay.errors import Corrupt
+from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.replica import Host, HostList
 from weightrelay.protocol.reports import (
     MAX_TEXT,
     OPEN_VERSIONS,
@@ -30,6 +33,7 @@ from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.storage.history import VersionHistory, packed
+from weightrelay.weights.parts import MAX_PARTS
 
 _FORGET_S = 900.0
 
@@ -111,6 +115,16 @@ class WorkerRegistry:
         head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
+
+    async def get_replica(self, request: web.Request) -> web.Response:
+        """Hosts that no configuration lists find each other here."""
+        replica, hosts = messages.decode(await request.read(), str), []
+        for entry in self._entries.values():
+            said = entry.condition
+            if said.replica == replica and said.part and entry.silent_s < SILENT_S:
+                with contextlib.suppress(Corrupt):
+                    hosts.append(Host(said.name, entry.address, said.part))
+        return web.Response(body=messages.encode(HostList(hosts[:MAX_PARTS])))
 
     async def get_history(self, request: web.Request) -> web.Response:
         connected = [entry for entry in self._entries.values() if entry.is_connected]

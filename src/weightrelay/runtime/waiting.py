@@ -19,6 +19,8 @@ class Notifier:
         await self._event.wait()
 
     async def until(self, condition: Callable[[], object], timeout_s: float | None = None) -> bool:
+        if condition():
+            return True
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_s):
                 while not condition():

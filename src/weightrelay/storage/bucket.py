@@ -22,6 +22,7 @@ from weightrelay.errors import BadConfig, Corrupt, Forbidden, Missing, Unavailab
 from weightrelay.protocol import messages
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.placement import Keeps, keeps_all
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.storage.disk import MANIFEST, BlobStore, key_of
@@ -30,8 +31,7 @@ from weightrelay.storage.disk import MANIFEST, BlobStore, key_of
 _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _MARKS_KEPT = 8
-# The release before left out the version.
-_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})(?:-([0-9]{19}))?")
+_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})-([0-9]{19})")
 
 
 class Bucket:
@@ -124,7 +124,8 @@ class BucketBlobStore(BlobStore):
     This store just takes it for missing, until it has been read intact or put again.
     """
 
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: Bucket, keeps: Keeps = keeps_all) -> None:
+        super().__init__(keeps)
         self._bucket = bucket
         self.damaged: set[Item] = set()
 
@@ -138,7 +139,7 @@ class BucketBlobStore(BlobStore):
 
     def size_bytes(self, step: Step) -> int:
         sizes = self._bucket.sizes_in(f"attempts/{step.manifest.attempt}")
-        return sum(sizes.get(name.leaf, 0) for name in step.pieces())
+        return sum(sizes.get(name.leaf, 0) for name in self.share(step))
 
     def put(self, item: Item, data: bytes | bytearray) -> None:
         self._bucket.put(f"attempts/{key_of(item)}", bytes(data))
@@ -196,7 +197,7 @@ class BucketHighWaterMarks:
         """
         keys = self._keys()
         names = list(filter(None, map(_MARK_KEY.fullmatch, keys)))
-        self.highest_version = max((int(name[3] or 0) for name in names), default=0)
+        self.highest_version = max((int(name[3]) for name in names), default=0)
         self.highest_epoch = max((int(name[1]) for name in names), default=0)
         for key in keys:
             try:
@@ -230,7 +231,7 @@ def _mark_key(state: LogState) -> str:
 def _has_reached(seen: LogState, key: str) -> bool:
     """A log that has gone back makes up its revisions with new fences, but can't commit."""
     name = _MARK_KEY.fullmatch(key)
-    return bool(name and name[3] and seen.version >= int(name[3]) and _mark_key(seen) >= key)
+    return bool(name and seen.version >= int(name[3]) and _mark_key(seen) >= key)
 
 
 def try_bucket(cluster: Cluster) -> None:

@@ -8,7 +8,7 @@ must reach the disk.
 import asyncio
 import contextlib
 import threading
-from collections.abc import AsyncGenerator, Awaitable, Callable, Generator
+from collections.abc import AsyncGenerator, Awaitable, Callable, Generator, Mapping
 from concurrent.futures import Executor
 from functools import partial
 from itertools import filterfalse
@@ -20,10 +20,10 @@ from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.net.filler import Filler
 from weightrelay.net.keyring import Keyring
-from weightrelay.protocol.announcements import ItemSet
+from weightrelay.protocol.announcements import ItemSet, Series
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe, trace
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Manifest, expand
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
@@ -118,6 +118,13 @@ class PieceCache:
             self._manifests[attempt] = await self._openings.join(attempt, load)
         return self._manifests[attempt]
 
+    def open_manifests(self) -> Mapping[Attempt, Manifest]:
+        return self._manifests
+
+    def note_open(self, manifest: Manifest) -> None:
+        """It has just been checked and kept."""
+        self._manifests.setdefault(manifest.attempt, manifest)
+
     async def piece(self, step: Step, index: int) -> Piece:
         return await self._load(step.piece(index), partial(open_piece, step, index))
 
@@ -150,20 +157,24 @@ class PieceCache:
         """Checks and keeps what another node has sent."""
         manifest = self._manifests.get(attempt_of(item))
 
-        def check_and_keep() -> None:
+        def check_and_keep() -> Manifest | None:
             if isinstance(item, Attempt):
-                self._open_manifest(item, data)
-            elif manifest is None and item.compacted:
+                opened = self._open_manifest(item, expand(data, self._manifests))
+                self._keep(item, opened.encoded)
+                return opened
+            if manifest is None and item.compacted:
                 raise Missing(f"{item} is no longer wanted")
-            elif manifest is None:
+            if manifest is None:
                 self._open_signed_piece(item, data)
             elif item.index in (step := Step(manifest, item.compacted)).piece_chunks:
                 prove_piece(step, item.index, data)
             else:
                 raise Corrupt(f"there is no piece {item}")
             self._keep(item, data)
+            return None
 
-        await in_thread(None, check_and_keep)
+        if opened := await in_thread(None, check_and_keep):
+            self.note_open(opened)
         self.held.add(item)
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
@@ -189,8 +200,19 @@ class PieceCache:
     async def reserve(self, step: Step) -> None:
         """Sets room aside for a step, if it is optional here. Raises NoSpace."""
         if step.compacted and self._is_optional(step.piece(0)):
-            size_bytes = compaction_bytes(self._state(), step.manifest)
-            await in_thread(None, self.blobs.reserve, step, size_bytes)
+            await in_thread(None, lambda: self.blobs.reserve(step, self.compaction_bytes(step)))
+
+    async def deltas_under(self, step: Step) -> list[Step]:
+        """Those that a keyframe will be made from, if it is to be compacted here."""
+        names = self.blobs.share(step) if step.compacted else []
+        route = await self._compaction_route(step, names[0].index) if names else None
+        return list(route.steps[1:]) if route else []
+
+    def compaction_bytes(self, step: Step) -> int:
+        """About how large this node's share of a compacted keyframe is."""
+        raw_bytes = sum(step.size_bytes(name.index) for name in self.blobs.share(step))
+        whole_bytes = compaction_bytes(self._state(), step.manifest)
+        return whole_bytes * raw_bytes // max(step.manifest.layout.size_bytes, 1)
 
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
@@ -234,7 +256,7 @@ class PieceCache:
         blobs = self.blobs
         for attempt in blobs.attempts():
             if is_superseded(attempt, state) and (
-                blobs.is_reserved(attempt) or blobs.holds(PieceName(attempt, 0, compacted=True))
+                blobs.is_reserved(attempt) or self.held[Series(attempt, compacted=True)]
             ):
                 blobs.remove_compacted(attempt)
 
@@ -306,7 +328,8 @@ class PieceCache:
     async def _get_manifest(self, request: web.Request) -> web.Response:
         """For the trainer and the command line, which keep no subscription."""
         manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))
-        return web.Response(body=manifest.encoded)
+        held = Attempt.parse(request.query["held"]) if "held" in request.query else None
+        return web.Response(body=manifest.abridged_for(held) or manifest.encoded)
 
     async def _get_chunk(self, request: web.Request) -> web.Response:
         manifest = await self.manifest(Attempt.parse(request.match_info["attempt"]))

@@ -8,12 +8,15 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
+from weightrelay.weights.parts import WHOLE, Part, select
 
 
 def open_manifest(keys: Keyring, attempt: Attempt, data: bytes | bytearray) -> Manifest:
     manifest = Manifest(bytes(data), keys.verify_trainer)
     if manifest.attempt != attempt:
         raise Corrupt(f"the manifest of {manifest.attempt} came in place of that of {attempt}")
+    if not manifest.groups:
+        raise Corrupt(f"{attempt} is in an older format, without ranges: publish a keyframe")
     return manifest
 
 
@@ -39,14 +42,16 @@ def check_piece(step: Step, index: int, piece: Piece) -> None:
         raise Corrupt(f"another piece came in place of {step.piece(index)}")
 
 
-def prove_piece(step: Step, index: int, data: bytes | bytearray) -> Piece:
-    """The full check, for a node that will keep the piece and pass it on."""
+def prove_piece(step: Step, index: int, data: bytes | bytearray, part: Part = WHOLE) -> Piece:
+    """The full check, for a node that will keep the piece and pass it on. Among hosts that hold a
+    part, a snapshot piece may leave the other parts' chunks empty."""
     piece = open_piece(step, index, data)
     if step.compacted:
         scratch = memoryview(bytearray(CHUNK_BYTES))
+        own = select(part, step.manifest.layout).clip(piece.span)
         for chunk in step.manifest.layout.chunks[piece.span.start : piece.span.stop]:
-            out = scratch[: chunk.size_bytes]
-            open_chunk(step.manifest, chunk.index, piece.chunk(chunk.index), out)
+            if (coded := piece.chunk(chunk.index)) or any(chunk.index in run for run in own):
+                open_chunk(step.manifest, chunk.index, coded, scratch[: chunk.size_bytes])
     return piece
 
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import PieceName, encode_piece
-from weightrelay.protocol.catchup import Route, Step
+from weightrelay.protocol.catchup import Route, Step, trace
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime.threads import background_pool, core_count, in_thread
@@ -24,11 +24,14 @@ def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
 
 
 def pieces_under(route: Route, step: Step, index: int) -> set[PieceName]:
-    """Those of the route's keyframe that one compacted piece is made from."""
-    older, span = route.steps[0], step.manifest.spans[index]
+    """Those of the route's keyframe that one compacted piece is made from.
+
+    A tensor that was dropped and came back needs none. It may have come back to another group.
+    """
+    older, span = route.steps[0], step.manifest.ranges.spans[index]
     chunks = step.manifest.layout.chunks[span.start : span.stop]
-    found = filter(None, (older.manifest.layout.find(chunk.key) for chunk in chunks))
-    return {older.piece(held) for chunk in found for held in older.pieces_of(chunk.index)}
+    moves = (move for chunk in chunks for move in trace(route, chunk.key, ())[1])
+    return {older.piece(it) for move in moves if move.step is older for it in move.piece_indexes}
 
 
 class Compactor:
@@ -55,7 +58,7 @@ class Compactor:
             keep(step.piece(index), data)
 
         async with self._compactions:
-            slots = fresh_slots(step.manifest, step.manifest.spans[index])
+            slots = fresh_slots(step.manifest, step.piece_chunks[index])
             await self._rebuilder.fill(route, step.manifest, slots)
             await in_thread(self._pool, recode, slots)
 

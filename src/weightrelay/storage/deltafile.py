@@ -67,7 +67,7 @@ def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None 
                 pieces.append(PieceInfo.of(index, spans[index], piece))
         base_entry = Entry(_BASE_ATTEMPT, base.hash(threads), b"", 0)
         hashes = new.chunk_hashes(threads)
-        manifest = Manifest.make(_ATTEMPT, base_entry, layout, hashes, pieces, {}).encoded
+        manifest = Manifest.make(_ATTEMPT, base_entry, layout, hashes, pieces, {}, groups=0).encoded
         header = _pack_header(new_files.header)
         out.write(manifest + header + _FOOTER.pack(len(manifest), len(header), MAGIC))
 

@@ -21,6 +21,7 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.placement import Keeps, keeps_all
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
@@ -35,6 +36,9 @@ _SMALL_FILES_BYTES = 256 << 10
 
 class BlobStore(ABC):
     """An item appears whole, and the place itself is the only record of what is held."""
+
+    def __init__(self, keeps: Keeps) -> None:
+        self.keeps = keeps
 
     @abstractmethod
     def holds(self, item: Item) -> bool: ...
@@ -81,6 +85,11 @@ class BlobStore(ABC):
                 items.append(PieceName.parse(str(attempt), leaf))
         return items
 
+    def share(self, step: Step) -> list[PieceName]:
+        """The pieces that this node is to keep. Sizes and what is missing count only those."""
+        is_kept = self.keeps(step.manifest.groups)
+        return [step.piece(index) for index in step.piece_chunks if is_kept(index)]
+
     def missing_pieces(self, step: Step) -> list[PieceName]:
         return [item for item in self.missing_items(step) if isinstance(item, PieceName)]
 
@@ -88,7 +97,7 @@ class BlobStore(ABC):
         """Its manifest too."""
         attempt = step.manifest.attempt
         held = set(self._leaves(attempt))
-        pieces = (name for name in step.pieces() if name.leaf not in held)
+        pieces = (name for name in self.share(step) if name.leaf not in held)
         return [*([] if MANIFEST in held else [attempt]), *pieces]
 
 
@@ -116,7 +125,10 @@ class DiskBlobStore(BlobStore):
     A blob store that is not `durable` is a cache, and goes on to evict its oldest versions.
     """
 
-    def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:
+    def __init__(
+        self, folder: Path, limit_bytes: int, *, durable: bool, keeps: Keeps = keeps_all
+    ) -> None:
+        super().__init__(keeps)
         self._root = folder / "attempts"
         self._partial = folder / "partial"
         self._limit_bytes = limit_bytes
@@ -138,8 +150,7 @@ class DiskBlobStore(BlobStore):
         return os.access(self._name(item), os.F_OK)
 
     def size_bytes(self, step: Step) -> int:
-        names = step.pieces()
-        return sum(self._path(name).stat().st_size for name in names)
+        return sum(map(self.length, self.share(step)))
 
     def length(self, item: Item) -> int:
         try:
@@ -192,7 +203,7 @@ class DiskBlobStore(BlobStore):
         with self._rearranging:
             if attempt not in self._reservations:
                 missing = set(self.missing_pieces(step))
-                held_bytes = sum(self.length(it) for it in step.pieces() if it not in missing)
+                held_bytes = sum(self.length(it) for it in self.share(step) if it not in missing)
                 size_bytes = max(size_bytes, self._outgrown_bytes.get(attempt, 0))
                 self._reservations[attempt] = _Reservation(size_bytes, held_bytes, missing)
             self._check_reservation(attempt)
@@ -219,9 +230,7 @@ class DiskBlobStore(BlobStore):
         """Deletes the keyframe that was made of this version, and leaves its delta."""
         with self._rearranging:
             self._reservations.pop(attempt, None)
-            # The first piece goes last, so that it still shows what a crash has left.
-            names = [it for it in self.items(attempt) if isinstance(it, PieceName) and it.compacted]
-            for name in sorted(names, key=lambda name: -name.index):
+            for name in filter(is_compacted, self.items(attempt)):
                 self._unlink(name)
 
     def _check_reservation(self, attempt: Attempt) -> None:

@@ -1,4 +1,8 @@
-"""The stores as one: ask them all, and go on when two different machines have agreed.
+"""The stores as one: ask all of a group, and go on when two different machines have agreed.
+
+A piece goes to its range's group, and a version is safe once every group has confirmed its share.
+All that concerns the log goes to the first group. A log that has gone back is noticed because any
+two of the same *three* stores include one that has seen each commit, which is not so for more.
 
 Two addresses may lead to one store, so an answer counts for the store that it names. One that
 names none is taken to be the store that was asked.
@@ -9,14 +13,14 @@ import contextlib
 import math
 import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable
-from functools import reduce
+from collections.abc import Awaitable, Callable, Iterable
+from functools import partial, reduce
 from typing import Any
 
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Item
-from weightrelay.config import Cluster, addresses_of, find_node
+from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import (
     BadLog,
     Declined,
@@ -32,6 +36,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.messages import Progress, Replicate
+from weightrelay.protocol.placement import group_of
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
@@ -42,7 +47,7 @@ from weightrelay.protocol.signed_head import (
 )
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel, mark_seen
+from weightrelay.runtime.tasks import cancel, gather_or_cancel, mark_seen
 from weightrelay.storage.paths import path_of
 from weightrelay.storage.remote import Remote
 
@@ -55,17 +60,18 @@ _STRAGGLER_MIN_BYTES = 1 << 20
 
 
 class Stores:
-    def __init__(self, cluster: Cluster, client: Client) -> None:
+    def __init__(self, cluster: Cluster, client: Client, first: int = 0) -> None:
+        """Nodes that differ in `first` ask different stores for a manifest."""
         self._client = client
         self._timeout_s = cluster.settings.publish_timeout_s
         self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
-        self._sources = Sources(client, lambda now: addresses_of(now.stores))
+        self._sources = Sources(client, lambda now: addresses_of(now.groups[0]), first)
         self._recording: asyncio.Future[None] | None = None
-        self.supply = Remote(self._sources)
+        self.supply = Remote(self._sources, _holders)
 
     def announce(self, pending: PendingVersion) -> None:
         """Only a hint, so nobody waits for it."""
-        for address in addresses_of(self._client.cluster.stores):
+        for address in addresses_of(self._client.cluster.groups[0]):
             told = self._client.request(
                 address, "PUT", "/pending", messages.encode(pending), timeout_s=_READ_TIMEOUT_S
             )
@@ -82,22 +88,31 @@ class Stores:
         self._recording = asyncio.ensure_future(self._on_two(tell))
         self._let_straggle(self._recording, 0)
 
-    async def put(self, item: Item, data: bytes) -> None:
+    async def put(self, item: Item, data: bytes, group: int = 0) -> None:
         async def write(address: str) -> str:
             name = await self._client.transfer(address, "PUT", path_of(item), data)
             return name.decode(errors="replace")
 
         await self._on_two_making_room(
-            lambda at: retry(lambda: write(at), self._timeout_s), len(data)
+            lambda at: retry(lambda: write(at), self._timeout_s), group, len(data)
         )
 
-    async def replicate(self, wish: Replicate) -> None:
-        """Returns once two stores have the version and its whole chain in their durable stores."""
+    async def replicate(self, wish: Replicate, groups: int) -> int:
+        """Returns once two stores of each group have their share of the version, and of its whole
+        chain, in their durable stores. If the wish names a keyframe, that is its size."""
         on_two = self._on_two if wish.keyframe else self._on_two_making_room
-        await on_two(lambda address: self._replicate_on(address, wish))
+        shares_bytes: dict[int, int] = {}
 
-    async def check_room(self, size_bytes: int) -> None:
-        """Raises NoSpace unless two machines can take this much optional work."""
+        async def ask(group: int, address: str) -> str:
+            progress = await self._replicate_on(address, replace(wish, group=group))
+            shares_bytes[group] = progress.keyframe_bytes
+            return progress.store
+
+        await gather_or_cancel(*(on_two(partial(ask, group), group) for group in range(groups)))
+        return sum(shares_bytes.values())
+
+    async def check_room(self, size_bytes: int, groups: Iterable[int]) -> None:
+        """Raises NoSpace unless two machines of each can take this much optional work."""
 
         async def ask(at: str) -> str:
             asked = self._client.request(
@@ -105,7 +120,7 @@ class Stores:
             )
             return (await asked).decode(errors="replace")
 
-        await self._on_two(ask)
+        await gather_or_cancel(*(self._on_two(ask, group) for group in groups))
 
     async def quorum_read(self, timeout_s: float) -> LogState:
         """Has two machines read the log. They remember it, and refuse one that has gone back."""
@@ -150,7 +165,7 @@ class Stores:
             await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
         await cancel(task for task, _ in self._stragglers)
 
-    async def _replicate_on(self, address: str, wish: Replicate) -> str:
+    async def _replicate_on(self, address: str, wish: Replicate) -> Progress:
         """Waits as long as the store is making progress, however much it has to fetch."""
 
         async def ask() -> Progress:
@@ -165,10 +180,10 @@ class Stores:
                 fewest, deadline_s = missing, now_s() + self._timeout_s
             elif now_s() > deadline_s:
                 raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
-        return progress.store
+        return progress
 
     async def _on_two_making_room(
-        self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0
+        self, work: Callable[[str], Awaitable[str]], group: int, size_bytes: int = 0
     ) -> None:
         """One full disk should not cost every store its older versions, so no store gives those up
         by itself. They do so when too few have room for a publish, which only the writer sees."""
@@ -177,22 +192,25 @@ class Stores:
             return (await self._client.transfer(address, "POST", "/room")).decode(errors="replace")
 
         try:
-            await self._on_two(work, size_bytes)
+            await self._on_two(work, group, size_bytes)
         except NoSpace:
             with contextlib.suppress(WeightRelayError):  # The second try tells what is wrong.
-                await self._on_two(make_room)
-            await self._on_two(work, size_bytes)
+                await self._on_two(make_room, group)
+            await self._on_two(work, group, size_bytes)
 
-    async def _on_two(self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0) -> None:
+    async def _on_two(
+        self, work: Callable[[str], Awaitable[str]], group: int = 0, size_bytes: int = 0
+    ) -> None:
         """`work` takes an address, and gives the name of the store that did it."""
-        stores = self._client.cluster.stores  # The two are of one list, even if it changes.
+        cluster = self._client.cluster  # The two are of one list, even if it changes.
+        stores = _members(cluster, group)
         pending = {asyncio.ensure_future(work(store.address)): store for store in stores}
         agreed: set[str] = set()
         errors: list[WeightRelayError] = []
         try:
             while len(agreed) < COPIES:
                 if len(agreed | {store.failure_domain for store in pending.values()}) < COPIES:
-                    raise _too_few(errors)
+                    raise _too_few(errors, f" in group {group}" if cluster.groups[1:] else "")
                 done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     asked = pending.pop(task)
@@ -236,11 +254,23 @@ async def ask_head(
     return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
 
 
-def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
+def _members(cluster: Cluster, group: int) -> list[StoreNode]:
+    if not (stores := cluster.stores_of(group)):
+        raise Missing(f"the configuration lists no store of group {group}")
+    return stores
+
+
+def _holders(cluster: Cluster, piece_index: int, groups: int) -> list[str]:
+    return addresses_of(_members(cluster, group_of(piece_index, groups)))
+
+
+def _too_few(errors: list[WeightRelayError], where: str) -> WeightRelayError:
     reasons = "; ".join(map(str, errors))
     for kind in (Forbidden, NoSpace, Missing):
         if any(isinstance(error, kind) for error in errors):
-            return kind(f"too few stores can hold this version: {reasons}")
+            return kind(f"too few stores{where} can hold this version: {reasons}")
     if errors and all(isinstance(error, Declined) for error in errors):  # They are running.
-        return Unavailable(f"too few stores can do it just now: {reasons}")
-    return Unavailable(f"too few stores: start at least two, on different machines ({reasons})")
+        return Unavailable(f"too few stores{where} can do it just now: {reasons}")
+    return Unavailable(
+        f"too few stores{where}: start at least two, on different machines ({reasons})"
+    )

@@ -9,6 +9,7 @@ from typing import TypeVar
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
+from weightrelay.protocol.placement import Keeps
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
@@ -23,9 +24,9 @@ _PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and
 
 
 class AsyncBucket:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, keeps: Keeps) -> None:
         self._bucket = bucket = Bucket(cluster)
-        self.blobs, self.marks = BucketBlobStore(bucket), BucketHighWaterMarks(bucket)
+        self.blobs, self.marks = BucketBlobStore(bucket, keeps), BucketHighWaterMarks(bucket)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveByteSemaphore(bucket.timeout_s)
         self.reading = _AdaptiveByteSemaphore(bucket.timeout_s)

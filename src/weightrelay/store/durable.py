@@ -14,7 +14,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Attempt, Item
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
@@ -152,6 +152,9 @@ class DurableBucket(DurableStore):
 
     async def scrub(self, pause_s: float) -> None:
         async def check(item: Item) -> None:
+            is_kept = self.blobs.keeps(max(self._high_water.seen.groups, 1))
+            if isinstance(item, PieceName) and not is_kept(item.index):
+                return
             try:
                 await self._bucket.ask(self.blobs.read, item)
             except Unavailable:  # Some servers answer so for an object that they find damaged.
@@ -173,8 +176,10 @@ async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory)
                 inventory.whole.append(attempt)
             step = Step(manifest, compacted=manifest.base is not None)
             if not blobs.missing_pieces(step):
-                size_bytes = blobs.size_bytes(step)
-                inventory.keyframes.append(Keyframe(manifest.entry, size_bytes, step.compacted))
+                size_bytes, groups = blobs.size_bytes(step), manifest.groups
+                inventory.keyframes.append(
+                    Keyframe(manifest.entry, size_bytes, step.compacted, groups)
+                )
 
     attempts = await in_thread(durable.pool, blobs.attempts)
     inventory.attempts.extend(attempts)

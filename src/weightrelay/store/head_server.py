@@ -43,6 +43,12 @@ class HeadServer:
         self._sign = sign
         self._lease_s = lease_s
 
+    def routes(self) -> list[web.RouteDef]:
+        return [
+            web.post("/head", self.post_head),
+            web.get(r"/notifications/{version:[0-9]{1,19}}", self.get_notification),
+        ]
+
     async def post_head(self, request: web.Request) -> web.Response:
         root = await request.read()
         if len(root) != NONCE_BYTES:
@@ -78,4 +84,4 @@ class HeadServer:
         members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
         seen, reader = self._high_water.seen, self._reader
         head = seen.version, seen.head.hash if seen.head else None, seen.floor
-        return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))
+        return packed(LogReport(*head, reader.ages_s(), reader.first_version, members, seen.groups))

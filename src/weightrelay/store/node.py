@@ -1,7 +1,8 @@
 """A store's routes and loops.
 
-It vouches for a version only while its durable store holds the whole chain back to a keyframe, so
-one that comes back old or empty has to catch up before it counts.
+It keeps its group's ranges, and every manifest. It vouches for a version only while its durable
+store holds those ranges' whole chain back to a keyframe, so one that comes back old or empty has to
+catch up before it counts.
 """
 
 import contextlib
@@ -20,9 +21,10 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import PendingVersion, may_commit
+from weightrelay.protocol.announcements import PendingVersion, Series, may_commit
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
+from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, abridged_from, expand
+from weightrelay.protocol.placement import kept_by_group
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import SERVER, Scheduler
 from weightrelay.runtime import metrics
@@ -64,16 +66,17 @@ class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
-        log = Log(cluster, client, first=cluster.stores.index(node))
+        place, keeps = cluster.stores.index(node), kept_by_group(node.group)
+        log, self._stores = Log(cluster, client, first=place), Stores(cluster, client, first=place)
         self._high_water = HighWaterMark(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
         self._reader = reader = Reader(
-            cluster.settings, log, self._high_water, Stores(cluster, client), self._tethers
+            cluster.settings, log, self._high_water, self._stores, self._tethers
         )
         self._head_server = HeadServer(
             node.name, log, reader, self._high_water, client.keys.sign, self._settings.lease_s
         )
-        self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
+        self._async_bucket = bucket = AsyncBucket(cluster, keeps) if cluster.bucket else None
         self._scheduler = Scheduler()
         self._fetcher = Fetcher(
             client,
@@ -82,7 +85,7 @@ class Store:
             sources_show_all=True,
         )
         self._cache = cache = PieceCache(
-            DiskBlobStore(folder, cluster.settings.disk_limit_bytes, durable=True),
+            DiskBlobStore(folder, cluster.settings.disk_limit_bytes, durable=True, keeps=keeps),
             client.keys,
             self._fetch,
             lambda: self._high_water.seen,
@@ -92,14 +95,16 @@ class Store:
         self._disk = DurableDisk(cache, reader)
         self._bucket: DurableBucket | None = None
         if bucket:
-            uploads = Uploads(bucket, cache, client, node.address)
+            uploads = Uploads(bucket, cache, client, node)
             self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
         durable = self._bucket or self._disk
-        self._replicator = Replicator(cluster, client, cache, log, reader, durable)
+        self._replicator = Replicator(cluster, node, client, cache, log, reader, durable)
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
-        self._for_relays = LinkUploader(cache.held, read)
+        self._for_relays = LinkUploader(cache.held, read, lambda: self._high_water.seen)
+        for user in (self._fetcher, self._for_stores, self._for_relays):
+            user.open_manifests = cache.open_manifests
         self._pending_version: PendingVersion | None = None
         self._history = VersionHistory(folder, Publication)
         self._writing = ByteSemaphore(_WRITING_BYTES)
@@ -111,10 +116,11 @@ class Store:
         disk, replicator = self._disk, self._replicator
         await gather_or_cancel(
             forever("read the log", self._reader.poll),
-            self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
+            self._fetcher.follow(self._siblings, SERVER),
             forever("check deadlines", self._fetcher.tick),
             forever("announce to stores", self._for_stores.send_announcements),
             forever("announce to relays", self._for_relays.send_announcements),
+            forever("announce a keyframe", self._announce_next_keyframe),
             forever("watch etcd's members", self._tethers.keep),
             self._on_change("collect garbage", disk, replicator.collect),
             self._on_change("repair", disk, replicator.repair),
@@ -123,6 +129,16 @@ class Store:
             forever("save the history", self._history.save_changes),
             *([self._keep_bucket(self._bucket)] if self._bucket else []),
         )
+
+    async def _announce_next_keyframe(self) -> None:
+        """Relays are shown a compacted one only once it is recorded."""
+        keyframes = self._high_water.seen.keyframes
+        for keyframe in keyframes:
+            self._for_relays.announce(Series(keyframe.entry.attempt, compacted=True))
+        await self._high_water.changes.until(lambda: self._high_water.seen.keyframes != keyframes)
+
+    def _siblings(self, cluster: Cluster) -> list[str]:
+        return addresses_of(cluster.stores_of(self._node.group), but=self._node)
 
     async def _keep_bucket(self, bucket: DurableBucket) -> None:
         rest_s = _BUCKET_PAUSES * self._settings.scrub_pause_s
@@ -165,6 +181,7 @@ class Store:
     def status(self, ready: bool) -> dict[str, object]:
         return {
             "state": "up" if ready else "unready",
+            "group": self._node.group,
             "head": self._high_water.seen.version,
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
@@ -188,10 +205,7 @@ class Store:
             (Role.TRAINER, Role.STORE, Role.RELAY, Role.OPERATOR): [
                 *self._cache.routes(),
                 web.get("/pieces/{attempt}/{leaf}", counted(self._get_piece)),
-                web.post("/head", self._head_server.post_head),
-                web.get(
-                    r"/notifications/{version:[0-9]{1,19}}", self._head_server.get_notification
-                ),
+                *(self._head_server.routes() if self._node.group == 0 else []),
             ],
             STATUS_READERS: [
                 web.get("/report", self._head_server.get_report),
@@ -230,7 +244,14 @@ class Store:
         return await send_blocks(request, self._cache.blocks(item))
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
-        """The other stores come before the bucket, as they are nearer and cost nothing."""
+        """The other stores come before the bucket, as they are nearer and cost nothing.
+
+        The trainer sends a manifest only to the first group, or it would send dozens of copies.
+        """
+        if self._node.group and isinstance(item, Attempt):
+            with contextlib.suppress(WeightRelayError):
+                manifest = await self._stores.supply.manifest(item, self._cache.open_manifests())
+                return await self._cache.accept(item, manifest.encoded)
         if self._async_bucket is None:
             return await self._fetcher.fetch(item)
         if self._scheduler.is_available(item):
@@ -301,8 +322,13 @@ class Store:
     async def _put_manifest(self, request: web.Request) -> web.Response:
         attempt = Attempt.parse(request.match_info["attempt"])
         data = await read_body(request, MAX_MANIFEST_BYTES)
-        await in_thread(None, open_manifest, self._keys, attempt, data)
-        await self._keep(attempt, data)
+        # It needs the base's manifest anyway, before it can vouch for the version.
+        held = {base: await self._cache.manifest(base)} if (base := abridged_from(data)) else {}
+        manifest = await in_thread(
+            None, lambda: open_manifest(self._keys, attempt, expand(data, held))
+        )
+        await self._keep(attempt, manifest.encoded)
+        self._cache.note_open(manifest)
         self._note(attempt)
         return web.Response(text=self._name)
 

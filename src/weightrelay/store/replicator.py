@@ -1,11 +1,13 @@
-"""Keeps everything that the head needs safe, and the chain short."""
+"""Keeps this store's share of all that the head needs safe, and the chain short."""
 
 import asyncio
 import contextlib
 
+from msgspec.structs import replace
+
 from weightrelay.codec.piece import Item, PieceName, attempt_of
-from weightrelay.config import Cluster
-from weightrelay.errors import Missing, NoSpace
+from weightrelay.config import Cluster, StoreNode
+from weightrelay.errors import BadConfig, Missing, NoSpace
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
@@ -17,7 +19,7 @@ from weightrelay.protocol.log import (
     supersede_compaction,
 )
 from weightrelay.protocol.messages import Progress, Replicate
-from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
+from weightrelay.protocol.retention import older_chain_bytes
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
@@ -36,6 +38,7 @@ class Replicator:
     def __init__(
         self,
         cluster: Cluster,
+        node: StoreNode,
         client: Client,
         cache: PieceCache,
         log: Log,
@@ -44,6 +47,7 @@ class Replicator:
     ) -> None:
         """`durable` is the one that a version must be in, for this store to count."""
         self._settings = cluster.settings
+        self._group = node.group
         self._stores = Stores(cluster, client)
         self._cache = cache
         self._blobs = cache.blobs
@@ -57,6 +61,8 @@ class Replicator:
 
         It answers within a moment all the same, so that the asker can see whether it is gaining.
         """
+        if wish.group != self._group:
+            raise BadConfig(f"it is in group {self._group}, and not {wish.group}: fix cluster.toml")
         route = await self._route_to_replicate(wish)
         if missing := await self._durable.missing(route.steps):
             filling = self._replicating.start(wish, lambda: self._durable.fill(missing))
@@ -66,9 +72,13 @@ class Replicator:
             lacking = set(map(attempt_of, missing))
             steps = [step for step in route.steps if step.manifest.attempt in lacking]
             missing = await self._durable.missing(steps)
-        if not missing:
-            await self._durable.sync(route.steps)
-        return Progress(len(missing))
+        if missing:
+            return Progress(len(missing))
+        await self._durable.sync(route.steps)
+        if wish.keyframe is None:
+            return Progress(0)
+        pool, blobs = self._durable.pool, self._durable.blobs
+        return Progress(0, keyframe_bytes=await in_thread(pool, blobs.size_bytes, route.steps[0]))
 
     async def _route_to_replicate(self, wish: Replicate) -> Route:
         target = await self._cache.manifest(wish.attempt)
@@ -83,7 +93,7 @@ class Replicator:
         return await find_route(self._cache, state.keyframes[-1], target)
 
     async def collect(self, durable: DurableStore, state: LogState) -> None:
-        """A store that has lagged can't tell alone that the log went back, so a second is asked."""
+        """A store that has lagged can't tell alone that the log went back, so group 0 is asked."""
         await self._stores.quorum_read(self._settings.publish_timeout_s)
         await durable.collect(state)
 
@@ -108,9 +118,10 @@ class Replicator:
             durable.oldest_version = state.floor
 
     async def compact(self, state: LogState) -> None:
-        """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
+        """Every store makes its share of the keyframe that the log names. Those of the first group
+        also name it, and record it once two stores of each group hold theirs."""
         every = self._settings.keyframe_every
-        if begin_compaction(state, every) != state:
+        if self._group == 0 and begin_compaction(state, every) != state:
             await self._log.change(lambda latest: begin_compaction(latest, every))
             state = await self._reader.read()
         if state.compacting is None:
@@ -119,15 +130,18 @@ class Replicator:
         try:
             await self._cache.reserve(step)
         except NoSpace:
-            await self._make_room_to_compact(state, compaction_bytes(state, step.manifest))
+            await self._make_room_to_compact(state, self._cache.compaction_bytes(step))
             raise
         missing = await in_thread(None, self._blobs.missing_pieces, step)
         await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
-        size_bytes = await in_thread(None, self._blobs.size_bytes, step)
-        keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
+        if self._group == 0:
+            await self._record(Keyframe(state.compacting, 0, True, step.manifest.groups))
+
+    async def _record(self, unsized: Keyframe) -> None:
         state = await self._reader.read()
-        if state.head is not None and state.compacting == keyframe.entry:
-            await self._stores.replicate(Replicate(state.head.attempt, keyframe))
+        if state.head is not None and state.compacting == unsized.entry:
+            wish = Replicate(state.head.attempt, unsized)
+            keyframe = replace(unsized, size_bytes=await self._stores.replicate(wish, state.groups))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
@@ -138,17 +152,19 @@ class Replicator:
 
     def shortfall_bytes(self, state: LogState) -> int:
         """What this disk lacks for the next compaction, even if the older chain is released."""
-        if not state.keyframes:
+        if self._group >= state.groups:
             return 0
         attempt = state.compacting.attempt if state.compacting else None
-        short_bytes = self._blobs.shortfall_bytes(state.keyframes[-1].size_bytes, attempt)
-        return max(short_bytes - older_chain_bytes(state), 0)
+        short_bytes = self._blobs.shortfall_bytes(
+            state.keyframes[-1].size_bytes // state.groups, attempt
+        )
+        return max(short_bytes - older_chain_bytes(state) // state.groups, 0)
 
     async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
         """The compaction would release the older chain anyway, so that may as well go first."""
         if older_chain_bytes(state):
             try:
-                await self._stores.check_room(size_bytes)
+                await self._stores.check_room(size_bytes, [self._group])
             except NoSpace:
                 await self._release_older_chain(state)
 
@@ -157,12 +173,12 @@ class Replicator:
         steps = {step.manifest.attempt: step for step in route.steps}
         names = (item for item in missing if isinstance(item, PieceName))
         size_bytes = sum(steps[name.attempt].size_bytes(name.index) for name in names)
-        if self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
+        if self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state) // state.groups)):
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _release_older_chain(self, state: LogState) -> None:
         if state.head and older_chain_bytes(state):
             newest = state.keyframes[-1]
-            await self._stores.replicate(Replicate(state.head.attempt, newest))
+            await self._stores.replicate(Replicate(state.head.attempt, newest), state.groups)
             await self._log.change(lambda latest: release_older_chain(latest, newest))
             logger.warning("the disks are short of room, so versions before %d go", newest.version)

@@ -1,7 +1,7 @@
 """Gets each item from the stores' disks into the bucket, once.
 
-Every item has an order of stores, the same to all of them. The first uploads it as it arrives. Any
-other that finds it missing asks those before it, and uploads it itself only if they fail.
+Every item has an order of its group's stores, the same to all of them. The first uploads it as it
+arrives. Any other that finds it missing asks those before it, and uploads it only if they fail.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from functools import partial
 from aiohttp import web
 
 from weightrelay.codec.piece import Attempt, Item, attempt_of
-from weightrelay.config import addresses_of
+from weightrelay.config import StoreNode, addresses_of
 from weightrelay.errors import WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
@@ -24,12 +24,12 @@ from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 
 class Uploads:
     def __init__(
-        self, bucket: AsyncBucket, cache: PieceCache, client: Client, own_address: str
+        self, bucket: AsyncBucket, cache: PieceCache, client: Client, node: StoreNode
     ) -> None:
         self._bucket = bucket
         self._cache = cache
         self._client = client
-        self._own_address = own_address
+        self._own_address, self._group = node.address, node.group
         self._flights = SingleFlight[Item, None]()
         self._left_to_others: set[Item] = set()
         self._room = asyncio.Semaphore(BUCKET_WIDTH)
@@ -69,8 +69,9 @@ class Uploads:
             items -= {item for item in items.copy() if is_doomed(attempt_of(item))}
 
     def _uploaders(self, item: Item) -> list[str]:
-        turn = 0 if isinstance(item, Attempt) else item.turn + 1
-        return rotated(addresses_of(self._client.cluster.stores), attempt_of(item).nonce + turn)
+        cluster = self._client.cluster
+        turn = 0 if isinstance(item, Attempt) else item.turn(len(cluster.groups)) + 1
+        return rotated(addresses_of(cluster.stores_of(self._group)), attempt_of(item).nonce + turn)
 
     async def _post_upload(self, request: web.Request) -> web.Response:
         await self._upload(item_of(request))

@@ -19,6 +19,7 @@ from weightrelay.protocol.announcements import (
     Due,
     FromSource,
     FromSubscriber,
+    HeldManifest,
     ItemSet,
     PeerList,
     PendingVersion,
@@ -32,6 +33,7 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
+from weightrelay.protocol.manifest import OpenManifests, abridged_from, newest_before
 from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler, State
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -105,6 +107,7 @@ class Fetcher(Generic[T]):
         self._sources_show_all = sources_show_all
         self._subscriptions: dict[str, _Subscription] = {}
         self._presence: dict[str, Presence] = {}
+        self._last_announced: dict[str, ItemSet] = {}  # by those members, on their last connection
         self._redials: dict[str, asyncio.Event] = {}
         self._awaited = ItemSet()
         self._waiters: dict[Item, _Waiters[T]] = {}
@@ -117,6 +120,7 @@ class Fetcher(Generic[T]):
         self.changes = Notifier()  # of what is available
         self.on_message: Callable[[str, PendingVersion | PeerList], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
+        self.open_manifests: OpenManifests = dict  # `accept` expands others from these.
 
     # Items.
 
@@ -143,8 +147,10 @@ class Fetcher(Generic[T]):
         """Fetches these items once each, when they are announced. It replaces the last call's."""
         self._prefetched[series] = bits
 
-    def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
+    def place_standing_requests(self, series: Series, ranges: range, stores: list[str]) -> None:
         for store, bits in self._scheduler.place_standing_requests(series, ranges, stores):
+            if bits & 1:
+                self._name_held_manifest(store, series.attempt)
             self.send(store, StandingRequest(series, pack(bits)))
 
     def set_prefetching(self, is_on: bool) -> None:
@@ -187,7 +193,9 @@ class Fetcher(Generic[T]):
                 raise type(error)(f"{address}: {error}") from None
             finally:
                 del self._subscriptions[address]
-                self._scheduler.disconnected(address, self._clock_s())
+                announced = self._scheduler.disconnected(address, self._clock_s())
+                if address in self._presence:
+                    self._last_announced[address] = announced
                 self._changed()
         raise AssertionError("a subscription ends only by an error")
 
@@ -216,6 +224,7 @@ class Fetcher(Generic[T]):
                 for address in [address for address in loops if address not in listed]:
                     await cancel([loops.pop(address)])
                     self._presence.pop(address, None)
+                    self._last_announced.pop(address, None)
                 for address in [address for address in listed if address not in loops]:
                     self._presence[address] = Presence.UNKNOWN
                     work = partial(stay_subscribed, address)
@@ -239,6 +248,11 @@ class Fetcher(Generic[T]):
 
     def presence_of(self, address: str) -> Presence:
         return self._presence.get(address, Presence.UNKNOWN)
+
+    def last_announced(self, address: str, series: Series) -> int:
+        """What a member of the cluster holds, or held before it failed."""
+        earlier = self._last_announced.get(address, ItemSet())[series]
+        return self._scheduler.announced_by(address, series) or earlier
 
     def send(self, address: str, message: FromSubscriber) -> None:
         if subscription := self._subscriptions.get(address):
@@ -300,7 +314,10 @@ class Fetcher(Generic[T]):
             self._scheduler.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
-        """It is Missing only if every source has shown that it lacks the item."""
+        """It is Missing only if every source has shown that it lacks the item. While deltas fill
+        the link, silence shows nothing, because announcements may wait seconds to cross it."""
+        if self._scheduler.is_crossing_deltas():
+            return
         is_sure = all(presence is Presence.UP for presence in self._presence.values())
         doubted = ItemSet()
         for series in self._awaited.series:
@@ -341,7 +358,12 @@ class Fetcher(Generic[T]):
             self.send(address, Due(series, pack(bits)))
         for address, item in self._scheduler.requests(self._clock_s()):
             logger.debug("requesting %s from %s", item, address)
+            if isinstance(item, Attempt):
+                self._name_held_manifest(address, item)
             self.send(address, Request(*locate(item)))
+
+    def _name_held_manifest(self, address: str, wanted: Attempt) -> None:
+        self.send(address, HeldManifest(newest_before(wanted, self.open_manifests())))
 
     # Replies.
 
@@ -360,7 +382,9 @@ class Fetcher(Generic[T]):
                         self.on_message(address, message)
             if address in self._presence:
                 self._presence[address] = Presence.UP
-            self._changed()
+            # A large piece comes in dozens of blocks, and only the last leaves anything to decide.
+            if not all(isinstance(it, Block) and not it.is_last for it in batch):
+                self._changed()
 
     def _take_announcement(
         self, address: str, subscription: _Subscription, message: Announcement
@@ -392,11 +416,20 @@ class Fetcher(Generic[T]):
             self._count_bytes(address, subscription)
             data = subscription.take_reply()
             logger.debug("received %s from %s: %d bytes", item, address, len(data))
+            if isinstance(item, Attempt) and self._lacks_base_of(data):
+                self._scheduler.refused(address, item, self._clock_s())
+                return
             subscription.is_checking = True
             await self._hand_over(address, item, data)
             subscription.is_checking = False
             self._scheduler.delivered(address, item, len(data), self._clock_s())
             self._prefetched.discard(item)
+
+    def _lacks_base_of(self, manifest: bytearray) -> bool:
+        """The base of an abridged manifest may have been dropped since it was named. The reply then
+        counts as a refusal, so a source gains nothing by abridging unasked."""
+        base = abridged_from(manifest)
+        return base is not None and base not in self.open_manifests()
 
     async def _hand_over(self, address: str, item: Item, data: bytearray) -> None:
         """Only Corrupt is the source's fault. Any other failure, such as a full disk, is ours."""

@@ -18,6 +18,7 @@ from weightrelay.protocol.announcements import (
     Due,
     FromSource,
     FromSubscriber,
+    HeldManifest,
     ItemSet,
     PendingVersion,
     Ping,
@@ -30,6 +31,8 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import OpenManifests
 from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
 from weightrelay.runtime import metrics
 from weightrelay.runtime.tasks import gather_or_cancel
@@ -54,6 +57,7 @@ class Subscriber:
         self.has_work = asyncio.Event()
         self.has_pinged = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
+        self.held_manifest: Attempt | None = None
 
     def send(self, message: FromSource) -> None:
         topic = message.series if isinstance(message, Announcement) else type(message)
@@ -94,6 +98,7 @@ class Uploader:
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
         self._changes = Notifier()
         self._pending_version: PendingVersion | None = None
+        self.open_manifests: OpenManifests = dict  # Only those can be sent abridged.
         held.listeners.append(self.announce)
         self._crossing.listeners.append(self.announce)
 
@@ -181,6 +186,8 @@ class Uploader:
                     if len(subscriber.deltas) + len(subscriber.snapshots) >= self.most_owed:
                         raise Corrupt("it has requested more at once than any node does")
                     subscriber.enqueue([message.series.item_at(message.position)])
+                elif isinstance(message, HeldManifest):
+                    subscriber.held_manifest = message.attempt
                 elif isinstance(message, Ping):
                     subscriber.has_pinged = True
                     subscriber.send(message)
@@ -207,7 +214,7 @@ class Uploader:
             self._announce_to(subscriber, series)
             await connection.send([*subscriber.take_outbox(), Refusal(series, position)])
             return
-        async with contextlib.aclosing(self._read(item)) as blocks:
+        async with contextlib.aclosing(self._read_for(subscriber, item)) as blocks:
             is_last = False
             while not is_last:
                 try:
@@ -221,11 +228,28 @@ class Uploader:
                     block = Block(series, position, data[start:stop], is_last and stop >= len(data))
                     await connection.send([*subscriber.take_outbox(), block])
 
+    def _read_for(
+        self, subscriber: Subscriber, item: Item
+    ) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        manifest = self.open_manifests().get(item) if isinstance(item, Attempt) else None
+        abridged = manifest.abridged_for(subscriber.held_manifest) if manifest else None
+        return in_blocks(abridged) if abridged else self._read(item)
+
 
 class LinkUploader(Uploader):
     """A store as the relays' source. It takes standing requests, and so can announce seldom."""
 
     most_owed = MAX_PIECES
+
+    def __init__(self, held: ItemSet, read: Read, state: Callable[[], LogState]) -> None:
+        super().__init__(held, read)
+        self._state = state
+
+    def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
+        """No relay asks for a compacted keyframe before the log records it. If dozens of stores
+        announced each piece as they made it, that would cost the link 7% of a delta."""
+        recorded = (keyframe.entry.attempt for keyframe in self._state().keyframes)
+        return ALL if not series.compacted or series.attempt in recorded else 0
 
     def announce(self, series: Series) -> None:
         for subscriber in self._subscribers:

@@ -27,7 +27,7 @@ from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.layout import WEIGHTS_FILE
-from weightrelay.worker.grants import SOUND, Grant, socket_path
+from weightrelay.worker.grants import SOUND, Exactly, Grant, socket_path
 from weightrelay.worker.mapping import MappedFile
 
 Tensors = Mapping[str, npt.NDArray[Any]]
@@ -125,13 +125,21 @@ class Attachment:
         self._timeout_s = cluster.settings.lease_s + 5
 
     @contextlib.contextmanager
-    def pin(self) -> Iterator[Weights]:
-        """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late."""
+    def pin(self, *, version: int | None = None, hash: str | None = None) -> Iterator[Weights]:
+        """Raises Stale on entering if the worker refuses, and PinRevoked on leaving if too late.
+
+        A later stage of a pipeline gives the `version` and `hash` that the first stage has pinned
+        on the replica's first host, and gets exactly those.
+        """
+        if (version is None) != (hash is None):
+            raise BadConfig("give both the version and the hash to pin, or neither")
         with socket.socket(socket.AF_UNIX) as link, contextlib.ExitStack() as stack:
             link.settimeout(self._timeout_s)
             try:
-                with socket_path(self._folder) as path:
+                with socket_path(self._folder, is_exact=hash is not None) as path:
                     link.connect(path)
+                if version is not None and hash is not None:
+                    link.sendall(msgspec.json.encode(Exactly(version, hash)) + b"\n")
                 grant = msgspec.json.decode(_read_line(link), type=Grant)
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")

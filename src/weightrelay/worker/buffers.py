@@ -14,18 +14,21 @@ import math
 import mmap
 import secrets
 import shutil
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from functools import partial
+from itertools import islice
 from pathlib import Path
 
 from weightrelay.config import Settings
 from weightrelay.errors import BadConfig, NoSpace
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
+from weightrelay.weights.parts import WHOLE, Part, Selection, select
 from weightrelay.worker.mapping import MappedFile
 
 _LOOK_FOR_ROOM_S = 0.1
@@ -34,22 +37,30 @@ _LOOK_FOR_ROOM_S = 0.1
 class Buffer:
     """A valid safetensors file, and a Hugging Face folder of it and the version's small files.
 
+    It holds this host's part. Its methods take spans of the whole model, and deal only with those
+    chunks of them that are the part's.
+
     A name is never reused, so a reader's old mapping stays sound. Making and removing a buffer
     take time in proportion to its size, so they belong on a thread.
     """
 
-    def __init__(self, folder: Path, layout: Layout, replaces: "Buffer | None" = None) -> None:
+    def __init__(
+        self, folder: Path, selection: Selection, replaces: "Buffer | None" = None
+    ) -> None:
         """It takes over the weights' file of the buffer that it `replaces`, which has the same
         tensors, and what that file is known to hold."""
-        self.layout = layout
+        self.selection = selection
+        self.layout = selection.layout  # of the part
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
-        self.header = encode_header(layout)
-        self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
-        self.hashed_at_s = [-math.inf] * layout.chunk_count  # Its swap resets these.
-        self.manifest: Manifest | None = None  # from its swap until it is claimed again
+        self.header = encode_header(self.layout)
+        # Both are by a chunk's index in the whole model. Staging resets the times.
+        self.holds: list[bytes | None] = [None] * selection.whole.chunk_count  # each one's hash
+        self.hashed_at_s = [-math.inf] * selection.whole.chunk_count
+        self.manifest: Manifest | None = None  # from its staging until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self.is_overdue = False  # The time of its pins is up.
         self._weights_file: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
         try:
@@ -60,10 +71,15 @@ class Buffer:
             self.remove()
             raise
         self.data = self._file[len(self.header) :]  # the weights, without the files
+        starts = self.layout.starts_bytes
+        self._views = {
+            tensor.name: self.data[starts[tensor.name] :][: tensor.size_bytes]
+            for tensor in self.layout.weights.tensors
+        } | {name: file.view for name, file in self._small_files.items()}
         self.write_header()
 
     def _take_over(self, old: "Buffer") -> None:
-        weights = slice(self.layout.weights.chunk_count)  # The files' chunks come after these.
+        weights = slice(self.selection.whole.weights.chunk_count)  # The files' chunks come later.
         self.holds[weights], self.hashed_at_s[weights] = (
             old.holds[weights],
             old.hashed_at_s[weights],
@@ -89,14 +105,13 @@ class Buffer:
 
     def _remove_folder(self) -> None:
         # First, so that whoever reads without a pin finds afterwards that what it read is void.
-        self.holds = [None] * self.layout.chunk_count
+        self.holds = [None] * len(self.holds)
         shutil.rmtree(self.folder, ignore_errors=True)
         for file in self._small_files.values():
             file.release()
 
     def view(self, chunk: Chunk) -> memoryview:
-        file = self._small_files.get(chunk.tensor.name)
-        return self.data[chunk.in_data] if file is None else file.view[chunk.in_tensor]
+        return self._views[chunk.tensor.name][chunk.in_tensor]
 
     def write_header(self) -> None:
         self._file[: len(self.header)] = self.header
@@ -104,26 +119,44 @@ class Buffer:
     def header_is_intact(self) -> bool:
         return self._file[: len(self.header)] == self.header
 
-    def chunks(self, span: range) -> tuple[Chunk, ...]:
-        return self.layout.chunks[span.start : span.stop]
+    def spans(self, manifest: Manifest) -> dict[int, range]:
+        """Those that touch the part, by the index of their piece in a keyframe."""
+        return self.selection.touching(manifest.ranges.spans)
+
+    def chunks(self, span: range) -> list[Chunk]:
+        return self.selection.chunks(span)
 
     def begin_write(self, span: range) -> None:
         self.holds[span.start : span.stop] = [None] * len(span)
 
-    def end_write(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
-        """The span has been written, and hashed where it lies, all of it later than `since_s`."""
-        self.holds[span.start : span.stop] = hashes
-        self.hashed_at_s[span.start : span.stop] = [since_s] * len(span)
+    def end_write(self, span: range, hashes: Iterable[bytes | None], since_s: float) -> None:
+        """Its `chunks` have been written, and hashed where they lie, all later than `since_s`."""
+        remaining = iter(hashes)
+        for run in self.selection.clip(span):
+            self.holds[run.start : run.stop] = islice(remaining, len(run))
+            self.hashed_at_s[run.start : run.stop] = [since_s] * len(run)
 
     def has(self, manifest: Manifest, span: range) -> bool:
         held = b"".join(filter(None, self.holds[span.start : span.stop]))
-        return held == manifest.span_hashes(span) and self.layout == manifest.layout
+        wanted = b"".join(map(manifest.span_hashes, self.selection.clip(span)))
+        return held == wanted and self.selection.whole == manifest.layout
 
     def has_fresh(self, manifest: Manifest, span: range, since_s: float) -> bool:
-        return self.has(manifest, span) and min(self.hashed_at_s[span.start : span.stop]) > since_s
+        return self.has(manifest, span) and self._oldest_hashing_s(span) > since_s
+
+    def take_oldest_hashing_s(self) -> float:
+        """No chunk counts as fresh after this, so the next version hashes each one again."""
+        oldest_s = min(self._oldest_hashing_s(range(len(self.holds))), now_s())
+        for run in self.selection.runs:
+            self.hashed_at_s[run.start : run.stop] = [-math.inf] * len(run)
+        return oldest_s
+
+    def _oldest_hashing_s(self, span: range) -> float:
+        runs = self.selection.clip(span)
+        return min((min(self.hashed_at_s[it.start : it.stop]) for it in runs), default=math.inf)
 
     def held(self, key: ChunkKey) -> dict[bytes, memoryview]:
-        chunk = self.layout.find(key)
+        chunk = self.selection.whole.find(key)
         if chunk is None or (chunk_hash := self.holds[chunk.index]) is None:
             return {}
         return {chunk_hash: self.view(chunk)}
@@ -139,6 +172,7 @@ class Pin:
         self.on_revoked: Callable[[], None] = lambda: None
         self.unsound = False  # The bits were found damaged, so even what it has read is suspect.
         self.is_firm = False  # Its holder keeps to limits of its own, so only rot revokes it.
+        self.is_exact = False  # It continues a rollout or a load, and lasts while a firm pin does.
         self._released = released
         buffer.pins.add(self)
 
@@ -154,14 +188,18 @@ class Pin:
 
 
 class Buffers:
-    def __init__(self, folder: Path, settings: Settings) -> None:
+    def __init__(self, folder: Path, settings: Settings, part: Part = WHOLE) -> None:
         self._folder = folder
+        self._part = part
         self._settings = settings
         self._standby: Buffer | None = None
         self._pin_timer: asyncio.TimerHandle | None = None
         self.changes = Notifier()
         self.active: Buffer | None = None
+        self.staged: Manifest | None = None  # verified in the standby buffer, and not yet served
         self.damaged = False  # The active buffer has rotted.
+        self.rot_count = 0  # in buffers that had been served
+        self._kept: Pin | None = None
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
 
     @property
@@ -180,16 +218,46 @@ class Buffers:
     def standby_pins(self) -> set[Pin]:
         return self._standby.pins if self._standby else set()
 
+    def selection(self, manifest: Manifest) -> Selection:
+        """What this host holds of that version."""
+        return select(self._part, manifest.layout)
+
     def holding(self, manifest: Manifest, span: range) -> Buffer | None:
-        both = filter(None, (self.active, self._standby))
+        both = (it for it in (self.active, self._standby) if it and it.selection.clip(span))
         return next((buffer for buffer in both if buffer.has(manifest, span)), None)
 
     def pin(self) -> Pin:
         assert self.active is not None and self.manifest is not None and not self.damaged
-        return Pin(self.active, self.manifest, self.changes.announce)
+        return Pin(self.active, self.manifest, partial(self._on_release, self.active))
+
+    def pin_exactly(self, version: int, hash: str) -> Pin | None:
+        """The active version, or the replaced one while another pin keeps it from being written."""
+        active = None if self.damaged else self.active
+        for buffer in filter(None, (active, self._standby if self.standby_pins else None)):
+            if (held := buffer.manifest) and (held.version, held.hash) == (version, hash):
+                pin = Pin(buffer, held, partial(self._on_release, buffer))
+                pin.is_exact = True
+                return pin
+        return None
+
+    def keep(self, entry: Entry | None) -> None:
+        """Holds one firm pin, on behalf of all those that the replica's first host has."""
+        former = self._kept
+        if (former.manifest.entry if former else None) == entry:
+            return
+        self._kept = self.pin_exactly(entry.version, entry.hash) if entry else None
+        if self._kept:
+            self._kept.is_firm = True
+        if former:
+            former.release()
+
+    def _on_release(self, buffer: Buffer) -> None:
+        if buffer.is_overdue:
+            self._revoke(buffer)
+        self.changes.announce()
 
     def readable(self) -> list[Buffer]:
-        pinned = [self._standby] if self._standby and self._standby.pins else []
+        pinned = [self._standby] if self._standby and (self._standby.pins or self.staged) else []
         return [self.active, *pinned] if self.active else pinned
 
     async def drain_standby(self) -> None:
@@ -209,20 +277,20 @@ class Buffers:
     async def claim_idle_standby(self) -> Buffer | None:
         """Once its pins have gone of their own accord, and only if it has the active tensors."""
         standby, active = self._standby, self.active
-        if not (standby and active and standby.layout.weights == active.layout.weights):
+        if not (standby and active and _has_same_weights(standby, active.selection.whole)):
             return None
         await self.changes.until(lambda: not standby.pins)
-        return await self.claim_standby(active.layout)
+        return await self.claim_standby(active.selection.whole)
 
     async def claim_standby(self, layout: Layout) -> Buffer:
-        """A buffer of this layout, once it has been drained."""
+        """A buffer for this host's part of the layout, once it has been drained."""
         if self._standby is not None:
             assert not self._standby.pins
-            self._standby.manifest = None
-            if self._standby.layout == layout:
+            self._standby.manifest = self.staged = None
+            if self._standby.selection.whole == layout:
                 self._standby.write_header()
                 return self._standby
-            if self._standby.layout.weights != layout.weights:
+            if not _has_same_weights(self._standby, layout):
                 old, self._standby = self._standby, None
                 await in_thread(None, old.remove)  # Its memory is freed before more is taken.
         if self.active is None:  # Both at once, so that no later version waits for the second.
@@ -232,13 +300,13 @@ class Buffers:
 
     async def _allocate_standby(self, layout: Layout) -> Buffer:
         """A standby buffer that is still there differs only in its small files."""
-        old = self._standby
-        await self._wait_for_room(layout, _footprint_bytes(old.layout) if old else 0)
+        old, selection = self._standby, select(self._part, layout)
+        await self._wait_for_room(selection.layout, _footprint_bytes(old.layout) if old else 0)
         self._standby = None
 
         def allocate() -> Buffer:
             # Assigned on the thread, or a cancelled caller would leave a file that nothing owns.
-            self._standby = Buffer(self._folder, layout, replaces=old)
+            self._standby = Buffer(self._folder, selection, replaces=old)
             return self._standby
 
         try:
@@ -246,7 +314,7 @@ class Buffers:
         except OSError as error:
             if error.errno not in (errno.ENOSPC, errno.ENOMEM):
                 raise
-            raise NoSpace(self._advice(layout)) from None
+            raise NoSpace(self._advice(selection.layout)) from None
 
     async def _wait_for_room(self, layout: Layout, reused_bytes: int) -> None:
         """Readers take a moment to unmap a deleted buffer, be it this process's or the last's."""
@@ -273,15 +341,24 @@ class Buffers:
             f" {math.ceil(_footprint_bytes(layout) / 1e6):,} MB, or set shm_dir"
         )
 
-    def swap(self, manifest: Manifest) -> None:
-        """The standby buffer has been hashed, all of it, and holds this version."""
+    def stage(self, manifest: Manifest) -> None:
+        """The standby buffer has been hashed, all of it, and holds this version. It is scrubbed
+        from now on, since the other hosts of a replica may keep its swap waiting."""
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
-        self._standby.manifest = manifest
-        self._standby.scrubbed_at_s = min(self._standby.hashed_at_s, default=now_s())
-        self._standby.hashed_at_s = [-math.inf] * manifest.layout.chunk_count
+        self._standby.manifest = self.staged = manifest
+        self._standby.scrubbed_at_s = self._standby.take_oldest_hashing_s()
+        self.changes.announce()
+
+    def unstage(self) -> Manifest | None:
+        staged, self.staged = self.staged, None
+        return staged
+
+    def swap(self) -> None:
+        assert self.staged is not None and self._standby is not None
+        self._standby.is_overdue = False
         self.active, self._standby = self._standby, self.active
-        self.damaged = False
+        self.staged, self.damaged = None, False
         if self._pin_timer:
             self._pin_timer.cancel()
         self._pin_timer = asyncio.get_running_loop().call_later(
@@ -292,6 +369,8 @@ class Buffers:
     def condemn(self, buffer: Buffer, chunk_index: int | None) -> None:
         """It has rotted, in this chunk or in its header."""
         self.damaged |= buffer is self.active
+        if buffer is self.active or not self.unstage():
+            self.rot_count += 1
         if chunk_index is not None:
             buffer.holds[chunk_index] = None
         for pin in buffer.pins:
@@ -299,14 +378,26 @@ class Buffers:
         self._revoke(buffer)
         self.on_condemned(buffer)
 
+    def report_rot_elsewhere(self) -> None:
+        """An engine may have loaded the damage from another host of the replica."""
+        for buffer in filter(None, (self.active, self._standby)):
+            self.on_condemned(buffer)
+
     def _revoke(self, buffer: Buffer | None) -> None:
-        pins = buffer.pins if buffer else ()
-        for pin in [pin for pin in pins if pin.unsound or not pin.is_firm]:
+        if buffer is None:
+            return
+        buffer.is_overdue, has_firm = True, any(pin.is_firm for pin in buffer.pins)
+        lasting = {pin for pin in buffer.pins if pin.is_firm or (pin.is_exact and has_firm)}
+        for pin in [pin for pin in buffer.pins if pin.unsound or pin not in lasting]:
             pin.buffer.pins.remove(pin)
             metrics.CUT_ROLLOUTS.inc(not pin.is_firm)  # An engine counts its own.
             pin.revoked.set()
             pin.on_revoked()
         self.changes.announce()
+
+
+def _has_same_weights(buffer: Buffer, whole: Layout) -> bool:
+    return buffer.selection.whole.weights == whole.weights
 
 
 def _footprint_bytes(layout: Layout) -> int:

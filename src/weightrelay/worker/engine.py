@@ -8,7 +8,7 @@ since a server can restart between any two calls.
 The worker calls from its event loop, which nothing here may block.
 """
 
-from collections.abc import AsyncGenerator, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
@@ -17,16 +17,23 @@ import msgspec
 
 from weightrelay.errors import BadConfig
 from weightrelay.weights.layout import WEIGHTS_FILE, Layout
+from weightrelay.weights.parts import WHOLE, Part
 
 T = TypeVar("T")
 
 Json = dict[str, Any]
 Route = Literal["completions", "chat/completions"]  # under /v1/
+# Gives each answer under its host's name. Raises Unavailable, naming a host that gave none.
+AskOthers = Callable[[Json], Awaitable[dict[str, Json]]]
+
+
+async def _ask_nobody(_: Json) -> dict[str, Json]:
+    return {}
 
 
 @dataclass(frozen=True, slots=True)
 class Load:
-    """One version, verified, in shared memory."""
+    """One version, or this host's part of it, verified, in shared memory."""
 
     token: str  # Random hex. No other load has it, not even one of the same version.
     version: int
@@ -35,6 +42,9 @@ class Load:
     layout: Layout  # of that file: the weights alone
     data: memoryview  # that file after its header. Never write to it.
     folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
+    model_layout: Layout | None = None  # of all the weights, in case `layout` is only a part's
+    # Puts a question to `answer` on the replica's other hosts, in the order of their parts.
+    ask_others: AskOthers = _ask_nobody
 
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""
@@ -78,7 +88,7 @@ class Engine(Protocol):
 
     async def holds(self, token: str) -> bool:
         """Whether it is alive and still has that load. Asked every second, and after a failure.
-        It only makes the worker load again: no tag depends on it."""
+        It only makes the worker load again: no tag depends on it. To say why not, it may raise."""
 
     async def close(self) -> None:
         """The worker is stopping. Ends any process that the engine started."""
@@ -97,6 +107,19 @@ class CheckingEngine(Protocol):
         """
 
 
+@runtime_checkable
+class SpanningEngine(Protocol):
+    """An engine needs this method too, to run on a replica of several hosts.
+
+    Each host then has an engine, and each engine's `load` gets its own host's part of the same
+    version, under the same token. The first host's is called last, and all parts stay pinned until
+    it returns. `holds` is asked on every host, and `check` and `generate` only on the first.
+    """
+
+    async def answer(self, token: str, question: Json) -> Json:
+        """To the first host's `Load.ask_others`. Raises Unavailable unless it has that load."""
+
+
 @dataclass(frozen=True, slots=True)
 class Setup:
     """What an engine is made from: `[engine]` in cluster.toml, for one worker."""
@@ -105,6 +128,8 @@ class Setup:
     model: str
     options: Mapping[str, Any]
     data_dir: Path  # the worker's, for logs and the like
+    part: Part = WHOLE
+    host: str = "127.0.0.1"  # this machine, as other workers reach it
 
     def options_as(self, kind: type[T]) -> T:
         try:
@@ -115,3 +140,10 @@ class Setup:
 
 # Called on the worker's event loop. Leave anything slow to the first load.
 MakeEngine = Callable[[Setup], Engine]
+
+
+def describe(error: Exception) -> str:
+    """An engine's error, as one line for operators."""
+    if isinstance(error, TimeoutError):
+        return "it does not answer"
+    return " ".join(str(error).split())[:500] or type(error).__name__

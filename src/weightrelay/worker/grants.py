@@ -2,6 +2,7 @@
 
 A pin is a connection to the worker's socket, so a reader that dies lets go of it. The worker sends
 one line to grant or refuse it, and one more: `sound` if the reader hangs up in time, or `revoked`.
+A reader that needs one exact version uses a second socket, and begins with a line that names it.
 
 It is apart from the reader's side, whose array types would double the time a worker takes to start.
 """
@@ -18,6 +19,11 @@ SOUND = b"sound\n"
 REVOKED = b"revoked\n"
 
 
+class Exactly(msgspec.Struct, frozen=True):
+    version: int
+    hash: str
+
+
 class Grant(msgspec.Struct, frozen=True):
     version: int = 0
     hash: str = ""
@@ -27,10 +33,10 @@ class Grant(msgspec.Struct, frozen=True):
 
 
 @contextlib.contextmanager
-def socket_path(folder: Path) -> Iterator[str]:
+def socket_path(folder: Path, *, is_exact: bool = False) -> Iterator[str]:
     """A short name for the socket in `folder`, since a socket's may have only 107 bytes."""
     fd = os.open(folder, os.O_PATH)
     try:
-        yield f"/proc/self/fd/{fd}/socket"
+        yield f"/proc/self/fd/{fd}/{'exact-socket' if is_exact else 'socket'}"
     finally:
         os.close(fd)

@@ -1,7 +1,8 @@
 """Puts a worker together: its parts, loops, routes and planned stop.
 
 `head_watcher.py` learns of a version, `swarm.py` fetches its pieces, `building/` makes it in one of
-the `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
+the `buffers.py`, and `serving/` lets rollouts read it. `replica.py` keeps it in step with the
+other hosts that serve its model, and `engine_node.py` adds an inference engine.
 """
 
 import contextlib
@@ -15,7 +16,7 @@ from typing import TYPE_CHECKING, Any, NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, RegionNode, addresses_of
+from weightrelay.config import Cluster, WorkerNode, addresses_of
 from weightrelay.errors import BadConfig, Missing, Stale
 from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
@@ -34,6 +35,7 @@ from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.replica import Replica
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
@@ -47,7 +49,7 @@ _LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut sh
 
 
 async def run_worker(
-    cluster: Cluster, node: RegionNode, make_engine: "MakeEngine | None" = None
+    cluster: Cluster, node: WorkerNode, make_engine: "MakeEngine | None" = None
 ) -> None:
     shm_dir = cluster.shm_dir(node.name)
     with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir):
@@ -90,7 +92,7 @@ def _empty(folder: Path) -> None:
 
 
 class Worker:
-    def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
+    def __init__(self, cluster: Cluster, node: WorkerNode, client: Client) -> None:
         settings, self._node, self._client = cluster.settings, node, client
         self._url = client.url(node.address)
         relays = Sources(
@@ -99,11 +101,16 @@ class Worker:
             first=zlib.adler32(node.name.encode()),
         )
         high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
-        self._buffers = Buffers(cluster.shm_dir(node.name), settings)
+        self._buffers = Buffers(cluster.shm_dir(node.name), settings, node.model_part)
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
-        self._builder = Builder(settings, self._swarm, self._watcher, high_water, self._buffers)
-        self.admission = Admission(self._watcher, self._buffers, self._builder)
+        self.replica: Replica = Replica(
+            node, relays, self._watcher, self._buffers, lambda: self.admission.check_host(now_s())
+        )
+        self._builder = Builder(
+            settings, self._swarm, self._watcher, high_water, self._buffers, self.replica
+        )
+        self.admission = Admission(self._watcher, self._buffers, self._builder, self.replica)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.version)
         metrics.ACTIVE_VERSION.set_function(lambda: self._version)
@@ -119,6 +126,7 @@ class Worker:
             self._build_until_closed(),
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
+            self.replica.run(),
         )
 
     async def _build_until_closed(self) -> None:
@@ -154,19 +162,27 @@ class Worker:
             "staging": self._builder.is_pre_applying,
             "connected_s": 0 if watcher.is_cut_off else watcher.timeline.connected_s,
             "members_tag": self._client.cluster.members_tag,
+            **self.replica.status(),
         }
 
     async def check_ready(self) -> None:
         await self.admission.check_ready()
 
     def routes(self) -> Routes:
-        rollouts = Rollouts(self._node.name, self.admission)
+        rollouts = Rollouts(self._client, self.admission)
         return {
             (API_KEY,): [
                 web.post("/rollout", self._open_requests.counted(rollouts.handle)),
                 web.route("*", "/v1/{rest:.*}", _lacks_engine),
             ],
-            (Role.WORKER,): self._swarm.routes(),
+            (Role.WORKER,): [
+                *self._swarm.routes(),
+                *self.replica.routes(),
+                web.post(
+                    "/replica/rollout", self._open_requests.counted(rollouts.handle_forwarded)
+                ),
+                web.post("/replica/read", self._open_requests.counted(rollouts.handle_read)),
+            ],
         }
 
     async def close(self) -> None:

@@ -28,6 +28,7 @@ from weightrelay.runtime.tasks import cancel, mark_seen
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
+from weightrelay.weights.parts import WHOLE, Part
 
 # The more peers a worker has, the sooner it gets each piece and the more copies it sends. The first
 # workers to start are on every list, so they would send most of them.
@@ -49,9 +50,10 @@ class Peers(Uploader):
         fetcher: Fetcher[Any],
         held: ItemSet,
         read: Read,
+        part: Part = WHOLE,
     ) -> None:
         super().__init__(held, read)
-        self.hello = Hello(address)
+        self.hello = Hello(address, str(part))
         self._relays = relays
         self._scheduler = scheduler
         self._fetcher = fetcher
@@ -144,6 +146,8 @@ class Peers(Uploader):
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if not isinstance(message, Hello) or subscriber in self._addresses:
             return
+        if message.part != self.hello.part:
+            raise Declined("this worker holds another part of the model")
         self._addresses[subscriber] = address = message.address
         if address in self._picked:  # It is subscribing back.
             return

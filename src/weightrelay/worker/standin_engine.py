@@ -1,6 +1,7 @@
 """The stand-in as an engine, so that a gateway can be tried, tested and audited without a model."""
 
 import asyncio
+import itertools
 import secrets
 import time
 from collections.abc import AsyncGenerator
@@ -39,7 +40,14 @@ class _Chat(_Options):
     messages: Annotated[list[_Message], msgspec.Meta(min_length=1)]
 
 
+class _Question(msgspec.Struct):
+    prompt: str
+    count: _MaxTokens
+
+
 class StandinEngine:
+    """On a replica of several hosts, a token is the XOR of those that each makes from its part."""
+
     maps_buffer = True
 
     def __init__(self, setup: Setup) -> None:
@@ -55,10 +63,20 @@ class StandinEngine:
     async def close(self) -> None:
         self._load = None
 
-    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        load, asked = self._load, _parse(request)
-        if load is None or load.token != request.token:
+    async def answer(self, token: str, question: Json) -> Json:
+        asked, tokens = msgspec.convert(question, _Question), []
+        for made in itertools.islice(generate(self._held(token).data, asked.prompt), asked.count):
+            tokens.append(made)
+            await asyncio.sleep(0)
+        return {"tokens": tokens}
+
+    def _held(self, token: str) -> Load:
+        if self._load is None or self._load.token != token:
             raise Unavailable("the engine has lost its weights")
+        return self._load
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        asked, load = _parse(request), self._held(request.token)
         is_chat, prompt_ids = isinstance(asked, _Chat), _prompt_ids(asked)
         if len(prompt_ids) > _MOST_PROMPT_TOKENS:
             raise Rejected(f"send a prompt of at most {_MOST_PROMPT_TOKENS} tokens")
@@ -69,10 +87,13 @@ class StandinEngine:
             "created": int(time.time()),
             "model": self._model,
         }
-        tokens = generate(load.data, _text(prompt_ids))
+        tokens = generate(load.data, prompt := _text(prompt_ids))
+        others = await load.ask_others({"prompt": prompt, "count": count})
         for at in range(count):
             await asyncio.sleep(asked.token_interval_s)
             token = next(tokens)
+            for part in others.values():
+                token ^= part["tokens"][at]
             choice = _choice(token, is_chat, is_first=at == 0, is_last=at + 1 == count)
             chunk = dict(envelope)
             if asked.return_token_ids:

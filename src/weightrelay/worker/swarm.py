@@ -3,16 +3,23 @@
 It fetches a new version's pieces as soon as they are announced, even if it can't build them yet, so
 a worker whose standby buffer is pinned keeps nobody waiting. It also announces a snapshot of the
 version that it holds, and encodes those pieces out of its buffer when they are requested.
+
+A host that holds a part fetches only the pieces that touch it. Its peers hold the same part, so
+where a span crosses the part's edge, its snapshot piece simply leaves the other chunks empty.
 """
 
 import contextlib
 from collections.abc import AsyncGenerator, Iterable, Iterator
 from dataclasses import dataclass
+from functools import partial
+from itertools import chain
+from typing import cast
 
 from aiohttp import web
 
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import (
+    PIECES_PER_RANGE,
     Attempt,
     Item,
     Piece,
@@ -21,7 +28,7 @@ from weightrelay.codec.piece import (
     encode_piece,
     is_compacted,
 )
-from weightrelay.config import RegionNode, Settings, addresses_of
+from weightrelay.config import Cluster, Settings, WorkerNode, addresses_of
 from weightrelay.errors import Corrupt, Missing
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.announcements import (
@@ -37,7 +44,8 @@ from weightrelay.protocol.announcements import (
 )
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.freshness import MAX_BEHIND
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Manifest, expand
+from weightrelay.protocol.placement import owners_of
 from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
@@ -48,6 +56,7 @@ from weightrelay.storage.checks import check_piece, open_manifest, open_signed_p
 from weightrelay.storage.remote import Remote
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import in_blocks
+from weightrelay.weights.parts import WHOLE
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.peers import Peers
@@ -61,14 +70,14 @@ _VERSIONS_KEPT = 8  # while they fit, so that a peer that was paused catches up 
 
 @dataclass(slots=True)
 class _Cached:
-    data: bytearray  # as it is sent
+    data: bytes | bytearray  # as it is sent whole
     opened: Piece | Manifest
 
 
 class Swarm:
     def __init__(
         self,
-        node: RegionNode,
+        node: WorkerNode,
         settings: Settings,
         relays: Sources,
         watcher: HeadWatcher,
@@ -76,7 +85,7 @@ class Swarm:
     ) -> None:
         self._node, self._keys = node, relays.client.keys
         self._relays, self._watcher, self._buffers = relays, watcher, buffers
-        self._remote = Remote(relays)
+        self._remote = Remote(relays, self._owners_of)
         self._pool = background_pool(_SNAPSHOT_THREADS)
         self._scheduler = Scheduler(timing=worker_timing(settings.min_publish_interval_s))
         self._fetcher = Fetcher(
@@ -91,16 +100,23 @@ class Swarm:
             self._fetcher,
             self._held,
             self._read,
+            node.model_part,
         )
+        self._fetcher.open_manifests = self._peers.open_manifests = self._open_manifests
         # Both are oldest first. What the builder has taken is the first to be evicted.
         self._taken: dict[Item, _Cached] = {}
         self._untaken: dict[Item, _Cached] = {}
         self._taken_bytes = self._untaken_bytes = 0
+        # Of the untaken, the trainer's pieces that can be decoded: each as its slices' indexes.
+        self._decodable: dict[Attempt, dict[range, None]] = {}
         self._arrivals = Notifier()
         self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
+        # What to fetch of a pending version. Which ranges touch a part, only a manifest can say.
+        self._own_items = ALL if node.model_part == WHOLE else 1
+        self._own_items_version = 0
         self.changes = self._fetcher.changes
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
 
@@ -149,30 +165,25 @@ class Swarm:
     async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
         await self._remote.chunk(manifest, index, out)
 
+    def _owners_of(self, cluster: Cluster, piece_index: int, _groups: int) -> list[str]:
+        owners = owners_of(piece_index, cluster.relay_machines(self._node.region))
+        return [relay.address for relay in cluster.relays if relay.name in owners]
+
     async def until_pending_pieces(self, base: Attempt) -> None:
-        await self._arrivals.until(lambda: self._pending_pieces(base))
+        await self._arrivals.until(lambda: self._first_pending_piece(base))
 
-    def take_pending_pieces(self, base: Attempt, most: int) -> list[list[Piece]]:
-        """Those that have arrived of a delta from `base`, which may not have been committed yet.
-        Each is a whole piece, or all the slices of one."""
-        return [
-            [piece for piece in map(self._mark_taken, names) if isinstance(piece, Piece)]
-            for names in self._pending_pieces(base)[:most]
-        ]
+    async def take_pending_piece(self, base: Attempt) -> list[Piece]:
+        """The next to arrive of a delta from `base`, which may not have been committed yet. It is
+        a whole piece, or all the slices of one."""
+        await self.until_pending_pieces(base)
+        taken = map(self._mark_taken, self._first_pending_piece(base))
+        return [piece for piece in taken if isinstance(piece, Piece)]
 
-    def _pending_pieces(self, base: Attempt) -> list[list[PieceName]]:
-        attempts = [
-            pending.attempt for pending in self._live_pending_versions() if pending.base == base
-        ]
-        pieces = (it.opened for it in self._untaken.values() if isinstance(it.opened, Piece))
-        runs = (
-            [PieceName(piece.name.attempt, index) for index in piece.slices]
-            for piece in pieces
-            if piece.name.attempt in attempts
-            and not piece.name.compacted
-            and piece.name.index == piece.slices.start
-        )
-        return [names for names in runs if all(map(self._cached, names))]
+    def _first_pending_piece(self, base: Attempt) -> list[PieceName]:
+        for pending in self._live_pending_versions():
+            if pending.base == base and (runs := self._decodable.get(pending.attempt)):
+                return [PieceName(pending.attempt, index) for index in next(iter(runs))]
+        return []
 
     def is_receiving_delta_from(self, base: Attempt) -> bool:
         return any(pending.base == base for pending in self._live_pending_versions())
@@ -180,7 +191,11 @@ class Swarm:
     @contextlib.contextmanager
     def prefetching(self, steps: Iterable[Step]) -> Iterator[None]:
         """A piece spreads only through the workers that want it, so they should want it early."""
-        wanted = ItemSet(name for step in steps for name in step.pieces())
+        wanted = ItemSet(
+            step.piece(index)
+            for step in steps
+            for index in self._buffers.selection(step.manifest).touching(step.piece_chunks)
+        )
         for series in wanted.series:
             self._fetcher.prefetch(series, wanted[series] & ~self._held[series])
         try:
@@ -204,7 +219,8 @@ class Swarm:
         The snapshot piece that it was made from goes, or these would soon push every delta out of
         the cache, and the other bootstrapping workers need those to follow the head.
         """
-        self._evict([it for it in self._taken if is_compacted(it) and locate(it)[1] == index + 1])
+        names = (PieceName(attempt, index, compacted=True) for attempt in self._awaited_snapshots)
+        self._evict([name for name in names if name in self._taken])
         for attempt in self._snapshots:
             if not self._cached(name := PieceName(attempt, index, compacted=True)):
                 self._held.discard(name)
@@ -233,7 +249,8 @@ class Swarm:
             if not self._cached(attempt):
                 self._held.discard(attempt)
         self._held.add(manifest.attempt)
-        self._held[Series(manifest.attempt, compacted=True)] = (1 << len(manifest.spans)) - 1 << 1
+        spans = self._buffers.selection(manifest).touching(manifest.ranges.spans)
+        self._held[Series(manifest.attempt, compacted=True)] = sum(2 << index for index in spans)
         self._end_pending_versions()
 
     def clear_cache(self) -> None:
@@ -271,24 +288,43 @@ class Swarm:
             self._mark_taken(item)
         return opened
 
-    async def _accept(self, source: str, item: Item, data: bytearray) -> Piece | Manifest:
+    async def _accept(self, source: str, item: Item, data: bytes | bytearray) -> Piece | Manifest:
         """A snapshot piece has no signature. Only what it decodes to can vouch for it."""
         opened: Piece | Manifest
         if isinstance(item, PieceName) and item.compacted:
             if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
                 raise Missing(f"{item} is no longer wanted")
-            step = Step(manifest, compacted=True)
-            opened = await in_thread(None, prove_piece, step, item.index, data)
+            step, part = Step(manifest, compacted=True), self._node.model_part
+            opened = await in_thread(None, prove_piece, step, item.index, data, part)
             self.used_peers |= source not in self._relays.addresses
-        elif len(data) > _INLINE_BYTES:
-            opened = await in_thread(None, self._open_signed, item, data)
         else:
-            opened = self._open_signed(item, data)
+            if isinstance(item, Attempt):
+                data = expand(data, self._open_manifests())
+            is_small = len(data) <= _INLINE_BYTES
+            check = partial(self._open_signed, item, data)
+            opened = check() if is_small else await in_thread(None, check)
         self._watcher.timeline.mark_received(attempt_of(item).version, source)
         self._put(item, _Cached(data, opened))
+        if isinstance(opened, Manifest) and opened.version >= self._own_items_version:
+            self._find_own_items(opened)
         return opened
 
-    def _open_signed(self, item: Item, data: bytearray) -> Piece | Manifest:
+    def _find_own_items(self, manifest: Manifest) -> None:
+        """A pending delta has its base's ranges, and those seldom differ from the newest known."""
+        ranges = manifest.ranges.chunks
+        others = ranges.keys() - self._buffers.selection(manifest).touching(ranges).keys()
+        one_range = (1 << PIECES_PER_RANGE) - 1 << 1
+        own_items = ALL & ~sum(one_range << number * PIECES_PER_RANGE for number in others)
+        self._own_items_version = manifest.version
+        if own_items != self._own_items:
+            self._own_items = own_items
+            for pending in self._live_pending_versions():
+                self._prefetch_pending(pending.attempt)
+
+    def _prefetch_pending(self, attempt: Attempt) -> None:
+        self._fetcher.prefetch(Series(attempt), self._own_items & ~self._held[Series(attempt)])
+
+    def _open_signed(self, item: Item, data: bytes | bytearray) -> Piece | Manifest:
         if isinstance(item, Attempt):
             return open_manifest(self._keys, item, data)
         return open_signed_piece(self._keys, item, data)
@@ -305,8 +341,7 @@ class Swarm:
             if not any(
                 message.attempt == pending.attempt for pending in self._live_pending_versions()
             ):
-                series = Series(message.attempt)
-                self._fetcher.prefetch(series, ALL & ~self._held[series])
+                self._prefetch_pending(message.attempt)
             self._pending_versions.setdefault(source, []).append(message)
             self._end_pending_versions()
             self._arrivals.announce()
@@ -353,20 +388,41 @@ class Swarm:
     def _cached(self, item: Item) -> _Cached | None:
         return self._taken.get(item) or self._untaken.get(item)
 
+    def _open_manifests(self) -> dict[Attempt, Manifest]:
+        cached = (it.opened for it in chain(self._taken.values(), self._untaken.values()))
+        return self._snapshots | {it.attempt: it for it in cached if isinstance(it, Manifest)}
+
     def _put(self, item: Item, cached: _Cached) -> None:
         if self._cached(item) is None:
             self._untaken[item] = cached
             self._untaken_bytes += len(cached.data)
             self._held.add(item)
-            self._arrivals.announce()
+            self._note_if_decodable(cached.opened)
         while self._taken_bytes + self._untaken_bytes > self._limit_bytes():
             self._evict([next(iter(self._taken or self._untaken))])
         self._pace_prefetching()
 
-    def _mark_taken(self, item: Item) -> Piece | Manifest:
+    def _note_if_decodable(self, piece: Piece | Manifest) -> None:
+        if isinstance(piece, Piece) and not piece.name.compacted:
+            attempt = piece.name.attempt
+            slices = (self._untaken.get(PieceName(attempt, index)) for index in piece.slices)
+            if all(it and cast(Piece, it.opened).slices == piece.slices for it in slices):
+                self._decodable.setdefault(attempt, {})[piece.slices] = None
+                self._arrivals.announce()
+
+    def _pop_untaken(self, item: Item) -> _Cached | None:
         if cached := self._untaken.pop(item, None):
-            self._taken[item] = cached
             self._untaken_bytes -= len(cached.data)
+            runs = self._decodable.get(attempt_of(item))
+            if runs and isinstance(cached.opened, Piece) and not is_compacted(item):
+                runs.pop(cached.opened.slices, None)
+                if not runs:
+                    del self._decodable[attempt_of(item)]
+        return cached
+
+    def _mark_taken(self, item: Item) -> Piece | Manifest:
+        if cached := self._pop_untaken(item):
+            self._taken[item] = cached
             self._taken_bytes += len(cached.data)
             self._pace_prefetching()
         return self._taken[item].opened
@@ -375,8 +431,8 @@ class Swarm:
         for item in items:
             if cached := self._taken.pop(item, None):
                 self._taken_bytes -= len(cached.data)
-            elif cached := self._untaken.pop(item, None):
-                self._untaken_bytes -= len(cached.data)
+            else:
+                self._pop_untaken(item)
             if not self._is_in_buffer(item):
                 self._held.discard(item)
         self._pace_prefetching()
@@ -393,8 +449,8 @@ class Swarm:
         manifest = self._snapshots.get(attempt_of(item))
         if manifest is None or isinstance(item, Attempt):
             return manifest is not None
-        spans = manifest.spans[item.index : item.index + 1] if is_compacted(item) else []
-        return any(self._buffers.holding(manifest, span) for span in spans)
+        span = manifest.ranges.spans.get(item.index) if item.compacted else None
+        return span is not None and self._buffers.holding(manifest, span) is not None
 
     async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         data: bytes | bytearray
@@ -411,14 +467,14 @@ class Swarm:
             yield block
 
     async def _encode_snapshot(self, manifest: Manifest, name: PieceName) -> bytes:
-        span = manifest.spans[name.index]
+        span = manifest.ranges.spans[name.index]
         buffer = self._buffers.holding(manifest, span)
         assert buffer is not None
 
         def encode() -> bytes:
-            chunks = manifest.layout.chunks[span.start : span.stop]
-            coded = [encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in chunks]
-            return encode_piece(name, span.start, coded)
+            own = buffer.chunks(span)
+            coded = {c.index: encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in own}
+            return encode_piece(name, span.start, [coded.get(index, b"") for index in span])
 
         data = await in_thread(self._pool, encode)
         # Nothing is pinned, since a peer must never hold up a build. One may have begun meanwhile.

@@ -5,7 +5,7 @@ import os
 import shutil
 import subprocess
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, contextmanager, suppress
 from functools import partial
 from pathlib import Path
@@ -32,10 +32,10 @@ def emptied(rig: Rig, names: Sequence[str]) -> Iterator[None]:
 
 
 @contextmanager
-def machine_lost(rig: Rig, store: str, member: str) -> Iterator[None]:
+def machine_lost(rig: Rig, names: Sequence[str]) -> Iterator[None]:
     """The version that has just been published must be exported without the machine."""
     version = rig.publishes.head
-    with emptied(rig, [store, member]):
+    with emptied(rig, names):
         audit = rig.start_client("audit", "--version", version)
         yield
         rig.wait_for("the audit", lambda: not rig.is_running(audit))
@@ -61,8 +61,13 @@ def aged(rig: Rig, name: str) -> Iterator[None]:
 
 
 @contextmanager
-def log_lost(rig: Rig, rolled_back: bool) -> Iterator[None]:
-    """All of etcd comes back empty or old, and an operator runs `weightrelay restore`."""
+def log_lost(
+    rig: Rig, rolled_back: bool, meanwhile: Callable[[], None] = lambda: None
+) -> Iterator[None]:
+    """All of etcd comes back empty or old, and an operator runs `weightrelay restore`.
+
+    What is done `meanwhile` is among what the log loses.
+    """
     members = FLEET.having("etcd")
     if rolled_back:
         with frozen(rig, members):
@@ -70,6 +75,7 @@ def log_lost(rig: Rig, rolled_back: bool) -> Iterator[None]:
                 shutil.rmtree(_backup(rig, member), ignore_errors=True)
                 _copy_sparse(rig.local.data_dir(member), _backup(rig, member))
         rig.wait_for_versions(2)
+    meanwhile()
     with killed(rig, ["trainer"]):
         with emptied(rig, members):
             for member in members if rolled_back else ():

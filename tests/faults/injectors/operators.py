@@ -23,7 +23,8 @@ def spare_stopped(rig: Rig, name: str) -> Iterator[None]:
 
 @contextmanager
 def worker_stopped(rig: Rig, worker: str) -> Iterator[None]:
-    """With long rollouts under way. It has said goodbye, so `status` doesn't miss it."""
+    """With long rollouts under way. It has said goodbye, so `status` misses it only if its
+    replica does."""
     options = ("--worker", worker, "--long-s", LONG_ROLLOUT_S, "--long-share", 1)
     load = rig.start_client("load", *options, lasting=True)
     rig.wait_for_versions(2)
@@ -31,7 +32,11 @@ def worker_stopped(rig: Rig, worker: str) -> Iterator[None]:
         rig.stop_clients(load)
         if rig.local.cluster.shm_dir(worker).exists():
             raise Broken(f"{worker} stopped, and left its shared memory")
-        rig.wait_for(f"`status` to do without {worker}", lambda: not rig.is_at_risk())
+        if worker in FLEET.parts:
+            awaited = f"waiting for {worker}"
+            rig.wait_for(f"`status` to miss {worker}", lambda: awaited in rig.risk())
+        else:
+            rig.wait_for(f"`status` to do without {worker}", lambda: not rig.is_at_risk())
         yield
 
 
@@ -67,7 +72,7 @@ def moved(rig: Rig, name: str) -> Iterator[None]:
 @contextmanager
 def joined_unlisted(rig: Rig, worker: str) -> Iterator[None]:
     with emptied(rig, [worker]):
-        rig.local.list_workers(but=worker)
+        rig.local.list_workers(but=[worker])
         yield
     rig.settle()
     rig.local.list_workers()

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
 from tests.faults import liar
-from tests.faults.damage import Damage, Names, excuses
+from tests.faults.damage import Damage, Names
 from tests.faults.history import Publishing
 from tests.faults.injectors.processes import frozen, killed
 from tests.faults.rig import FLEET, TRAINER_PAUSE_S, Rig, confirm, within
@@ -78,13 +78,9 @@ def _peer_lost(
         return
     peer = _busiest_peer(rig, before)
     confirm(rig.local.status(new_worker)["version"] == 0, "it had joined already")
-    damage = Damage(down=Names([peer]))
-    name = rig.recorder.fault(f"{how}_donor", [peer], **excuses(FLEET, damage, Damage()))
-    with (killed if how == "kill" else frozen)(rig, [peer]):
-        rig.recorder.step(name, "struck")
+    injection = (killed if how == "kill" else frozen)(rig, [peer])
+    with rig.within_a_fault(f"{how}_donor", Damage(down=Names([peer])), Damage(), injection):
         yield
-        rig.recorder.step(name, "healing")
-    rig.recorder.step(name, "healed")
 
 
 def _busiest_peer(rig: Rig, before: dict[str, int]) -> str:

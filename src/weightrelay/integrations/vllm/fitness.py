@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Self
 
 from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.integrations.vllm.server import Options
+from weightrelay.integrations.vllm.stage import Options
 from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load
@@ -45,7 +45,7 @@ class Model:
             config = {k: v for k, v in json.loads(text).items() if k not in _IRRELEVANT}
         except (ValueError, AttributeError, RecursionError):
             raise BadConfig("its config.json is not a JSON object: publish a whole one") from None
-        return cls(files, config, load.layout)
+        return cls(files, config, load.model_layout or load.layout)
 
     def check_can_follow(self, loaded: Self, options: Options) -> None:
         """`loaded` filled vLLM's model, so it shows what its configuration calls for."""

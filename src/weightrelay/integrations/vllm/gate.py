@@ -47,7 +47,7 @@ class Gate:
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
             async with self._loading:
-                await _reply(send, *await self._load(_engine(scope), order["path"], order["token"]))
+                await _reply(send, *await self._load(_engine(scope), **order))
         else:
             await _reply(send, 404, "weightrelay does not serve this route")
 
@@ -73,12 +73,12 @@ class Gate:
 
         await self._app(scope, receive, send_while_held)
 
-    async def _load(self, engine: Any, path: str, token: str) -> tuple[int, str]:
+    async def _load(self, engine: Any, paths: list[str], token: str) -> tuple[int, str]:
         self._token = ""
         try:
             # This ends every request, and drops the prefix cache, which is of the old weights.
             await engine.pause_generation(mode="abort", clear_cache=True)
-            faults = await engine.collective_rpc("weightrelay_load", args=(path,))
+            faults = await engine.collective_rpc("weightrelay_load", args=(paths,))
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
             await engine.resume_generation()

@@ -10,6 +10,7 @@ from typing import Any
 import torch
 from safetensors import safe_open
 from vllm.config import set_current_vllm_config
+from vllm.distributed import get_pp_group
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
 from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
@@ -17,6 +18,8 @@ from vllm.model_executor.model_loader.reload import layerwise
 from vllm.model_executor.model_loader.reload.meta import SKIP_LOAD_TENSORS, get_numel_loaded
 from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
+
+from weightrelay.integrations.vllm import heartbeat
 
 _SHOWN = 3  # faults, in one error
 
@@ -28,8 +31,17 @@ if torch.cpu._is_amx_tile_supported():
 class Rank:
     """Becomes a base of vLLM's Worker, whence the attributes and the long name."""
 
-    def weightrelay_load(self: Any, path: str) -> str:
-        """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
+    weightrelay_has_begun = False
+
+    def weightrelay_load(self: Any, paths: list[str]) -> str:
+        """Says what is wrong with the weights, if anything. If it raises, the model is broken.
+
+        There is a path for each host. vLLM numbers its ranks host by host.
+        """
+        if not self.weightrelay_has_begun:
+            self.weightrelay_has_begun = True
+            _begin(self)
+        path = paths[self.rank * len(paths) // self.parallel_config.world_size]
         with safe_open(path, "pt") as file, set_current_vllm_config(self.vllm_config):
             # Views of the mapping, which goes with the last of them.
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
@@ -39,8 +51,18 @@ class Rank:
         return ", ".join(faults[:_SHOWN]) + more
 
 
+def _begin(worker: Any) -> None:
+    heartbeat.start()
+    # A later stage makes the buffers for its inputs as it warms up. An eager server on a CPU skips
+    # that, and would die at its first request.
+    if current_platform.is_cpu() and not get_pp_group().is_first_rank:
+        worker.execute_dummy_batch()
+
+
 def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]:
     ties = _ties(model)
+    # vLLM fills a tied head from the embedding, but a last stage's part may have only the head.
+    tensors = {first: tensors[name] for name, first in ties.items() if name in tensors} | tensors
     with torch.no_grad():
         _forget_expert_kernels(model)
         layerwise.initialize_layerwise_reload(model)

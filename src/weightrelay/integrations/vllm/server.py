@@ -1,61 +1,25 @@
-"""One life of a vLLM server: a group of processes that never outlives the worker.
+"""The first stage of a vLLM server, which has the API. On one host it is the whole server.
 
-It listens on a Unix socket in a folder that only the worker's user may enter, and on no port. It
-starts on random weights and reads no buffer until it is told to, so a start can take its time.
+The API is on a Unix socket in a folder that only the worker's user may enter, and on no port.
 """
 
 import asyncio
-import contextlib
-import fcntl
 import os
-import shutil
-import signal
-import subprocess
-import sys
-from pathlib import Path
-from typing import BinaryIO
 
 import aiohttp
-import msgspec
 
-from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
-from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
-from weightrelay.runtime.logging import logger
+from weightrelay.integrations.vllm.gate import HELD
+from weightrelay.integrations.vllm.stage import POLL_S, Options, Rendezvous, Stage
 from weightrelay.worker.engine import Setup
 
-_POLL_S = 0.1
 _ANSWER_S = 10.0
-_ENVIRONMENT = {
-    "VLLM_NO_USAGE_STATS": "1",
-    "VLLM_API_KEY": "",  # The gateway checks the clients' keys.
-    # Longer than aiohttp keeps an idle connection, so that vLLM never closes one as it is reused.
-    "VLLM_HTTP_TIMEOUT_KEEP_ALIVE": "120",
-}
 
 
-class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    # More for vLLM's command line, as `vllm serve` takes them.
-    arguments: list[str] = []
-    environment: dict[str, str] = {}
-    # One that has vLLM and weightrelay installed.
-    python: str = sys.executable
-    # Where the configuration and the tokenizer are, for versions that don't carry them.
-    model_dir: str | None = None
-    start_timeout_s: Seconds = 1800.0
-    # After this a step is taken to hang. One that compiles a kernel is slow, and is no fault.
-    step_timeout_s: Seconds = 60.0
-
-
-class Server:
+class Server(Stage):
     def __init__(self, setup: Setup, options: Options, files: dict[str, bytes]) -> None:
-        self.files = files
+        super().__init__(setup, options, files, Rendezvous.on(setup.host))
         self.is_warm = False
-        self._setup = setup
-        self._options = options
-        self._folder = setup.data_dir / "vllm"
-        self._folder.mkdir(mode=0o700, parents=True, exist_ok=True)
-        self._log_path = self._folder / "server.log"
         # A socket's name may have only 107 bytes. The server inherits this descriptor.
         self._folder_fd = os.open(self._folder, os.O_PATH)
         self._socket = f"/proc/self/fd/{self._folder_fd}/socket"
@@ -64,23 +28,13 @@ class Server:
             connector=aiohttp.UnixConnector(self._socket, limit=0),
             timeout=aiohttp.ClientTimeout(),
         )
-        self._process: subprocess.Popen[bytes] | None = None
-        self._killed = False
-        self._starting = asyncio.create_task(self._start())
-
-    @property
-    def running(self) -> bool:
-        """It is reaped only in `close`, so that until then no other group can have its number."""
-        if self._process is None or self._killed:
-            return False
-        return not os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
 
     async def started(self) -> None:
         """The start goes on if this is cancelled: it may well outlast several versions."""
         await asyncio.shield(self._starting)
 
     async def has_failed(self) -> bool:
-        return self._starting.done() and await self.held() is None
+        return bool(self.fault()) or (self._starting.done() and await self.held() is None)
 
     async def held(self) -> str | None:
         """The token of its load, or "" if it has none. None if it is dead, frozen or not up yet."""
@@ -92,89 +46,23 @@ class Server:
         except (aiohttp.ClientError, OSError):
             return None
 
-    def kill(self) -> None:
-        if self._process is not None and not self._killed:
-            with contextlib.suppress(ProcessLookupError):
-                os.kill(self._process.pid, signal.SIGKILL)  # It may not have made its group yet.
-                os.killpg(self._process.pid, signal.SIGKILL)
-        self._killed = True
-
     async def close(self) -> None:
-        self.kill()
-        self._starting.cancel()
-        await asyncio.gather(self._starting, return_exceptions=True)
-        if self._process is not None:
-            # Not `in_thread`: a process that hangs in a driver would hold up a cancellation.
-            await asyncio.to_thread(self._process.communicate)
-            self._process = None
+        await super().close()
         if not self.session.closed:
             os.close(self._folder_fd)
             await self.session.close()
 
     async def _start(self) -> None:
+        api = ["--uds", self._socket, "--middleware", "weightrelay.integrations.vllm.gate.Gate"]
         try:
             async with asyncio.timeout(self._options.start_timeout_s):
-                with self._log_path.open("ab") as log:
-                    await _lock(log)
-                    logged_bytes = log.seek(0, os.SEEK_END)
-                    self._spawn(log)
+                await self._spawn(api, [self._folder_fd])
                 while await self.held() is None:
                     if not self.running:
-                        cause = _first_error(self._log_path, logged_bytes)
-                        raise Unavailable(f"vLLM died at its start: {cause} (see {self._log_path})")
-                    await asyncio.sleep(_POLL_S)
+                        raise Unavailable(self._last_words())
+                    await asyncio.sleep(POLL_S)
         except TimeoutError:
             self.kill()
             raise Unavailable(
                 f"vLLM is not up after start_timeout_s: see {self._log_path}"
             ) from None
-
-    def _spawn(self, log: BinaryIO) -> None:
-        logger.info("starting vLLM, which logs to %s", self._log_path)
-        (self._folder / "socket").unlink(missing_ok=True)
-        command = [
-            *(self._options.python, "-m", "weightrelay.integrations.vllm.launch"),
-            "--disable-uvicorn-access-log",
-            *self._options.arguments,
-            *("--model", self._model_dir(), "--served-model-name", self._setup.model),
-            *("--load-format", "dummy", "--uds", self._socket),
-            *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),
-            *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
-        ]
-        ours = _ENVIRONMENT | {STEP_TIMEOUT: str(self._options.step_timeout_s)}
-        self._process = subprocess.Popen(
-            command,
-            stdin=subprocess.PIPE,
-            stdout=log,
-            stderr=log,
-            env=os.environ | ours | self._options.environment,
-            pass_fds=[self._folder_fd],
-        )
-
-    def _model_dir(self) -> str:
-        if "config.json" not in self.files and self._options.model_dir:
-            return self._options.model_dir
-        folder = self._folder / "model"
-        shutil.rmtree(folder, ignore_errors=True)
-        folder.mkdir()
-        for name, content in self.files.items():
-            (folder / name).write_bytes(content)
-        return str(folder.absolute())
-
-
-async def _lock(log: BinaryIO) -> None:
-    """All of a server's processes share the lock on their log. So this waits until the last of an
-    earlier server has gone and given back its device, even if another worker process started it."""
-    while True:
-        with contextlib.suppress(BlockingIOError):
-            return fcntl.flock(log, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        await asyncio.sleep(_POLL_S)
-
-
-def _first_error(path: Path, offset: int) -> str:
-    """The later ones only say that some other process has died."""
-    with path.open("rb") as log:
-        log.seek(offset)
-        lines = log.read().decode(errors="replace").splitlines() or ["it said nothing"]
-    errors = (line for line in lines if "error: " in line.lower())
-    return next(errors, lines[-1]).strip()[-300:]

@@ -11,6 +11,7 @@ const LOOKS = new Map([
 ]);
 const LATE_S = 10;
 const SLOWEST_LISTED = 5;
+const DISKS_LISTED = 12;
 
 /** The class in page.css that draws this node. */
 function lookOf(node) {
@@ -81,14 +82,37 @@ export function showRegions({ regions, relays, workers }) {
   });
 }
 
+/** A single group is shown only if it has a warning. Its stores are beside the promises. */
+export function showGroups({ groups, stores }) {
+  $("#groups").hidden = groups.length < 2 && !groups[0]?.warning;
+  const makeRow = () =>
+    element("li", "", element("b", ""), element("p", "copies"), element("p", "nodes"));
+  fill($("#groups ul"), groups, makeRow, (row, group) => {
+    const { head_copies: copies, state, warning } = group;
+    const held = `${copies} ${copies === 1 ? "copy" : "copies"} of the head`;
+    row.className = warning ? "warning" : "";
+    write($("b", row), `Group ${group.number}`);
+    write($(".copies", row), join(["active", "retiring"].includes(state) && held, warning));
+    showNodes($(".nodes", row), stores.filter((store) => store.group === group.number));
+  });
+}
+
+const fullness = ({ disk_bytes: used, disk_free_bytes: free }) => 1 - free / Math.max(used + free, 1);
+
+/** Of many disks, only those with a warning and then the fullest. */
 export function showDisks({ stores, relays }) {
-  const nodes = [...stores, ...relays].filter((node) => node.disk_free_bytes != null);
+  const all = [...stores, ...relays].filter((node) => node.disk_free_bytes != null);
+  const need = (node) => fullness(node) + (node.disk_warning ? 1 : 0);
+  const worst = [...all].sort((a, b) => need(b) - need(a)).slice(0, DISKS_LISTED);
+  const nodes = all.filter((node) => worst.includes(node));
+  const some = `: the ${nodes.length} fullest of ${all.length}`;
+  write($("#disks h2"), `Disks${nodes.length < all.length ? some : ""}`);
   const makeRow = () => element("li", "", ...["b", "progress", "p"].map((tag) => element(tag, "")));
   fill($("#disks ul"), nodes, makeRow, (row, node) => {
     const { disk_bytes: used, disk_free_bytes: free, disk_warning: warning } = node;
     row.className = warning ? "warning" : "";
     write($("b", row), node.name);
-    $("progress", row).value = 1 - free / Math.max(used + free, 1);
+    $("progress", row).value = fullness(node);
     write($("p", row), join(`${bytes(used)} used`, `${bytes(free)} free`, warning));
   });
 }

@@ -1,7 +1,7 @@
 // Asks the monitor for each new status, and shows it. A hidden tab asks for nothing.
 
 import { showCharts, summary } from "./charts.js";
-import { showDisks, showList, showNodes, showRegions } from "./grid.js";
+import { showDisks, showGroups, showList, showNodes, showRegions } from "./grid.js";
 import { $, count, duration, join, plural, showTip, write } from "./text.js";
 
 const OLD_S = 10;
@@ -25,13 +25,13 @@ function showHead({ head, head_age_s, log_error, regions }, history) {
   $("#spread").value = workers && atHead / workers;
 }
 
-function showPromises({ risks, etcd, stores }) {
+function showPromises({ risks, etcd, groups, stores }) {
   for (const tile of $("#promises dl").children) {
     const details = risks.filter((risk) => risk.promise === tile.id).map((risk) => risk.detail);
     tile.className = details.length ? "at-risk" : "";
     write($("dd", tile), details.join("\n") || $("dd", tile).dataset.kept);
   }
-  showNodes($("#core"), [...stores, ...etcd]);
+  showNodes($("#core"), groups.length > 1 ? etcd : [...stores, ...etcd]);
 }
 
 /** Good news that is old is no news, so the verdict is withdrawn. */
@@ -55,6 +55,7 @@ function show({ cluster, age_s, fleet_status, history }) {
   write($("#cluster"), cluster);
   showHead(fleet_status, history);
   showPromises(fleet_status);
+  showGroups(fleet_status);
   showRegions(fleet_status);
   showDisks(fleet_status);
   showList(fleet_status);

@@ -3,7 +3,8 @@
 rank 0          <- Offer      Recall ->  <- Ready      Upload ->  <- Uploaded      Ending ->
 
 If the head turns out to be lost, rank 0 starts again from Recall, for a keyframe. While they
-upload, any two ranks may pass edges and Codings.
+upload, any two ranks may pass Loans and Codings. Holdings and assignments grow with the model, so
+they are sent only when they change.
 """
 
 import msgspec
@@ -18,13 +19,13 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
     """What a rank was given to publish."""
 
     step: str | None
-    holdings: list[Holding]
+    holdings: list[Holding] | None  # None if they are those that rank 0 last accepted
 
 
 class Recall(msgspec.Struct, frozen=True, array_like=True, tag=True):
     """Hold the head's bits of these chunks. Without a head, a keyframe is coming."""
 
-    assignment: Assignment
+    assignment: Assignment | None  # None if it is the last one
     head: Entry | None
 
 
@@ -40,6 +41,14 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     """Either of rank 0's messages, since a follower can't know which comes next."""
 
     what: Recall | Upload
+
+
+class Loan(msgspec.Struct, frozen=True, array_like=True):
+    """One edge, from its lender to its owner. A message is a list of them."""
+
+    chunk: int
+    coded: bytes
+    hash: bytes  # of the edge alone
 
 
 class Codings(msgspec.Struct, frozen=True, array_like=True):

@@ -17,6 +17,8 @@ from weightrelay.errors import Unavailable, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.placement import Ranges
+from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
@@ -37,17 +39,21 @@ class Bootstrap:
         self._build = build
         self._width = width
         self._standby: Buffer | None = None
+        self._ranges: Ranges | None = None  # by which its spans are numbered
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
+        # Pieces would push a long chain's manifests out of the cache, again and again.
+        self._routes = Recent[tuple[Keyframe, Entry], Route](4)
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
         target = await self._head()
         standby = await self._buffers.claim_standby(target.layout)
-        self._keep_usable_spans(standby)
-        lacking = [number for number in range(len(target.spans)) if number not in self._built]
-        unclaimed = Unclaimed(lacking, start=secrets.randbits(32) % max(len(target.spans), 1))
+        self._keep_usable_spans(standby, target.ranges)
+        lacking = [number for number in standby.spans(target) if number not in self._built]
+        start = lacking[secrets.randbits(32) % len(lacking)] if lacking else 0
+        unclaimed = Unclaimed(lacking, start)
         is_full = False
 
         async def take_all() -> None:
@@ -69,6 +75,7 @@ class Bootstrap:
 
     def forget(self) -> None:
         self._standby, self._built = None, {}
+        self._routes.clear()
 
     @property
     def _state(self) -> LogState:
@@ -78,18 +85,17 @@ class Bootstrap:
     async def _head(self, standby: Buffer | None = None) -> Manifest:
         assert self._state.head is not None
         head = await named_manifest(self._swarm, self._state.head)
-        if standby and head.layout != standby.layout:
+        if standby and head.ranges != self._ranges:
             raise Unavailable("the layout has changed, so the buffer is to be filled anew")
         return head
 
-    def _keep_usable_spans(self, standby: Buffer) -> None:
-        built = self._built if standby is self._standby else {}
-        self._standby = standby
+    def _keep_usable_spans(self, standby: Buffer, ranges: Ranges) -> None:
+        built = self._built if standby is self._standby and ranges == self._ranges else {}
+        self._standby, self._ranges = standby, ranges
         self._built = {
             number: manifest
             for number, manifest in built.items()
-            if manifest.version >= self._state.floor
-            and standby.has(manifest, manifest.spans[number])
+            if manifest.version >= self._state.floor and standby.has(manifest, ranges.spans[number])
         }
 
     # Taking a span.
@@ -104,14 +110,15 @@ class Bootstrap:
         recent = [target.entry]
         if target.base and target.entry != self._has_new_layout:
             recent.append(target.base)
-        number = unclaimed.claim(*self._offered(target, recent))
+        number = unclaimed.claim(*self._offered(recent))
         start = self._best_start(recent, number) or newest_keyframe(self._state, target.version)
         pieces: list[PieceName] = []
 
         async def build() -> bool:
-            route = await find_route(self._swarm, start, target)
+            route = self._routes.get(key := (start, target.entry))
+            route = self._routes[key] = route or await find_route(self._swarm, start, target)
             is_snapshot = start not in self._state.keyframes and start.entry in recent[1:]
-            if is_snapshot and route.steps[0].manifest.layout != target.layout:
+            if is_snapshot and route.steps[0].manifest.ranges != target.ranges:
                 self._has_new_layout = target.entry
                 return False
             pieces.extend(pieces_under(route, Step(target, compacted=True), number))
@@ -123,7 +130,7 @@ class Bootstrap:
                 return False
             assert self._state.head is not None
             versions = [self._state.head, *recent]
-            offered = or_(*self._offered(target, versions))
+            offered = or_(*self._offered(versions))
             if not offered >> number & 1 and unclaimed.has_any(offered):
                 return True
             best = self._best_start(versions, number)
@@ -138,16 +145,12 @@ class Bootstrap:
             unclaimed.give_back(number)
         return is_taken
 
-    def _offered(self, target: Manifest, versions: list[Entry]) -> tuple[int, int]:
-        """The spans that are announced as snapshots of these versions, and those of the keyframe.
-
-        A trainer may have cut its keyframe elsewhere, so that one counts only if it is all there.
-        """
+    def _offered(self, versions: list[Entry]) -> tuple[int, int]:
+        """The spans announced as snapshots of these versions, and those of the keyframe."""
         offered, keyframe = self._swarm.offered_pieces, self._state.keyframes[-1]
         kept = (entry.attempt for entry in versions if entry.version >= self._state.floor)
         pieces = offered(keyframe.entry.attempt, compacted=keyframe.compacted)
-        counts = keyframe.compacted or pieces.bit_count() >= len(target.spans)
-        return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
+        return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces
 
     def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
         """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
@@ -180,6 +183,6 @@ class Bootstrap:
     async def _build_span(
         self, standby: Buffer, route: Route, target: Manifest, number: int
     ) -> None:
-        await self._build(standby, route, target, target.spans[number])
+        await self._build(standby, route, target, target.ranges.spans[number])
         self._built[number] = target
         self._swarm.offer_span(target, number)

@@ -2,17 +2,15 @@
 
 Most of that is done before the commit. A pending version's pieces are decoded as they come, and
 each chunk's hash is noted. That is only a guess at the next version: the swap waits for a manifest
-that the log names, and whatever doesn't match its hashes is built again.
+that the log names, and whatever doesn't match its hashes is built again. The replica says which
+version to build, and when to swap to it.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from weightrelay.codec.chunk import Decoding
-from weightrelay.codec.piece import Piece, join_slices, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, WeightRelayError, WrongBase
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
@@ -21,21 +19,22 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
-from weightrelay.runtime.threads import core_count, in_thread
+from weightrelay.runtime.tasks import first_of, map_bounded
+from weightrelay.runtime.threads import core_count
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.high_water_mark import HighWaterMark
-from weightrelay.storage.rebuild import Rebuilder, Slot, fetch_slices, make_chunks
+from weightrelay.storage.rebuild import Rebuilder, Slot
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
+from weightrelay.worker.building.pre_applier import PreApplier
 from weightrelay.worker.building.scrubber import Scrubber
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.replica import Replica
 from weightrelay.worker.swarm import Swarm
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
-_ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
 _BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
 
 
@@ -47,7 +46,9 @@ class Builder:
         watcher: HeadWatcher,
         high_water: HighWaterMark,
         buffers: Buffers,
+        replica: Replica,
     ) -> None:
+        self._replica = replica
         self._scrub_pause_s = settings.scrub_pause_s
         self._swarm = swarm
         self._watcher = watcher
@@ -55,20 +56,21 @@ class Builder:
         self._buffers = buffers
         self._pool = ThreadPoolExecutor(_THREADS)
         self._rebuilder = Rebuilder(swarm, self._pool)
+        self._pre_applier = PreApplier(swarm, self._pool, _WIDTH)
         self._bootstrap = Bootstrap(swarm, watcher, buffers, self._build, _WIDTH)
         self.scrubber = Scrubber(buffers, settings.scrub_pause_s, watcher.changes.announce)
         self.trouble: str | None = None
         self.swap_pause_s = 0.0
 
     async def work_once(self) -> None:
+        unserved = self._buffers.unstage()  # The replica has given it up for a later version.
         awaited = await first_of(self._pre_apply_pending(), self._until_buildable())
         was_pinned = bool(self._buffers.standby_pins)
         await self._buffers.drain_standby()  # First, as the head may move on meanwhile.
         if was_pinned:
             self._watcher.timeline.mark(self._watcher.version, "drain")
         try:
-            await self._activate(awaited)
-            self.trouble = None
+            await self._activate(awaited, unserved)
         except WeightRelayError as error:
             self.trouble = str(error)
             if isinstance(error, Corrupt):  # What was cached is signed, and may still be the cause.
@@ -86,76 +88,55 @@ class Builder:
         if self._watcher.version <= self._buffers.version:
             return None
         trouble = f" ({self.trouble})" if self.trouble else ""
+        if waiting := self._replica.delay():
+            return waiting
         if pins := self._buffers.standby_pins:
             return f"draining a pin: {len(pins)} still reading version {next(iter(pins)).version}"
         if sources := self._swarm.busy_sources:
             return f"waiting for pieces from {', '.join(sources)}"
         return f"building version {self._watcher.version}{trouble}"
 
-    def _is_needed(self) -> bool:
-        return self._watcher.version > self._buffers.version or self._buffers.damaged
-
     # Before the commit.
 
     async def _until_buildable(self) -> LogState | None:
         """The manifest is the last item to be announced, so pre-applying goes on until it has
         arrived. Returns the state whose head it describes."""
-        await self._watcher.changes.until(self._is_needed)
+        await self._watcher.changes.until(self._replica.is_build_due)
         state = self._watcher.state
         assert state and state.head
-        if self._buffers.standby_pins:  # Their time to drain starts now.
+        entry = self._replica.choose(state.head)  # The other hosts begin at once.
+        if not entry or self._buffers.standby_pins:  # Their time to drain starts now.
             return None
-        await self._swarm.manifest(state.head.attempt)
+        await self._swarm.manifest(entry.attempt)
         return state
 
     async def _pre_apply_pending(self) -> None:
-        """A pending version may come to nothing, so it revokes no pin, and its failure is no
-        trouble."""
+        """A pending version may come to nothing, so it revokes no pin."""
         active, base = self._buffers.active, self._buffers.manifest
-        while active and base and not self._buffers.damaged:
+        if active and base and not self._buffers.damaged:
             await self._swarm.until_pending_pieces(base.attempt)
-            if (standby := await self._buffers.claim_idle_standby()) is None:
-                break
-            pieces = self._swarm.take_pending_pieces(base.attempt, _WIDTH)
-            pre_apply = partial(self._pre_apply_piece, active=active, standby=standby)
-            with contextlib.suppress(Corrupt):
-                await map_bounded(pieces, pre_apply, width=len(pieces))
+            if standby := await self._buffers.claim_idle_standby():
+                await self._pre_applier.follow_pending(base.attempt, active, standby)
         await asyncio.Event().wait()
-
-    async def _pre_apply_piece(self, slices: list[Piece], active: Buffer, standby: Buffer) -> None:
-        piece = join_slices(slices)
-        if not piece.span or piece.span.stop > standby.layout.chunk_count:
-            raise Corrupt(f"{piece.name} does not fit the layout of its base")
-
-        def apply(span: range) -> None:
-            began_s = now_s()
-            standby.begin_write(span)
-            chains: Iterator[list[Decoding]] = (
-                [(piece.chunk(c.index), active.view(c), standby.view(c), c.tensor.dtype)]
-                for c in standby.chunks(span)
-            )
-            standby.end_write(span, list(make_chunks(chains)), began_s)
-
-        is_small = standby.layout.span_bytes(piece.span) <= _ONE_THREAD_BYTES
-        within = slice(piece.span.start, piece.span.stop)
-        spans = [piece.span] if is_small else plan_spans(standby.layout, within)
-        await gather_or_cancel(*(in_thread(self._pool, apply, span) for span in spans))
 
     # After it.
 
-    async def _activate(self, awaited: LogState | None) -> None:
-        began_s, held, gathered = now_s(), self._buffers.manifest, None
+    async def _activate(self, awaited: LogState | None, unserved: Manifest | None) -> None:
+        began_s, held, gathered = now_s(), unserved or self._buffers.manifest, None
         assert self._watcher.state is not None
         if choose_keyframe(self._watcher.state, held.entry if held else None):
             gathered = await self._bootstrap.fill()
+            self._replica.note_bootstrap()
         state = self._watcher.state
-        entry = self._choose_target(state, None if gathered else awaited)
+        entry = self._replica.choose(self._choose_target(state, None if gathered else awaited))
+        if entry is None:  # The first host is lost, or has yet to name a version that will do.
+            return
         target = await named_manifest(self._swarm, entry)
         if gathered and gathered.layout == target.layout:
             held = gathered
         route = await self._choose_route(state, held, target)
         standby = await self._buffers.claim_standby(target.layout)
-        ahead = sum(standby.has(target, span) for span in target.spans)
+        ahead = [standby.has(target, span) for span in standby.spans(target).values()]
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
             await self._pre_apply_the_rest(route, standby)
             # Every chunk is hashed where it will be served, changed or not. These hashes are the
@@ -163,10 +144,16 @@ class Builder:
             await self._build_all_but_fresh(standby, route, target)
         await self._high_water.save()
         await self._build_all_but_fresh(standby, route, target)  # The disk may have taken long.
-        swapped_s, former_version = now_s(), self._buffers.version
-        self._buffers.swap(target)
-        self.swap_pause_s = now_s() - swapped_s
+        self._buffers.stage(target)
+        self.trouble = None
         self._watcher.timeline.mark(target.version, "build")
+        if not await self._replica.agree_on_swap():
+            return
+        swapped_s, former_version = now_s(), self._buffers.version
+        self._buffers.swap()
+        self.swap_pause_s = now_s() - swapped_s
+        if self._replica.is_split:
+            self._watcher.timeline.mark(target.version, "agree")
         if not former_version and target.version > 1:  # A new worker counts as connected from here.
             self._watcher.timeline.mark_connected()
         start = ("peers" if self._swarm.used_peers else "a keyframe") if gathered else None
@@ -192,26 +179,18 @@ class Builder:
     async def _build_all_but_fresh(self, standby: Buffer, route: Route, target: Manifest) -> None:
         """Nothing scrubs the standby buffer, so what was made long ago is hashed again."""
         due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
-        spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
+        own = standby.spans(target).values()
+        spans = [span for span in own if not standby.has_fresh(target, span, due_s)]
         build = partial(self._build, standby, route, target)
         await map_bounded(spans, build, width=min(len(spans), _WIDTH))
 
     async def _pre_apply_the_rest(self, route: Route, standby: Buffer) -> None:
-        """One delta is taken piece by piece, as its pending version was. By spans, few pieces would
-        be on their way at once."""
+        """One delta is taken piece by piece, as its pending version was."""
         active, base = self._buffers.active, self._buffers.manifest
         if not (active and base and route.origin is base and len(route.steps) == 1):
             return
-        [step] = route.steps
-        if step.manifest.layout != base.layout:
-            return
-
-        async def take(chunks: range) -> None:
-            if not any(buffer.has(step.manifest, chunks) for buffer in (standby, active)):
-                slices = await fetch_slices(self._swarm, step, step.pieces_of(chunks.start))
-                await self._pre_apply_piece(slices, active, standby)
-
-        await map_bounded(dict.fromkeys(step.piece_chunks.values()), take, width=_WIDTH)
+        if route.steps[0].manifest.layout == base.layout:
+            await self._pre_applier.finish(route.steps[0], active, standby)
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
@@ -219,9 +198,8 @@ class Builder:
         standby.begin_write(span)
         repaired = await self._rebuilder.fill(route, target, slots)
         # Repairing can take long, and comes after the other chunks were hashed.
-        standby.end_write(
-            span, list(map(target.chunk_hash, span)), began_s if repaired else now_s()
-        )
+        hashes = [target.chunk_hash(slot.chunk.index) for slot in slots]
+        standby.end_write(span, hashes, began_s if repaired else now_s())
         if repaired:
             metrics.BAD_CHUNKS.labels("build").inc(len(repaired))
         # Their base may have rotted, and rollouts are reading it.
@@ -233,10 +211,13 @@ class Builder:
     ) -> Route:
         start = choose_keyframe(state, held.entry if held else None) or held
         assert start is not None
-        try:
-            return await find_route(self._swarm, start, target)
-        except WrongBase:  # A restore may go on from a version other than the one held here.
-            return await find_route(self._swarm, newest_keyframe(state, target.version), target)
+        selection = self._buffers.selection
+        # When layers are added or removed, others move between parts. No delta can supply those.
+        if not (held and selection(target).takes_over_from_others(selection(held))):
+            # A restore may go on from a version other than the one held here.
+            with contextlib.suppress(WrongBase):
+                return await find_route(self._swarm, start, target)
+        return await find_route(self._swarm, newest_keyframe(state, target.version), target)
 
     def _slot(self, standby: Buffer, chunk: Chunk) -> Slot:
         slot = Slot(chunk, standby.view(chunk))
@@ -252,7 +233,7 @@ def _log_swap(
     route: Route,
     took_s: float,
     built_s: float,
-    spans_ahead: int,
+    spans_ahead: list[bool],
     start: str | None,
 ) -> None:
     way = f"{start} and a chain" if start else "a chain" if route.origin else "a keyframe and chain"
@@ -264,8 +245,8 @@ def _log_swap(
         way,
         len(route.steps),
         took_s,
-        spans_ahead,
-        len(target.spans),
+        sum(spans_ahead),
+        len(spans_ahead),
         built_s,
         extra={"version": target.version},
     )

@@ -6,7 +6,7 @@ It keeps its own time. A builder that is busy, or stuck behind a slow link, does
 import asyncio
 from collections.abc import Callable, Iterable
 
-from weightrelay.codec.piece import MAX_SPAN_BYTES
+from weightrelay.codec.piece import MAX_SPAN_BYTES, cut_chunks
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -39,7 +39,7 @@ class Scrubber:
         def rotten() -> list[int]:
             return [
                 chunk.index
-                for chunk in filter(None, map(buffer.layout.find, keys))
+                for chunk in filter(None, map(buffer.selection.whole.find, keys))
                 if buffer.holds[chunk.index] is not None
                 and hash_chunk(buffer.view(chunk)) != buffer.holds[chunk.index]
             ]
@@ -59,13 +59,12 @@ class Scrubber:
             return
         if not buffer.header_is_intact():
             self._condemn(buffer, None)
-        chunks = buffer.layout.chunks
-        step = max(1, len(chunks) * MAX_SPAN_BYTES // max(1, buffer.layout.size_bytes))
-        for start in range(0, len(chunks), step):
+        whole, runs = buffer.selection.whole, buffer.selection.runs
+        for span in (it for run in runs for it in cut_chunks(whole, run, MAX_SPAN_BYTES)):
             if buffer.manifest is not manifest or buffer not in self._buffers.readable():
                 return
             began_s = now_s()
-            await self.check(buffer, (chunk.key for chunk in chunks[start : start + step]))
+            await self.check(buffer, (chunk.key for chunk in buffer.chunks(span)))
             await asyncio.sleep(min(1.0, (now_s() - began_s) / _DUTY))
         if buffer.manifest is manifest:
             buffer.scrubbed_at_s = now_s()

@@ -19,9 +19,9 @@ from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRela
 from weightrelay.net.bodies import read_body
 from weightrelay.net.refusals import STATUS_OF, openai_error
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.worker.engine import Engine, Json, Load, Request, Route
+from weightrelay.worker.engine import Engine, Json, Load, Request, Route, describe
 from weightrelay.worker.serving.admission import counted
-from weightrelay.worker.serving.loader import Loader, Turn, describe
+from weightrelay.worker.serving.loader import Loader, Turn
 from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
 
 _BODY_BYTES = 32 << 20

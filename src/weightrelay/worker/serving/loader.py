@@ -4,6 +4,8 @@ A swap goes: check the version (`preflight`), close the door, let running reques
 rest, load, open the door. So no turn spans two loads, and a turn's tag is that of its load.
 Whenever the engine may hold anything else than a whole verified version, there is no load, and the
 loop tries until there is one.
+
+On a replica of several hosts only the first runs this loop, and a load covers them all (`stages`).
 """
 
 import asyncio
@@ -14,16 +16,18 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
+from weightrelay.net.client import Client
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
-from weightrelay.worker.engine import Engine, Load
+from weightrelay.worker.engine import Engine, Load, describe
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.preflight import Preflight, load_of
+from weightrelay.worker.serving.stages import Stages
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
@@ -55,6 +59,7 @@ class _Held:
 
     load: Load
     pin: Pin
+    stages: Stages
     turns: set[Turn] = field(default_factory=set)
     is_rotten: bool = False
 
@@ -68,11 +73,14 @@ class Loader:
         admission: Admission,
         watcher: HeadWatcher,
         buffers: Buffers,
+        client: Client,
     ) -> None:
         self._engine = engine
         self._settings = settings
         self._drain_s = drain_s
         self._admission = admission
+        self._replica = admission.replica
+        self._client = client
         self._watcher = watcher
         self._buffers = buffers
         self._changes = buffers.changes
@@ -120,6 +128,12 @@ class Loader:
             await self._changes.until(lambda: not held.turns, timeout_s)
             _cut(held)
 
+    async def until_idle(self, timeout_s: float) -> None:
+        """For another host of the replica, which is stopping, and so makes it refuse."""
+        await self._changes.until(
+            lambda: self._replica.lack() and not (self._held and self._held.turns), timeout_s
+        )
+
     def delay(self) -> str | None:
         """What keeps the engine from the buffers' version."""
         if self._held is None or self._closed_at_s is None:
@@ -134,6 +148,10 @@ class Loader:
         self._changes.announce()
 
     def check(self, arrived_at_s: float) -> None:
+        if not self._replica.is_first:
+            first = self._replica.first_host
+            where = f", {first.name} at {self._client.url(first.address)}" if first else ""
+            raise Stale(f"this host has a later stage: ask its replica's first host{where}")
         self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
         if self._trouble:
             raise Stale(self._trouble)
@@ -152,7 +170,8 @@ class Loader:
 
         def ended(turn: Turn) -> None:
             held.turns.discard(turn)
-            if not held.turns and (self._closed_at_s is not None or self._admission.is_closed):
+            is_closed = self._closed_at_s is not None or self._admission.is_closed
+            if not held.turns and (is_closed or self._replica.lack()):
                 self._changes.announce()
 
         held.turns.add(turn := Turn(held.load, ended))
@@ -204,19 +223,28 @@ class Loader:
         buffers, head = self._buffers, self._watcher.version
         patience_s = min(max(self._load_s, _LEAST_CATCH_UP_S), self._drain_s)
         await self._changes.until(lambda: buffers.version >= head, patience_s)
-        await self._changes.until(
-            lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
-        )
-        pin = self._preflight.end()
-        self._held = _Held(load_of(pin), pin)
+        while True:
+            await self._changes.until(
+                lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
+            )
+            pin = self._preflight.end()
+            if self._has_all_hosts():
+                break
+            pin.release()  # A host that comes back may need the replica to move on.
+            await self._changes.until(self._has_all_hosts)
+        load = load_of(pin)
+        self._held = _Held(load, pin, Stages(self._engine, self._replica, self._client, load))
         return self._held
+
+    def _has_all_hosts(self) -> bool:
+        return self._replica.is_first and not self._replica.lack()
 
     async def _load(self, held: _Held) -> bool:
         load, began_s = held.load, now_s()
         self._watcher.timeline.mark(load.version, "finish")
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
-                await self._engine.load(load)
+                await held.stages.load()
         except Exception as error:  # An engine's bug must not end the worker, which feeds others.
             why = describe(error)
             if now_s() - began_s >= self._settings.load_timeout_s:
@@ -245,7 +273,7 @@ class Loader:
         # Those who waited take their turns, even if a newer version is here.
         await asyncio.sleep(0)
         is_over = self._changes.until(lambda: self._preflight.approved or self._trouble)
-        await first_of(is_over, self._watch(held.load))
+        await first_of(is_over, self._watch(held))
         self._closed_at_s = began_s = self._closed_at_s or now_s()
         await self._changes.until(lambda: not held.turns or self._trouble, self._drain_s)
         _cut(held)
@@ -253,18 +281,19 @@ class Loader:
             logger.warning("the engine has not let go of %d requests", len(held.turns))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
 
-    async def _watch(self, load: Load) -> bool:
+    async def _watch(self, held: _Held) -> bool:
         """Ends once the engine has lost it."""
         while True:
             await self._changes.until(lambda: self._is_suspect, _ASK_EVERY_S)
             self._is_suspect, why = False, "it has stopped or restarted"
             try:
                 async with asyncio.timeout(min(_ANSWER_S, self._settings.load_timeout_s)):
-                    if await self._engine.holds(load.token):
+                    if await held.stages.hold():
                         continue
             except Exception as error:
                 why = describe(error)
-            self._fail(f"the engine has lost version {load.version}, and is loading again: {why}")
+            version = held.load.version
+            self._fail(f"the engine has lost version {version}, and is loading again: {why}")
             return True
 
     def _note_rot(self, buffer: Buffer) -> None:
@@ -290,9 +319,3 @@ def _cut(held: _Held) -> None:
             turn.is_cut = True
             metrics.CUT_ROLLOUTS.inc()
             turn.on_cut()
-
-
-def describe(error: Exception) -> str:
-    if isinstance(error, TimeoutError):
-        return "it does not answer"
-    return " ".join(str(error).split())[:500] or type(error).__name__

@@ -89,5 +89,7 @@ class Preflight:
 
 def load_of(pin: Pin) -> Load:
     buffer, token = pin.buffer, secrets.token_hex(16)
-    layout = buffer.layout.weights
-    return Load(token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder)
+    layout, whole = buffer.layout.weights, pin.manifest.layout.weights
+    return Load(
+        token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder, whole
+    )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import AsyncIterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -10,27 +11,41 @@ import msgspec
 from weightrelay.errors import Stale
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
-from weightrelay.worker.grants import REVOKED, SOUND, Grant, socket_path
+from weightrelay.worker.grants import REVOKED, SOUND, Exactly, Grant, socket_path
 from weightrelay.worker.serving.admission import Admission
 
 
 @contextlib.asynccontextmanager
 async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[None]:
-    async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+    async def serve(
+        reader: asyncio.StreamReader, writer: asyncio.StreamWriter, *, is_exact: bool
+    ) -> None:
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
-                with await admission.admit() as pin:
+                with await (
+                    _pin_exactly(admission, reader) if is_exact else admission.admit()
+                ) as pin:
                     await _lend(pin, reader, writer)
             except Stale as refusal:
                 _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
 
-    with socket_path(folder) as path:
-        server = await asyncio.start_unix_server(serve, path, backlog=1024)
-    try:
+    with contextlib.ExitStack() as servers:
+        for is_exact in (True, False):
+            with socket_path(folder, is_exact=is_exact) as path:
+                handle = partial(serve, is_exact=is_exact)
+                servers.callback(
+                    (await asyncio.start_unix_server(handle, path, backlog=1024)).close
+                )
         yield
-    finally:
-        server.close()
+
+
+async def _pin_exactly(admission: Admission, reader: asyncio.StreamReader) -> Pin:
+    try:
+        asked = msgspec.json.decode(await reader.readline(), type=Exactly)
+    except (ValueError, OSError, RecursionError, msgspec.DecodeError):
+        raise Stale("the request for a pin is malformed: give a version and a hash") from None
+    return await admission.replica.pin_exactly(asked.version, asked.hash)
 
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:

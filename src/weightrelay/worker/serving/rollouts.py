@@ -1,18 +1,35 @@
-"""The HTTP rollout route."""
+"""The HTTP rollout route.
+
+The first host of a replica admits a rollout, and every host runs it on its own part, under a pin on
+that very version. The reply says what each has read, so a client can check that they agree.
+"""
 
 import asyncio
 import contextlib
-from typing import Annotated
+from functools import reduce
+from operator import xor
+from typing import Annotated, TypeVar
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
-from weightrelay.errors import Corrupt, Stale, Unavailable
+from weightrelay.errors import Corrupt, Stale, Unavailable, WeightRelayError
+from weightrelay.net.client import Client
+from weightrelay.protocol import messages
+from weightrelay.protocol.manifest import Natural
+from weightrelay.protocol.replica import Host
+from weightrelay.protocol.reports import Word
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.standin import generate
 
+T = TypeVar("T")
+
 _MAX_RUNNING = 4096
+_MAX_REPLY_BYTES = 64 << 20
 
 
 class Rollout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -20,37 +37,132 @@ class Rollout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_tokens: Annotated[int, msgspec.Meta(ge=1, le=16_384)] = 16
     # Paces the tokens as a real model would, to make a rollout long.
     token_interval_s: Annotated[float, msgspec.Meta(ge=0, le=10)] = 0.0
+    name_tensors: bool = False  # Each host of a replica lists those that it has read.
+
+
+class Read(msgspec.Struct, frozen=True, array_like=True):
+    """The first host asks another to run a rollout that it has admitted."""
+
+    first_host: Host
+    version: Natural
+    hash: Word
+    rollout: Rollout
+
+
+class Reading(msgspec.Struct, frozen=True, omit_defaults=True):
+    """What one host has made of a rollout."""
+
+    worker: str
+    part: str
+    version: int
+    hash: str
+    tokens: list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]]
+    tensors: list[str] | None = None
+
+
+class Reply(msgspec.Struct, frozen=True, omit_defaults=True):
+    worker: str
+    version: int
+    hash: Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]+\Z")]
+    tokens: list[int]
+    finished: bool
+    replica: str | None = None
+    parts: list[Reading] | None = None
 
 
 class Rollouts:
-    def __init__(self, worker_name: str, admission: Admission) -> None:
-        self._worker_name = worker_name
+    def __init__(self, client: Client, admission: Admission) -> None:
+        self._client = client
         self._admission = admission
+        self._replica = admission.replica
         self._room = asyncio.Semaphore(_MAX_RUNNING)
 
     async def handle(self, request: web.Request) -> web.Response:
-        try:
-            rollout = msgspec.json.decode(await request.read(), type=Rollout)
-        except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-            raise Corrupt(
-                f'send JSON such as {{"prompt": "hi", "max_tokens": 8}}: {error}'
-            ) from None
+        rollout = await _parse(request)
+        async with self._take_room():
+            reply = await (self._run if self._replica.is_first else self._forward)(rollout)
+        headers = {"X-Weights-Version": str(reply.version), "X-Weights-Hash": reply.hash}
+        return web.json_response(body=msgspec.json.encode(reply), headers=headers)
+
+    async def handle_forwarded(self, request: web.Request) -> web.Response:
+        rollout = messages.decode(await request.read(), Rollout)
+        if not (self._replica.is_split and self._replica.is_first):
+            raise Stale("it is not a replica's first host")
+        async with self._take_room():
+            return web.Response(body=messages.encode(await self._run(rollout)))
+
+    async def handle_read(self, request: web.Request) -> web.Response:
+        read = messages.decode(await request.read(), Read)
+        # One that has been replaced, and has woken from a freeze, may no longer admit anything.
+        if self._replica.is_first or read.first_host != self._replica.first_host:
+            raise Stale(f"{read.first_host.name} is not this replica's first host")
+        async with self._take_room():
+            with await self._replica.pin_exactly(read.version, read.hash) as pin:
+                return web.Response(body=messages.encode(await self._read_here(pin, read.rollout)))
+
+    def _take_room(self) -> asyncio.Semaphore:
         if self._room.locked():
             raise Unavailable(f"{_MAX_RUNNING} rollouts are running: try another worker")
-        async with self._room:
-            with await self._admission.admit() as pin:
-                tokens = await _generate(pin, rollout)
+        return self._room
+
+    async def _forward(self, rollout: Rollout) -> Reply:
+        self._admission.check(now_s())
+        assert self._replica.first_host is not None
+        return await self._ask(self._replica.first_host, "/replica/rollout", rollout, Reply)
+
+    async def _run(self, rollout: Rollout) -> Reply:
+        with await self._admission.admit() as pin:
+            parts = await self._read_everywhere(pin, rollout)
+        count = min(len(part.tokens) for part in parts)
+        parts = [replace(part, tokens=part.tokens[:count]) for part in parts]
+        tokens = [reduce(xor, each) for each in zip(*(part.tokens for part in parts), strict=True)]
+        reply = Reply(parts[0].worker, pin.version, pin.hash, tokens, count == rollout.max_tokens)
+        is_split = self._replica.is_split
+        return replace(reply, replica=self._replica.name, parts=parts) if is_split else reply
+
+    async def _read_everywhere(self, pin: Pin, rollout: Rollout) -> list[Reading]:
+        own, *others = hosts = self._replica.hosts
+        if not others:
+            return [await self._read_here(pin, rollout)]
+        read, readings = Read(own, pin.version, pin.hash, rollout), {}
+
+        async def read_on(host: Host) -> None:
+            readings[host] = await (
+                self._read_here(pin, rollout)
+                if host is own
+                else self._ask(host, "/replica/read", read, Reading)
+            )
+
+        await gather_or_cancel(*map(read_on, hosts))
+        return [readings[host] for host in hosts]
+
+    async def _read_here(self, pin: Pin, rollout: Rollout) -> Reading:
+        host, names = self._replica.host, None
+        tokens = await _generate(pin, rollout)
         if pin.unsound:
             raise Stale(f"version {pin.version} was found damaged in memory during this rollout")
-        reply = {
-            "worker": self._worker_name,
-            "version": pin.version,
-            "hash": pin.hash,
-            "tokens": tokens,
-            "finished": len(tokens) == rollout.max_tokens,
-        }
-        headers = {"X-Weights-Version": str(pin.version), "X-Weights-Hash": pin.hash}
-        return web.json_response(reply, headers=headers)
+        if rollout.name_tensors:
+            names = [tensor.name for tensor in pin.buffer.layout.weights.tensors]
+        return Reading(host.name, host.part, pin.version, pin.hash, tokens, names)
+
+    async def _ask(self, host: Host, path: str, question: object, kind: type[T]) -> T:
+        """A rollout may take any time, so only the loss of that host ends the wait."""
+        body = messages.encode(question)
+        request = self._client.request(
+            host.address, "POST", path, body, timeout_s=None, limit_bytes=_MAX_REPLY_BYTES
+        )
+        try:
+            return messages.decode(await self._replica.while_connected(host, request), kind)
+        except WeightRelayError as error:
+            why = str(error).removeprefix(f"{host.address}: ")
+            raise Stale(f"waiting for {host.name}: {why}") from None
+
+
+async def _parse(request: web.Request) -> Rollout:
+    try:
+        return msgspec.json.decode(await request.read(), type=Rollout)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Corrupt(f'send JSON such as {{"prompt": "hi", "max_tokens": 8}}: {error}') from None
 
 
 async def _generate(pin: Pin, rollout: Rollout) -> list[int]:
