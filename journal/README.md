@@ -80,3 +80,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [supervision](supervision.md): one address that ended a region, and why no message can now
 - [bugs](bugs.md): each one found, with its cause and its fix
 - [simplifying](simplifying.md): what a reading of the whole tree found, and what went
+- [bug-l13-diff-overwrites-input](bug-l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input

@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from tests.weights.files import Tensors, frame, read_with_safetensors, write_tensors
-from weightrelay.errors import Corrupt, WrongBase
+from weightrelay.errors import BadConfig, Corrupt, WrongBase
 from weightrelay.release import RELEASE
 from weightrelay.storage import deltafile
 from weightrelay.weights.dtypes import DTYPES
@@ -107,6 +107,25 @@ def test_a_sharded_folder_becomes_one_file_that_safetensors_reads(files: Files) 
     deltafile.patch(files.base, files.delta, files.out)
     tensors = read_with_safetensors(files.out.read_bytes()).items()
     assert {name: tensor["data"] for name, tensor in tensors} == {"a": b"a", "b": b"b"}
+
+
+@pytest.mark.parametrize("victim", ["a.safetensors", "model.safetensors.index.json"])
+def test_no_output_replaces_a_part_of_an_input_folder(files: Files, victim: str) -> None:
+    (folder := files.out.parent / "model").mkdir()
+    shards = {name: f"{name}.safetensors" for name in "ab"}
+    for name, shard in shards.items():
+        write_tensors(folder / shard, {name: ("U8", [1], name.encode())})
+    (folder / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
+    deltafile.diff(folder, files.new, files.delta)
+    before = {path: path.read_bytes() for path in folder.iterdir()}
+    for write, first, second in [
+        (deltafile.diff, folder, files.new),
+        (deltafile.diff, files.base, folder),
+        (deltafile.patch, folder, files.delta),
+    ]:
+        with pytest.raises(BadConfig, match="one of the inputs"):
+            write(first, second, folder / victim)
+    assert {path: path.read_bytes() for path in folder.iterdir()} == before
 
 
 def test_a_wrong_base_is_refused_and_the_old_output_kept(files: Files) -> None:

@@ -50,13 +50,14 @@ def hash_files(path: Path, threads: int | None = None) -> str:
 
 
 def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None = None) -> None:
-    _refuse_to_overwrite(delta_path, base_path, new_path)
     with (
         TensorFiles(base_path) as base_files,
         TensorFiles(new_path) as new_files,
         output_file(delta_path) as fd,
         open(fd, "wb", closefd=False) as out,
     ):
+        for files in (base_files, new_files):
+            _refuse_to_overwrite(delta_path, files.index, *files.shards)
         base, new, layout = _Source(base_files), _Source(new_files), new_files.layout
         spans, pieces = plan_spans(layout), []
         out.write(MAGIC)
@@ -73,13 +74,14 @@ def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None 
 
 
 def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None = None) -> str:
-    """Returns the hash of the weights written. `new_path` may be `base_path`."""
-    _refuse_to_overwrite(new_path, delta_path)
+    """Returns the hash of the weights written. `new_path` may be the base, if that is one file."""
     with (
         closing(DeltaFile(delta_path)) as delta,
         TensorFiles(base_path) as base_files,
         output_file(new_path) as fd,
     ):
+        shards = base_files.shards if len(base_files.shards) > 1 else []
+        _refuse_to_overwrite(new_path, delta_path, base_files.index, *shards)
         base = _Source(base_files)
         write_at(fd, delta.header.encoded, 0)
         apply = partial(_apply_piece, base, delta, fd)
@@ -253,8 +255,8 @@ def _unpack_header(packed: bytes, layout: Layout) -> Header:
     return header
 
 
-def _refuse_to_overwrite(output: Path, *inputs: Path) -> None:
-    if output.exists() and any(path.exists() and output.samefile(path) for path in inputs):
+def _refuse_to_overwrite(output: Path, *inputs: Path | None) -> None:
+    if output.exists() and any(it and it.exists() and output.samefile(it) for it in inputs):
         raise BadConfig(f"{output} is one of the inputs: write to another path")
 
 

@@ -58,8 +58,10 @@ class TensorFiles:
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path)
         self._places: dict[str, tuple[InputFile, int]] = {}
+        self.index = _find_index(self.path)
+        self.shards = _find_shards(self.path, self.index)
         with ExitStack() as files:
-            headers = [self._add(shard, files) for shard in _find_shards(self.path)]
+            headers = [self._add(shard, files) for shard in self.shards]
             self._files = files.pop_all()
         self.layout = Layout(tensor for header in headers for tensor in header.layout.tensors)
         # With the data, this is enough to write the same file again.
@@ -95,19 +97,23 @@ class _Index(msgspec.Struct):
     weight_map: dict[str, str]
 
 
-def _find_shards(path: Path) -> list[Path]:
+def _find_index(path: Path) -> Path | None:
+    indexes = list(path.glob("*.safetensors.index.json")) if path.is_dir() else []
+    if len(indexes) > 1:
+        raise BadConfig(f"{path} holds {len(indexes)} models' indexes: keep one model in a folder")
+    return indexes[0] if indexes else None
+
+
+def _find_shards(path: Path, index: Path | None) -> list[Path]:
     if not path.is_dir():
         return [path]
     # A folder may hold the model twice, or what is left of an older save. The index knows.
-    indexes = sorted(path.glob("*.safetensors.index.json"))
-    if len(indexes) > 1:
-        raise BadConfig(f"{path} holds {len(indexes)} models' indexes: keep one model in a folder")
-    shards = _read_index(indexes[0]) if indexes else sorted(path.glob("*.safetensors"))
+    shards = _read_index(index) if index else sorted(path.glob("*.safetensors"))
     if not shards:
         raise BadConfig(f"{path} holds no .safetensors file: check the path")
     # transformers writes the index last, so a save in progress has none.
     numbered = re.search(r"-of-([0-9]+)$", shards[0].stem)
-    if not indexes and numbered and len(shards) < int(numbered[1]):
+    if not index and numbered and len(shards) < int(numbered[1]):
         found = f"{path} holds {len(shards)} of {int(numbered[1])} shards"
         raise Corrupt(f"{found}: wait for its writer, or save it again")
     return shards
