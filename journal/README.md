@@ -81,3 +81,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bugs](bugs.md): each one found, with its cause and its fix
 - [simplifying](simplifying.md): what a reading of the whole tree found, and what went
 - [bug-l13-diff-overwrites-input](bug-l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input
+- [bug-w9-checkpoint-saved-again](bug-w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture

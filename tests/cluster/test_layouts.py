@@ -1,5 +1,7 @@
 """A slip in one publish must not take tensors or files away from the whole fleet."""
 
+import json
+import os
 import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -12,7 +14,8 @@ import weightrelay
 from tests.cluster.kit import QUICK, assert_one_clear_line, cli
 from tests.cluster.test_small_files import FILES, files_served, weights
 from tests.conftest import Launch
-from weightrelay.errors import BadWeights, Missing
+from weightrelay.errors import BadWeights, Corrupt, Missing
+from weightrelay.storage.tensorfile import TensorFiles
 
 MORE = weights(1) | {"more": np.ones(2)}
 
@@ -128,3 +131,25 @@ def test_a_refused_command_does_not_fence_off_the_trainer(launch: Launch, tmp_pa
     assert cli(*command, "--new-layout", "--keep-files").returncode == 0
     assert cli(*command).returncode == 0
     assert files_served(local, 4) == FILES
+
+
+def test_a_checkpoint_that_is_being_saved_again_is_not_published(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local, shards = launch(settings=QUICK), {name: f"{name}.safetensors" for name in "ab"}
+    (folder := tmp_path / "latest").mkdir()
+    for name, shard in shards.items():
+        save_file({name: np.ones(3)}, folder / shard)
+    (folder / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
+    for path in folder.iterdir():
+        os.utime(path, (0, 0))
+
+    with TensorFiles(folder) as files, weightrelay.Publisher(local.config_path) as publisher:
+        with (folder / shards["a"]).open("r+b") as file:
+            file.seek(-1, os.SEEK_END)
+            file.write(b"!")
+        with pytest.raises(Corrupt, match="changed while it was read"):
+            publisher.publish(files)
+    command = ("publish", folder, "--config", local.config_path)
+    assert_one_clear_line(cli(*command), "half saved again")
+    assert "published version 1 " in cli(*command, "--copied").stdout

@@ -28,6 +28,9 @@ def run(
     keep_files: Annotated[
         bool, typer.Option("--keep-files", help="Carry the last version's files in any case.")
     ] = False,
+    copied: Annotated[
+        bool, typer.Option("--copied", help="Ignore the order in which the shards were written.")
+    ] = False,
 ) -> None:
     """Publish weights as the next version. This fences off any other publisher."""
     if keep_files and not files:
@@ -35,6 +38,8 @@ def run(
     # Files are opened and checked first, so that a bad one fences nobody.
     small_files = contents_of(path) if files and path.is_dir() and not keep_files else None
     with TensorFiles(path) as weights, showing_progress():
+        if not copied:
+            weights.check_one_save()
         if not new_layout:
             asyncio.run(check_without_fencing(load_cluster(config), weights.layout))
         with Publisher(config) as publisher:

@@ -1,7 +1,7 @@
 """Reading safetensors files a chunk at a time.
 
 Files are read with pread and never mapped: memory stays flat however large they are, and a file
-that shrinks under us is an error, not a SIGBUS.
+that changes under us is an error, not a SIGBUS or a mixture of two checkpoints.
 """
 
 import os
@@ -28,7 +28,7 @@ class InputFile:
         except OSError as error:
             raise BadConfig(f"can't read {path}: {error.strerror}; check the path") from None
         status = os.fstat(self._fd)
-        self.size_bytes = status.st_size
+        self.size_bytes, self.written_at_ns = status.st_size, status.st_mtime_ns
         if not stat.S_ISREG(status.st_mode):
             self.close()
             raise BadConfig(f"{path} is not a regular file: check the path")
@@ -46,6 +46,12 @@ class InputFile:
         self.read_into(memoryview(data), start_bytes)
         return bytes(data)
 
+    def check_unchanged(self) -> None:
+        """A write sets the file's time before its bytes, so this vouches for all earlier reads."""
+        status = os.fstat(self._fd)
+        if (status.st_size, status.st_mtime_ns) != (self.size_bytes, self.written_at_ns):
+            raise Corrupt(f"{self.path} changed while it was read: wait for its writer")
+
     def close(self) -> None:
         if self._fd >= 0:
             os.close(self._fd)
@@ -59,6 +65,7 @@ class TensorFiles:
         self.path = Path(path)
         self._places: dict[str, tuple[InputFile, int]] = {}
         self.index = _find_index(self.path)
+        self._indexed_at_ns = self.index.stat().st_mtime_ns if self.index else None
         self.shards = _find_shards(self.path, self.index)
         with ExitStack() as files:
             headers = [self._add(shard, files) for shard in self.shards]
@@ -80,6 +87,23 @@ class TensorFiles:
         """Fills the first `chunk.size_bytes` of `out`. Many threads may call it at once."""
         file, start_bytes = self._places[chunk.tensor.name]
         file.read_into(out[: chunk.size_bytes], start_bytes + chunk.offset_bytes)
+        file.check_unchanged()
+
+    def check_one_save(self) -> None:
+        """A save over an older one replaces the shards one by one, and the index last.
+
+        A copy or a download can leave the same times, so not every reader can demand this.
+        """
+        if self._indexed_at_ns is None:
+            return
+        files = dict.fromkeys(file for file, _ in self._places.values())
+        newer = [file for file in files if file.written_at_ns > self._indexed_at_ns]
+        if 0 < len(newer) < len(files):
+            raise Corrupt(
+                f"{self.path} seems to be half saved again, as only some shards are newer than its"
+                f" index ({newer[0].path.name}): wait for its writer, or if it is a finished copy"
+                " or download, say --copied"
+            )
 
     def _add(self, shard: Path, files: ExitStack) -> Header:
         file = InputFile(shard)
@@ -111,7 +135,7 @@ def _find_shards(path: Path, index: Path | None) -> list[Path]:
     shards = _read_index(index) if index else sorted(path.glob("*.safetensors"))
     if not shards:
         raise BadConfig(f"{path} holds no .safetensors file: check the path")
-    # transformers writes the index last, so a save in progress has none.
+    # transformers writes the index last, so a first save in progress has none.
     numbered = re.search(r"-of-([0-9]+)$", shards[0].stem)
     if not index and numbered and len(shards) < int(numbered[1]):
         found = f"{path} holds {len(shards)} of {int(numbered[1])} shards"
