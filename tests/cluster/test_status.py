@@ -122,5 +122,6 @@ def test_a_wrong_cluster_name_is_refused_with_both_names(launch: Launch, train: 
     assert result.returncode == 1 and words in json.loads(result.stdout)["log_error"]
     with pytest.raises(BadLog, match=words):
         weightrelay.Publisher(config)
-    for command in (["export", "-o", local.dir / "out"], ["rollback", 1], ["restore"]):
+    export = ["export", "-o", local.dir / "out"]
+    for command in (export, ["rollback", 1], ["restore"], ["log"], ["explain", 1]):
         assert_one_clear_line(cli(*command, "--config", config), words)

@@ -76,7 +76,7 @@ class StatusCollector:
     async def history(self, count: int, up_to: int | None = None) -> list[VersionRecord]:
         """The last `count` versions that are remembered, oldest first."""
         cluster, count = self._client.cluster, min(count, HISTORY_VERSIONS)
-        path = f"/history/{min(up_to or _LATEST, _LATEST)}/{count}"
+        path = f"/history/{min(up_to or _LATEST, _LATEST)}/{count}?cluster={cluster.cluster}"
         lists, told = await asyncio.gather(
             self._ask.reports(cluster.stores, path, list[Publication]),
             self._ask.reports(cluster.relays, path, Spreads),
@@ -193,8 +193,9 @@ async def read_fleet_status(cluster: Cluster) -> FleetStatus:
 async def history(cluster: Cluster, count: int, up_to: int | None = None) -> list[VersionRecord]:
     async with open_collector(cluster) as collector:
         records = await collector.history(count, up_to)
-        if not records and (found := await collector.collect()).head is None:
-            raise Unavailable(f"no store answers: {found.log_error}")
+        if not records and (found := await collector.collect()).log_error:
+            trouble = "no store answers" if found.head is None else "the log can't be read"
+            raise Unavailable(f"{trouble}: {found.log_error}")
         return records
 
 

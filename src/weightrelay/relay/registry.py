@@ -29,7 +29,7 @@ from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
-from weightrelay.storage.history import VersionHistory, packed
+from weightrelay.storage.history import VersionHistory, check_asker, packed
 
 _FORGET_S = 900.0
 
@@ -113,6 +113,7 @@ class WorkerRegistry:
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
 
     async def get_history(self, request: web.Request) -> web.Response:
+        check_asker(request, self._watcher.state)
         connected = [entry for entry in self._entries.values() if entry.is_connected]
         waiting = {
             version: sum(self._is_owed(entry, version) for entry in connected)

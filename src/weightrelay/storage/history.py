@@ -11,6 +11,7 @@ from weightrelay.codec import envelope, packing
 from weightrelay.errors import Corrupt
 from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
+from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.reports import HISTORY_VERSIONS, Publication, Spread
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
@@ -68,6 +69,11 @@ class VersionHistory(Generic[T]):
         """It is not worth an fsync, nor a complaint about a disk that others complain of."""
         with contextlib.suppress(OSError):
             replace_file(self._path, data, durable=False)
+
+
+def check_asker(request: web.Request, state: LogState) -> None:
+    """A stale configuration may lead to addresses that now belong to another cluster."""
+    check_cluster(state, request.query.get("cluster", state.cluster))
 
 
 def packed(report: object) -> web.Response:

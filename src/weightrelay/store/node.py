@@ -36,7 +36,13 @@ from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
-from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS, VersionHistory, packed
+from weightrelay.storage.history import (
+    HISTORY_PATH,
+    STATUS_READERS,
+    VersionHistory,
+    check_asker,
+    packed,
+)
 from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
@@ -217,6 +223,7 @@ class Store:
         }
 
     async def _get_history(self, request: web.Request) -> web.Response:
+        check_asker(request, self._high_water.seen)
         return packed(self._history.asked_for(request))
 
     async def _put_publication(self, request: web.Request) -> web.Response:
