@@ -83,3 +83,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-l13-diff-overwrites-input](bug-l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input
 - [bug-w9-checkpoint-saved-again](bug-w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture
 - [bug-w15-another-cluster-s-history](bug-w15-another-cluster-s-history.md): W15, `log` and `explain` answered for another cluster
+- [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's `vocab.py` reached the workers

@@ -13,17 +13,22 @@ from weightrelay.weights.layout import FILE_PREFIX, Chunk, Layout, Tensor
 SmallFiles = Mapping[str, bytes] | str | os.PathLike[str]
 
 # What an engine needs. A checkpoint also holds the optimizer and the trainer's state, which are
-# large or change every step, and perhaps Python code, which nobody should ship unawares.
+# large or change every step, and perhaps Python code, which nobody should ship unawares. So no
+# pattern leaves a file's kind open.
 _MODEL_FILES = (
     "added_tokens.json",
-    "chat_template.*",
+    "chat_template.jinja",
+    "chat_template.json",
     "config.json",
     "generation_config.json",
     "merges.txt",
     "special_tokens_map.json",
     "tekken.json",
     "tokenizer*.json",
-    "vocab.*",
+    "vocab.bpe",
+    "vocab.json",
+    "vocab.spm",
+    "vocab.txt",
     "*processor_config.json",
     "*.model",
     "*.tiktoken",

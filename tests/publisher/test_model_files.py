@@ -1,0 +1,13 @@
+"""Which files of a folder travel with a version."""
+
+from pathlib import Path
+
+from weightrelay.publisher.files import read_files
+
+
+def test_no_code_is_taken_from_a_folder_whatever_its_name(tmp_path: Path) -> None:
+    taken = {"config.json", "vocab.json", "vocab.txt", "chat_template.jinja", "tokenizer.model"}
+    stems = ("vocab", "chat_template", "tokenizer", "config", "modeling")
+    for name in [*taken, *(f"{stem}.{kind}" for stem in stems for kind in ("py", "pyc", "pkl"))]:
+        (tmp_path / name).write_text("{}")
+    assert read_files(tmp_path).keys() == taken
