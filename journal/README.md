@@ -84,3 +84,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w9-checkpoint-saved-again](bug-w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture
 - [bug-w15-another-cluster-s-history](bug-w15-another-cluster-s-history.md): W15, `log` and `explain` answered for another cluster
 - [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's `vocab.py` reached the workers
+- [bug-h12-refused-command-fences](bug-h12-refused-command-fences.md): H12, a refused `publish` command fenced off the trainer

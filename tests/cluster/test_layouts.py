@@ -94,7 +94,9 @@ def test_files_that_the_stores_lost_come_from_memory_or_are_asked_for(launch: La
         assert files_served(local, publisher.publish(weights(2)).number) == FILES
     lose("p*")
     with weightrelay.Publisher(local.config_path) as publisher:
-        with pytest.raises(Missing, match="give them again"):
+        save_file(weights(3), file := local.dir / "w.safetensors")
+        assert_one_clear_line(cli("publish", file, "--config", local.config_path), "give them")
+        with pytest.raises(Missing, match="give them again"):  # and not Fenced
             publisher.publish(weights(3))
         assert publisher.publish(weights(3), files=FILES).keyframe
 
@@ -127,6 +129,9 @@ def test_a_refused_command_does_not_fence_off_the_trainer(launch: Launch, tmp_pa
     with weightrelay.Publisher(local.config_path) as publisher:
         publisher.publish(MORE, files=FILES)
         assert_one_clear_line(cli(*command), "drops more. If that is meant")
+        save_file({}, empty := tmp_path / "empty.safetensors")
+        refused = cli("publish", empty, "--config", local.config_path, "--new-layout")
+        assert_one_clear_line(refused, "at least one tensor")
         assert publisher.publish(MORE).number == 2
     assert cli(*command, "--new-layout", "--keep-files").returncode == 0
     assert cli(*command).returncode == 0

@@ -9,7 +9,8 @@ from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.publisher import Publisher
 from weightrelay.publisher.files import contents_of
-from weightrelay.publisher.previous import check_without_fencing
+from weightrelay.publisher.previous import Options, check_without_fencing
+from weightrelay.publisher.tensors import OnDisk
 from weightrelay.storage.tensorfile import TensorFiles
 
 
@@ -37,16 +38,18 @@ def run(
         raise BadConfig("give either --keep-files or --no-files, and not both")
     # Files are opened and checked first, so that a bad one fences nobody.
     small_files = contents_of(path) if files and path.is_dir() and not keep_files else None
+    options = Options(
+        files=small_files if files else {}, new_layout=new_layout, keep_files=keep_files
+    )
     with TensorFiles(path) as weights, showing_progress():
         if not copied:
             weights.check_one_save()
-        if not new_layout:
-            asyncio.run(check_without_fencing(load_cluster(config), weights.layout))
+        asyncio.run(check_without_fencing(load_cluster(config), OnDisk(weights), options))
         with Publisher(config) as publisher:
             version = publisher.publish(
                 weights,
                 step=step,
-                files=small_files if files else {},
+                files=options.files,
                 keyframe=keyframe,
                 new_layout=new_layout,
                 keep_files=keep_files,

@@ -11,6 +11,8 @@ from weightrelay.errors import BadWeights, Corrupt, Missing, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.publisher.ranks.ownership import layout_of
+from weightrelay.publisher.tensors import Tensors
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
@@ -70,7 +72,7 @@ class Previous:
             return given
         if last.layout.weights != layout and not options.keep_files:
             names = f"the files of version {last.version} ({some_of(list(last.layout.files))})"
-            if options.new_layout:
+            if not _keeps_files(last, layout, options):
                 logger.warning(
                     "leaving out %s, which describe the old layout. An engine may need them: give"
                     " files=, or say keep_files=True (--keep-files)",
@@ -81,6 +83,11 @@ class Previous:
         if self._files is None:
             self._files = await self._fetch_files(last)
         return self._files
+
+    async def check_files(self, layout: Layout, options: Options) -> None:
+        """Raises what `files_for` would, and logs nothing."""
+        if self._manifest and _keeps_files(self._manifest, layout, options):
+            await self._fetch_files(self._manifest)
 
     async def _fetch_manifest(self, head: Entry, is_needed: bool) -> None:
         """A head that is lost must not stop the keyframe that would replace it."""
@@ -115,13 +122,21 @@ class Previous:
         return {name: bytes(contents[file.name]) for name, file in layout.files.items()}
 
 
-async def check_without_fencing(cluster: Cluster, layout: Layout) -> None:
+def _keeps_files(last: Manifest, layout: Layout, options: Options) -> bool:
+    is_new = options.new_layout and last.layout.weights != layout
+    return options.files is None and (options.keep_files or not is_new)
+
+
+async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Options) -> None:
     """Opening a publisher fences off the trainer, which a refused command should not do."""
+    layout = layout_of([weights.holdings])
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client:
         stores = Stores(cluster, client)
         try:
             state = await stores.quorum_read(timeout_s)
-            await Previous(stores.supply, timeout_s).check(state.head, layout, new_layout=False)
+            previous = Previous(stores.supply, timeout_s)
+            await previous.check(state.head, layout, options.new_layout)
+            await previous.check_files(layout, options)
         finally:
             await stores.close()
