@@ -3,8 +3,10 @@ import socket
 import subprocess
 import sys
 import weakref
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import TypeVar
 
 import numpy as np
 import pytest
@@ -14,6 +16,9 @@ from tests.cluster.kit import QUICK, cli
 from tests.conftest import Launch
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
+from weightrelay.local.launcher import LocalCluster
+
+T = TypeVar("T")
 
 
 def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_path: Path) -> None:
@@ -108,3 +113,39 @@ def test_a_rank_may_not_round_the_scale_of_another_ranks_weight(launch: Launch) 
 
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(train, range(2))) == [1, 1]
+
+
+def on_two_ranks(local: LocalCluster, train: Callable[[weightrelay.Publisher, int], T]) -> list[T]:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+
+    def run(rank: int) -> T:
+        ranks = weightrelay.Ranks(rank, 2, leader)
+        with weightrelay.Publisher(local.config_path, ranks=ranks) as publisher:
+            return train(publisher, rank)
+
+    with ThreadPoolExecutor(2) as pool:
+        return list(pool.map(run, range(2)))
+
+
+def test_replicas_that_differ_in_one_element_are_refused(launch: Launch) -> None:
+    def train(publisher: weightrelay.Publisher, rank: int) -> list[int]:
+        same, own = np.ones((900, 1000), np.float32), np.ones((900, 1000), np.float32)
+        own[-1, -1] += rank
+        numbers = [publisher.publish({"same": same, "w": same}, dtype="bfloat16").number]
+        for odd in own, own.T.copy().T, weightrelay.Rows(own, start=0, total=900):
+            with pytest.raises(BadWeights, match="ranks 0 and 1 have different bits in 'w'"):
+                publisher.publish({"same": same, "w": odd}, dtype="bfloat16")
+        alike = {"same": same.copy("F" if rank else "C"), "w": same}
+        return [*numbers, publisher.publish(alike, dtype="bfloat16").number]
+
+    assert on_two_ranks(launch(settings=QUICK), train) == [[1, 2]] * 2
+
+
+def test_running_statistics_are_all_the_first_ranks(launch: Launch) -> None:
+    torch = pytest.importorskip("torch")
+    local, models = launch(settings=QUICK), [torch.nn.BatchNorm1d(600_000) for _ in range(2)]
+    models[0](torch.randn(2, 600_000))
+    [sharded, _] = on_two_ranks(local, lambda publisher, rank: publisher.publish(models[rank]))
+    with weightrelay.Publisher(local.config_path) as publisher:
+        assert publisher.publish(models[0]).hash == sharded.hash

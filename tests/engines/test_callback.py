@@ -170,6 +170,14 @@ def test_lora_is_not_merged_into_fp8_weights() -> None:
         published(model)
 
 
+def test_tensor_parallel_shards_that_are_plain_tensors_are_refused() -> None:
+    model = tiny_model()
+    model._tp_size = 2  # which is all that tells them, up to transformers 5.15
+    for weights in (model, with_lora(model)):
+        with pytest.raises(BadWeights, match=r"embed_tokens.*tensor-parallel"):
+            published(weights)
+
+
 def test_an_fp16_model_is_not_rounded_to_bf16_unasked(launch: Launch, tmp_path: Path) -> None:
     local, model = launch(), tiny_model().half()
     callback = PublishCallback(local.config_path)

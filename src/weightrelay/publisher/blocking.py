@@ -200,8 +200,8 @@ def tensors_of(weights: Any, dtype: object) -> Tensors:
         return Arrays(weights, dtype)
     from weightrelay.publisher.torch.state import state_of
 
-    tensors, buffers = state_of(weights)
-    return Arrays(tensors, dtype, uncast=buffers)
+    state = state_of(weights)
+    return Arrays(state.tensors, dtype, state.uncast, state.statistics)
 
 
 def _wait_for(future: Future[T]) -> T:

@@ -8,7 +8,15 @@ from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.messages import Offer, Order, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.messages import (
+    Compare,
+    Hashes,
+    Offer,
+    Order,
+    Ready,
+    Recall,
+    Uploaded,
+)
 from weightrelay.publisher.ranks.place import LEADER
 from weightrelay.publisher.share import Share
 from weightrelay.publisher.tensors import Tensors
@@ -43,12 +51,14 @@ class Follower:
             raise Unavailable(str(error)) from None
 
     async def _obey(self, offer: Offer, tensors: Tensors) -> NoReturn:
-        reply: Offer | Ready | Uploaded = offer
+        reply: Offer | Hashes | Ready | Uploaded = offer
         while True:
             await self._group.send(LEADER, messages.encode(reply))
             order = messages.decode(await self._group.receive(LEADER), Order).what
             self._has_uploaded = False
-            if isinstance(order, Recall):
+            if isinstance(order, Compare):
+                reply = await self._share.hash_replicas(order, tensors)
+            elif isinstance(order, Recall):
                 reply = await self._share.recall(order)
             else:
                 reply = await self._share.upload(order.attempt, tensors)

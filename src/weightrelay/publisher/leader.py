@@ -1,6 +1,6 @@
 """The steps of a publish, as rank 0 takes them. It gives each order to itself too.
 
-check against the last version -> plan who codes what -> recall the base
+compare replicas -> check against the last version -> plan who codes what -> recall the base
 -> code and store the pieces -> the manifest -> commit
 """
 
@@ -19,8 +19,18 @@ from weightrelay.protocol.retention import compaction_has_stalled
 from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.previous import Options, Previous
+from weightrelay.publisher.ranks import replicas
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.messages import Offer, Order, Ready, Recall, Upload, Uploaded
+from weightrelay.publisher.ranks.messages import (
+    Compare,
+    Hashes,
+    Offer,
+    Order,
+    Ready,
+    Recall,
+    Upload,
+    Uploaded,
+)
 from weightrelay.publisher.ranks.ownership import Holding, Plan, layout_of, make_plan
 from weightrelay.publisher.session import Session
 from weightrelay.publisher.share import Share
@@ -44,6 +54,7 @@ class Leader:
         self._previous = Previous(self._session.stores.supply, timeout_s)
         self._offered: list[list[Holding]] = []  # the weights, by rank
         self._layout = Layout([])  # of those
+        self._shared: list[list[Holding]] = []  # those that another rank has too
         self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
 
@@ -57,6 +68,7 @@ class Leader:
     async def publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
         await self._collect_offers(Offer(options.labels.get("step"), weights.holdings))
+        await self._compare_replicas(weights)
         state = await self._session.begin()
         await self._previous.check(state.head, self._layout, options.new_layout)
         files = await self._previous.files_for(self._layout, options)
@@ -108,11 +120,20 @@ class Leader:
                     f"rank 0 is publishing step {own.step}, and rank {rank} step {offer.step}:"
                     " have every rank call publish each time"
                 )
-        holdings = [offer.holdings for offer in offers]
+        holdings = replicas.with_statistics_once([offer.holdings for offer in offers])
         if holdings != self._offered:
             layout = layout_of(holdings)
             _check_scales(layout, holdings)
             self._offered, self._layout = holdings, layout
+            self._shared = replicas.shared(holdings)
+
+    async def _compare_replicas(self, weights: Tensors) -> None:
+        if any(self._shared):
+            own, *orders = map(Compare, self._shared)
+            replies = await self._order(
+                orders, lambda: self._share.hash_replicas(own, weights), Hashes
+            )
+            replicas.check_alike(self._shared, [reply.by_name for reply in replies])
 
     def _plan(self, base: Entry | None) -> Plan:
         delta = base is not None
@@ -149,7 +170,10 @@ class Leader:
     # The followers.
 
     async def _order(
-        self, orders: Sequence[Recall | Upload], obey: Callable[[], Awaitable[T]], kind: type[T]
+        self,
+        orders: Sequence[Compare | Recall | Upload],
+        obey: Callable[[], Awaitable[T]],
+        kind: type[T],
     ) -> list[T]:
         """Sends each follower its order, and does its own part. Returns every rank's reply."""
 

@@ -15,8 +15,8 @@ from weightrelay.publisher.outbox import Outbox
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.ranks.edges import Edges
 from weightrelay.publisher.ranks.group import Group
-from weightrelay.publisher.ranks.messages import Codings, Ready, Recall, Uploaded
-from weightrelay.publisher.ranks.ownership import Assignment, Task
+from weightrelay.publisher.ranks.messages import Codings, Compare, Hashes, Ready, Recall, Uploaded
+from weightrelay.publisher.ranks.ownership import Assignment, Holding, Task
 from weightrelay.publisher.tensors import Readable, Tensors
 from weightrelay.runtime import progress
 from weightrelay.runtime.logging import logger
@@ -26,6 +26,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
+from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Chunk, Layout
 
 _PIECES_AT_ONCE = 8
@@ -50,6 +51,15 @@ class Share:
     def close(self) -> None:
         self._pool.shutdown()
         self._base = Base()
+
+    async def hash_replicas(self, order: Compare, tensors: Tensors) -> Hashes:
+        hashes: dict[str, bytes] = {}
+
+        async def hash_one(holding: Holding) -> None:
+            hashes[holding.name] = await in_thread(self._pool, _hash_of, holding, tensors)
+
+        await map_bounded(order.holdings, hash_one, width=self._threads)
+        return Hashes(hashes)
 
     async def recall(self, order: Recall) -> Ready:
         """Makes the base the head's bits, fetching from the stores whatever it lacks."""
@@ -184,3 +194,12 @@ class Share:
         for chunk in filter(self._base.lacks, shared):
             groups[step.pieces_of(chunk.index)].append(chunk)
         return list(groups.values())
+
+
+def _hash_of(holding: Holding, tensors: Readable) -> bytes:
+    hashes = []
+    for part in holding.parts():
+        if (bits := tensors.view(part)) is None:
+            tensors.read(part, bits := memoryview(bytearray(part.size_bytes)))
+        hashes.append(hash_chunk(bits))
+    return hash_chunk(b"".join(hashes))

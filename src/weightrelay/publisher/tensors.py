@@ -88,12 +88,17 @@ class Arrays(Tensors):
     """Numpy arrays, Lazy tensors or Rows of either. Those named in `uncast` keep their dtype."""
 
     def __init__(
-        self, tensors: Mapping[str, object], dtype: object = None, uncast: Container[str] = ()
+        self,
+        tensors: Mapping[str, object],
+        dtype: object = None,
+        uncast: Container[str] = (),
+        statistics: Container[str] = (),
     ) -> None:
         if not isinstance(tensors, Mapping):
             raise BadWeights("publish takes tensors by name: pass a module or a state dict")
         super().__init__([])
         self._arrays: dict[str, _Array] = {}
+        self._statistics = statistics
         own, sources = {}, {}
         for name, value in tensors.items():
             if not isinstance(name, str):
@@ -140,7 +145,8 @@ class Arrays(Tensors):
             source = source.reshape(-1)
             run = source.view(np.uint8).data if dtype == own else None
         self._arrays[name] = _Array(source, dtype, run, start_bytes)
-        self.holdings.append(Holding(name, dtype.name, shape, rows, cast.is_by_default(name)))
+        marks = cast.is_by_default(name), name in self._statistics
+        self.holdings.append(Holding(name, dtype.name, shape, rows, *marks))
 
 
 def _source(name: str, value: object) -> tuple[DType, npt.NDArray[Any] | Lazy]:

@@ -2,8 +2,9 @@
 
 rank 0          <- Offer      Recall ->  <- Ready      Upload ->  <- Uploaded      Ending ->
 
-If the head turns out to be lost, rank 0 starts again from Recall, for a keyframe. While they
-upload, any two ranks may pass edges and Codings.
+If any ranks are replicas, Compare and Hashes come before Recall. If the head turns out to be lost,
+rank 0 starts again from Recall, for a keyframe. While they upload, any two ranks may pass edges and
+Codings.
 """
 
 import msgspec
@@ -19,6 +20,16 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
 
     step: str | None
     holdings: list[Holding]
+
+
+class Compare(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Hash these, which another rank holds too."""
+
+    holdings: list[Holding]
+
+
+class Hashes(msgspec.Struct, frozen=True, array_like=True):
+    by_name: dict[str, bytes]
 
 
 class Recall(msgspec.Struct, frozen=True, array_like=True, tag=True):
@@ -37,9 +48,9 @@ class Upload(msgspec.Struct, frozen=True, array_like=True, tag=True):
 
 
 class Order(msgspec.Struct, frozen=True, array_like=True):
-    """Either of rank 0's messages, since a follower can't know which comes next."""
+    """Any of rank 0's messages, since a follower can't know which comes next."""
 
-    what: Recall | Upload
+    what: Compare | Recall | Upload
 
 
 class Codings(msgspec.Struct, frozen=True, array_like=True):

@@ -1,10 +1,10 @@
 """Which rank codes which chunks and stores which pieces, given what each one holds. No I/O.
 
 A chunk goes to the rank that holds most of it, and the others lend that rank their *edges* of it.
-Ranks that hold the same rows are replicas, and take turns. A delta has the same pieces however the
-trainer is sharded: of the ranks that code for one of its ranges, the *packer* is handed the others'
-codings, and cuts them into pieces. A keyframe is too large to hand round, so its pieces end where
-the owner changes.
+Ranks that hold the same rows are replicas, and take turns (see `replicas`). A delta has the same
+pieces however the trainer is sharded: of the ranks that code for one of its ranges, the *packer* is
+handed the others' codings, and cuts them into pieces. A keyframe is too large to hand round, so its
+pieces end where the owner changes.
 """
 
 from bisect import bisect_right
@@ -19,7 +19,7 @@ import msgspec
 from weightrelay.codec.piece import plan_delta_pieces, plan_spans
 from weightrelay.errors import BadWeights, Corrupt
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import Chunk, Layout, Tensor
+from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout, Tensor
 
 
 class Holding(msgspec.Struct, frozen=True, array_like=True):
@@ -30,6 +30,20 @@ class Holding(msgspec.Struct, frozen=True, array_like=True):
     shape: tuple[int, ...]  # of the whole tensor
     rows: tuple[int, int] | None = None  # start and stop, unless it is all of them
     is_cast_by_default: bool = False  # by a `dtype` that doesn't name it
+    is_statistic: bool = False  # which each rank keeps up for itself, such as a running mean
+
+    @property
+    def span(self) -> tuple[int, int]:
+        """The start and stop of its rows. A scalar has one."""
+        return self.rows or (0, self.shape[0] if self.shape else 1)
+
+    def parts(self) -> Iterator[Chunk]:
+        """Its bytes, in runs that can be read as chunks. It must have some rows."""
+        tensor = Tensor(self.name, DTYPES[self.dtype], self.shape)
+        total = self.shape[0] if self.shape else 1
+        start, stop = (tensor.size_bytes * row // total for row in self.span)
+        for offset in range(start, stop, CHUNK_BYTES):
+            yield Chunk(0, tensor, offset, offset, min(CHUNK_BYTES, stop - offset))
 
 
 class Edge(msgspec.Struct, frozen=True, array_like=True):
@@ -141,7 +155,7 @@ def _shards_of(tensor: Tensor, by_rank: dict[int, Holding]) -> list[_Shard]:
     total = tensor.shape[0] if tensor.shape else 1
     replicas = defaultdict[tuple[int, int], list[int]](list)
     for rank, holding in by_rank.items():
-        start, stop = holding.rows or (0, total)
+        start, stop = holding.span
         if start < stop:
             replicas[start, stop].append(rank)
     shards: list[_Shard] = []

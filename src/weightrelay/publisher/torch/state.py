@@ -3,7 +3,7 @@
 import sys
 from collections.abc import Hashable, Mapping
 from dataclasses import replace
-from typing import Any
+from typing import Any, NamedTuple
 
 import torch
 
@@ -17,19 +17,30 @@ _WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 _PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
 
 
-def state_of(weights: Any) -> tuple[Mapping[str, object], set[str]]:
-    """Returns tensors that can be read without torch, and which of them are buffers."""
+class State(NamedTuple):
+    tensors: Mapping[str, object]  # which can be read without torch
+    uncast: set[str]
+    statistics: set[str]  # buffers such as a running mean, which differ from rank to rank
+
+
+def state_of(weights: Any) -> State:
     if isinstance(weights, torch.nn.Module):
         state, buffers = _of_module(weights)
     elif isinstance(weights, Mapping) and _is_torch_state(weights):
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state, buffers = _untied(_renamed(weights, {""} if is_parallel else set())), set()
     else:
-        return weights, set()
+        return State(weights, set(), set())
     with torch.no_grad():
         tensors = {name: _own(name, value) for name, value in state.items()}
     wait_for_devices(_torch_tensors(state))
-    return {name: it for name, it in tensors.items() if it is not None}, buffers
+    statistics = {name for name in buffers if _is_statistic(state.get(name))}
+    return State({name: it for name, it in tensors.items() if it is not None}, buffers, statistics)
+
+
+def _is_statistic(value: Any) -> bool:
+    """A buffer of more dimensions may well be a quantised weight."""
+    return torch.is_tensor(value) and not isinstance(value, torch.nn.Parameter) and value.dim() < 2
 
 
 def _is_torch_state(weights: Mapping[Any, Any]) -> bool:
@@ -45,6 +56,7 @@ def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
     modules = dict(module.named_modules(remove_duplicate=False))
+    _refuse_plain_shards(modules)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, _PARALLEL)}
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
     state = _renamed(module.state_dict(keep_vars=True), parallel)
@@ -63,6 +75,18 @@ def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
 
         return as_saved(model, state, buffers)
     return state, buffers
+
+
+def _refuse_plain_shards(modules: dict[str, Any]) -> None:
+    """Up to transformers 5.15, nothing in a tensor-parallel parameter says that it is a shard."""
+    for path, layer in modules.items():
+        if (getattr(layer, "_tp_size", None) or 1) > 1 and _is_from_transformers(layer):
+            parameters = dict(layer.named_parameters(path))
+            if parameters and not any(map(is_sharded, parameters.values())):
+                raise BadWeights(
+                    f"{next(iter(parameters))!r} and the rest are one rank's tensor-parallel shards,"
+                    " and not DTensors: use transformers 5.16 or later, or a gathered state dict"
+                )
 
 
 def _is_from_transformers(model: Any) -> bool:

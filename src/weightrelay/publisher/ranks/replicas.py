@@ -1,0 +1,48 @@
+"""Rows that several ranks hold. No I/O.
+
+Such ranks take turns at coding them, which is right only if they have the same bits. Names and
+shapes can't show that: a model that is cut by hand has equal ones on every rank. So at each publish
+every rank hashes what it shares with another, and rank 0 compares the hashes.
+"""
+
+from collections import Counter
+from collections.abc import Mapping, Sequence
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.ranks.ownership import Holding
+
+_Part = tuple[str, tuple[int, int]]  # a tensor's name, and some of its rows
+
+
+def with_statistics_once(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
+    """Statistics differ between true replicas too. The first rank's count, as in DDP."""
+    firsts: dict[_Part, int] = {}
+    return [
+        [it for it in held if firsts.setdefault(_part(it), rank) == rank or not it.is_statistic]
+        for rank, held in enumerate(holdings)
+    ]
+
+
+def shared(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
+    """For each rank, those of its holdings that another rank has too."""
+    counts = Counter(_part(it) for held in holdings for it in held if it.span[0] < it.span[1])
+    return [[it for it in held if counts[_part(it)] > 1] for held in holdings]
+
+
+def check_alike(
+    holdings: Sequence[Sequence[Holding]], hashes: Sequence[Mapping[str, bytes]]
+) -> None:
+    """Takes what `shared` returned, and each rank's hashes of that."""
+    firsts: dict[_Part, int] = {}
+    for rank, held in enumerate(holdings):
+        for holding in held:
+            first, name = firsts.setdefault(_part(holding), rank), holding.name
+            if hashes[rank][name] != hashes[first][name]:
+                raise BadWeights(
+                    f"ranks {first} and {rank} have different bits in {name!r}: if these are"
+                    " shards, pass DTensors or weightrelay.Rows, and otherwise give it on one rank"
+                )
+
+
+def _part(holding: Holding) -> _Part:
+    return holding.name, holding.span
