@@ -86,3 +86,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's `vocab.py` reached the workers
 - [bug-h12-refused-command-fences](bug-h12-refused-command-fences.md): H12, a refused `publish` command fenced off the trainer
 - [bug-w8-shards-taken-for-replicas](bug-w8-shards-taken-for-replicas.md): W8, half of a tensor-parallel model
+- [bug-w10-freed-tensors](bug-w10-freed-tensors.md): W10, a tensor whose memory was freed

@@ -149,3 +149,30 @@ def test_running_statistics_are_all_the_first_ranks(launch: Launch) -> None:
     [sharded, _] = on_two_ranks(local, lambda publisher, rank: publisher.publish(models[rank]))
     with weightrelay.Publisher(local.config_path) as publisher:
         assert publisher.publish(models[0]).hash == sharded.hash
+
+
+def test_an_interrupted_publish_reads_nothing_once_it_has_raised(launch: Launch) -> None:
+    script = """
+import signal, sys, threading, numpy, weightrelay
+from weightrelay.publisher.tensors import Lazy
+signal.signal(signal.SIGINT, signal.default_int_handler)
+has_raised, main = threading.Event(), threading.main_thread().ident
+
+class Interrupting(Lazy):
+    shape, array_name = (4,), "float32"
+
+    def fetch(self, *_):
+        while sys._current_frames()[main].f_code.co_name != "wait":
+            has_raised.wait(0.01)
+        signal.pthread_kill(main, signal.SIGINT)
+        print("too late" if has_raised.wait(1) else "read")
+        return numpy.ones(4, "float32")
+
+with weightrelay.Publisher(sys.argv[1]) as publisher:
+    try:
+        publisher.publish({"w": Interrupting()})
+    except KeyboardInterrupt:
+        has_raised.set()
+"""
+    config = launch(settings=QUICK).config_path
+    assert subprocess.check_output([sys.executable, "-c", script, config]) == b"read\n"

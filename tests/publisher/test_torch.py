@@ -8,6 +8,7 @@ from tests.publisher.reading import bits_of, published
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.blocking import tensors_of
 from weightrelay.publisher.ranks.ownership import make_plan
+from weightrelay.publisher.tensors import Rows
 from weightrelay.weights.layout import CHUNK_BYTES
 
 pytest.importorskip("torch")
@@ -137,6 +138,22 @@ def test_tensors_without_their_values_are_refused() -> None:
     ]:
         with pytest.raises(BadWeights, match=words):
             published(weights)
+
+
+@pytest.mark.parametrize("left_bytes", [0, 396])
+def test_a_tensor_whose_memory_was_freed_is_refused(left_bytes: int) -> None:
+    flat, layer = torch.ones(100), torch.nn.Linear(10, 10)
+    layer.weight.data = flat.view(10, 10)
+    views = flat, flat[50:], flat.view(10, 10).T, Rows(flat, start=0, total=100)
+    flat.untyped_storage().resize_(left_bytes)
+    for weights in (layer, *({"weight": view} for view in views)):
+        with pytest.raises(BadWeights, match="'weight' has been freed"):
+            tensors_of(weights, None)
+
+
+def test_a_tensor_can_be_freed_once_it_is_published() -> None:
+    published({"w": (weight := torch.ones(100))})
+    assert weight.untyped_storage().resize_(0).nbytes() == 0
 
 
 def test_the_scales_of_an_fp8_module_are_not_rounded() -> None:

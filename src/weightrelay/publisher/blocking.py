@@ -154,6 +154,8 @@ class Publisher:
             tensors.released.wait()
         except BaseException:  # a KeyboardInterrupt
             future.cancel()
+            # Its threads are still reading, and the caller may free the tensors next.
+            self._start(partial(asyncio.sleep, 0)).result()
             raise
         return future
 

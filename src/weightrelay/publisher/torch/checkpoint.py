@@ -12,6 +12,7 @@ from transformers.core_model_loading import revert_weight_conversion
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
+from weightrelay.publisher.torch.devices import reach_of
 from weightrelay.publisher.torch.shards import is_sharded, own_part
 
 
@@ -49,8 +50,7 @@ def _same_view(name: str, fused: Any, view: Any) -> Any:
     local, offset = fused.detach(), view.storage_offset()
     if is_sharded(local):
         row_size = math.prod(local.shape[1:])
-        reach = sum((size - 1) * step for size, step in zip(view.shape, view.stride(), strict=True))
-        is_in_one_row = offset % row_size + reach < row_size  # as one expert is
+        is_in_one_row = offset % row_size + reach_of(view) < row_size  # as one expert is
         local = own_part(name, local) if is_in_one_row else local.full_tensor()
         if isinstance(local, Rows):
             offset -= local.start * row_size

@@ -3,6 +3,7 @@
 from collections.abc import Iterable
 from typing import Any
 
+import numpy as np
 import numpy.typing as npt
 import torch
 
@@ -47,6 +48,24 @@ def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
     return Computed(name, tensor)
 
 
+def check_has_memory(name: str, tensor: Any) -> None:
+    """Offloading frees a tensor's storage and leaves its shape. Torch would read it regardless."""
+    if tensor.layout != torch.strided or tensor.is_nested or not tensor.numel():
+        return
+    try:
+        size_bytes = tensor.untyped_storage().nbytes()
+    except RuntimeError:  # Some backends have no storage.
+        return
+    if size_bytes < (tensor.storage_offset() + reach_of(tensor) + 1) * tensor.itemsize:
+        raise BadWeights(f"the memory of {name!r} has been freed: gather or load it first")
+
+
+def reach_of(tensor: Any) -> int:
+    """How many elements lie between its first and its last in memory."""
+    steps = zip(tensor.shape, tensor.stride(), strict=True)
+    return int(sum((size - 1) * step for size, step in steps))
+
+
 def wait_for_devices(tensors: Iterable[Any]) -> None:
     """The coding threads copy on the default stream, which may not wait for the trainer's."""
     accelerator = torch.accelerator.current_accelerator()
@@ -57,7 +76,8 @@ def wait_for_devices(tensors: Iterable[Any]) -> None:
 
 def _as_array(name: str, tensor: Any) -> npt.NDArray[Any]:
     dtype = dtype_of(name, _array_name(tensor))
-    bits: npt.NDArray[Any] = tensor.view(getattr(torch, f"int{dtype.bits}")).numpy()
+    # After `tensor.numpy()`, the trainer could never free that storage again.
+    bits: npt.NDArray[Any] = np.from_dlpack(tensor.view(getattr(torch, f"int{dtype.bits}")))
     return bits.view(numpy_dtype(dtype))
 
 

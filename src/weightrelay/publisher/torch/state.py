@@ -9,7 +9,7 @@ import torch
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
-from weightrelay.publisher.torch.devices import readable, wait_for_devices
+from weightrelay.publisher.torch.devices import check_has_memory, readable, wait_for_devices
 from weightrelay.publisher.torch.shards import is_sharded, own_part
 
 # What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
@@ -27,6 +27,7 @@ def state_of(weights: Any) -> State:
     if isinstance(weights, torch.nn.Module):
         state, buffers = _of_module(weights)
     elif isinstance(weights, Mapping) and _is_torch_state(weights):
+        _check_memory(weights)
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state, buffers = _untied(_renamed(weights, {""} if is_parallel else set())), set()
     else:
@@ -52,6 +53,14 @@ def _torch_tensors(state: Mapping[str, Any]) -> list[Any]:
     return list(filter(torch.is_tensor, values))
 
 
+def _check_memory(state: Mapping[str, Any]) -> None:
+    """Before anything is merged, exchanged or copied."""
+    for name, value in state.items():
+        value = value.array if isinstance(value, Rows) else value
+        if torch.is_tensor(value) and type(value).__name__ != "ShardedTensor":
+            check_has_memory(name, value.to_local() if is_sharded(value) else value)
+
+
 def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
@@ -61,6 +70,7 @@ def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
     state = _renamed(module.state_dict(keep_vars=True), parallel)
     state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
+    _check_memory(state)
     buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
     if "peft" in sys.modules:
         from weightrelay.publisher.torch.lora import merged
