@@ -20,7 +20,7 @@ import weightrelay
 from tests.cluster.kit import QUICK, pieces_stuck
 from tests.conftest import Launch
 from tests.engines import training
-from tests.engines.training import make_trainer, tiny_experts, tiny_model, with_lora
+from tests.engines.training import make_trainer, shrunk, tiny_experts, tiny_model, with_lora
 from tests.publisher.reading import Bits, bits_of, published
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
@@ -176,6 +176,24 @@ def test_tensor_parallel_shards_that_are_plain_tensors_are_refused() -> None:
     for weights in (model, with_lora(model)):
         with pytest.raises(BadWeights, match=r"embed_tokens.*tensor-parallel"):
             published(weights)
+
+
+def test_what_must_stay_in_fp32_does_under_whatever_name_it_is_published() -> None:
+    def dtypes(model: Any, leaf: str, wanted: object = "bfloat16") -> set[str]:
+        return {it[0] for name, it in published(model, wanted).items() if name.endswith(leaf)}
+
+    renamed, copied = shrunk("deepseek_v4"), shrunk("step3p7", "AutoModelForImageTextToText")
+    router = with_lora(shrunk("glm4_moe"), target_modules=["q_proj"], modules_to_save=["mlp.gate"])
+    router.model._keep_in_fp32_modules_strict = set()  # Its bias is still a buffer.
+    for model, leaf in (renamed, "hc_attn_base"), (copied, "router_bias"), (router, "_bias"):
+        assert dtypes(model, leaf) == {"float32"}
+        assert "bfloat16" in dtypes(model, "weight")
+    assert dtypes(renamed, "hc_attn_base", {"*.hc_attn_base": "bfloat16"}) == {"bfloat16"}
+
+    overflowing = tiny_model()
+    overflowing._keep_in_fp32_modules = {"down_proj"}
+    assert dtypes(overflowing, "down_proj.weight", "float16") == {"float32"}
+    assert dtypes(overflowing, "down_proj.weight") == {"bfloat16"}
 
 
 def test_an_fp16_model_is_not_rounded_to_bf16_unasked(launch: Launch, tmp_path: Path) -> None:

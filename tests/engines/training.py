@@ -16,6 +16,12 @@ from weightrelay.integrations.callback import PublishCallback
 
 WORDS = ["<pad>", "<eos>", *(f"w{n}" for n in range(99))]
 _SIZES = {"hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 2}
+_SMALL = {
+    **dict.fromkeys(["hidden_size", "intermediate_size", "moe_intermediate_size"], 64),
+    **dict.fromkeys(["head_dim", "q_lora_rank", "o_lora_rank", "share_expert_dim"], 16),
+    **dict.fromkeys(["num_attention_heads", "num_key_value_heads", "n_routed_experts"], 4),
+    **{"num_local_experts": 4, "num_experts_per_tok": 2, "vocab_size": 128, "pad_token_id": 0},
+}
 
 
 def tiny_model(kind: str = "llama", **options: Any) -> Any:
@@ -29,6 +35,21 @@ def tiny_model(kind: str = "llama", **options: Any) -> Any:
 
 def tiny_experts() -> Any:
     return tiny_model("mixtral", num_local_experts=3)
+
+
+def shrunk(kind: str, auto: str = "AutoModelForCausalLM") -> Any:
+    """For a configuration that has parts, or lists of its layers."""
+    torch.manual_seed(0)
+    config = transformers.AutoConfig.for_model(kind)
+    for part in filter(None, [config, *(getattr(config, key) for key in config.sub_configs)]):
+        for key, value in _SMALL.items():
+            if isinstance(getattr(part, key, None), int):
+                setattr(part, key, value)
+        for key, held in list(vars(part).items()):
+            if isinstance(held, list) and len(held) == part.num_hidden_layers:
+                setattr(part, key, held[:4])
+        part.num_hidden_layers = 4
+    return getattr(transformers, auto).from_config(config)
 
 
 def with_lora(model: Any, **options: Any) -> Any:

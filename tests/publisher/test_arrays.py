@@ -29,17 +29,22 @@ def test_any_run_of_an_array_is_read_whatever_its_strides(
 
 def test_only_wide_floats_are_cast_and_the_first_pattern_counts() -> None:
     ones = np.ones(3, np.float32)
-    arrays = {"w": ones, "a.router.w": ones, "ids": ones.astype(np.int64), "flag": np.True_}
+    arrays = {
+        "a.weight": ones,
+        "a.router.weight": ones,
+        "ids": ones.astype(np.int64),
+        "flag": np.True_,
+    }
     arrays["quantised"] = ones.astype(ml_dtypes.float8_e4m3fn)
     dtypes = published(arrays, {"*.router.*": None, "*": ml_dtypes.bfloat16})
     assert {name: it[0] for name, it in dtypes.items()} == {
-        "w": "bfloat16",
-        "a.router.w": "float32",
+        "a.weight": "bfloat16",
+        "a.router.weight": "float32",
         "ids": "int64",
         "flag": "bool",
         "quantised": "float8_e4m3fn",
     }
-    assert dtypes["w"][2] == b"\x80\x3f" * 3
+    assert dtypes["a.weight"][2] == b"\x80\x3f" * 3
 
 
 @pytest.mark.parametrize(
@@ -54,6 +59,9 @@ def test_only_wide_floats_are_cast_and_the_first_pattern_counts() -> None:
         ("a.weight", np.uint8, "a.weight.quant_map"),
         ("a.qweight", np.int32, "a.scales"),
         ("a.experts_blocks", np.uint8, "a.experts_scales"),
+        ("a.weight", np.int8, "quant_params.a.step"),
+        ("a.codes", np.int16, "a.codebooks"),
+        ("a.indices", np.int32, "a.centroids.weight"),
         ("a.weight", ml_dtypes.bfloat16, "attention.k_scale"),  # of a quantised cache
     ],
 )
@@ -69,7 +77,14 @@ def test_a_quantised_models_scales_go_as_they_are(weight: str, dtype: type, scal
 
 def test_a_model_that_is_not_quantised_has_no_scales() -> None:
     arrays = {"norm.scale": np.ones(2, np.float32), "norm.num_batches_tracked": np.int64(1)}
+    arrays |= {"position_ids": np.ones((1, 9), np.int64), "tokens_per_expert": np.ones(9, np.int64)}
     assert published(arrays, "bfloat16")["norm.scale"][0] == "bfloat16"
+
+
+def test_in_a_quantised_model_other_tensors_are_cast_by_name() -> None:
+    arrays = {"a.Qidxs": np.ones((2, 2), np.int64), "b.gate_up_proj": np.ones(2, np.float32)}
+    for pattern, dtype in ("*", "float32"), ("*.gate_up_proj", "bfloat16"):
+        assert published(arrays, {pattern: "bfloat16"})["b.gate_up_proj"][0] == dtype
 
 
 @pytest.mark.parametrize("dtype", ["bf16", np.int8, "float8_e4m3fn"])

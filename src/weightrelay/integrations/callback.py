@@ -58,7 +58,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         needs_files = files is None and not self._keep_files
         if needs_files and plain is not None and state.is_world_process_zero:
             files = _files_of(plain, of.get("processing_class"), dtype)
-        self._options = {"files": files, "dtype": _dtypes_of(plain, dtype)}
+        self._options = {"files": files, "dtype": dtype}
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
@@ -122,14 +122,6 @@ def _default_dtype(model: Any) -> Any:
     if dtypes & {torch.float32, torch.float64}:
         logger.warning("publishing FP32 weights as BF16: give PublishCallback a dtype to choose")
     return torch.bfloat16
-
-
-def _dtypes_of(model: Any, dtype: Any) -> Any:
-    """Some models name the layers that must stay in FP32."""
-    if isinstance(dtype, Mapping):
-        return dtype
-    kept = getattr(model, "_keep_in_fp32_modules_strict", None) or ()
-    return {f"*{name}*": None for name in kept} | {"*": dtype}
 
 
 def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:

@@ -19,6 +19,7 @@ from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
 from weightrelay.publisher.leader import Leader
@@ -92,8 +93,8 @@ class Publisher:
         says `new_layout`. The old files are then left out, unless it says `keep_files` too.
 
         `dtype` is what floating weights are published as: one for all, or by patterns of names,
-        like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers keep their own,
-        and so do a quantised model's scales, unless a pattern names them.
+        like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers, the layers that it
+        keeps in FP32, and a quantised model's scales keep their own, unless a pattern names them.
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
         return _wait_for(self._submit(weights, dtype, files, options))
@@ -202,7 +203,7 @@ def tensors_of(weights: Any, dtype: object) -> Tensors:
         return Arrays(weights, dtype)
     from weightrelay.publisher.torch.state import state_of
 
-    state = state_of(weights)
+    state = state_of(weights, casts_to_fp16(dtype))
     return Arrays(state.tensors, dtype, state.uncast, state.statistics)
 
 

@@ -2,12 +2,12 @@
 
 `dtype=torch.bfloat16` is meant for FP32 master weights. A quantised model's scales are FP32 too,
 but rounding one changes every weight that it scales. So a scale keeps its dtype, unless the caller
-names it. No format marks its scales, so they are told by name and by neighbour. A tensor that is
-wrongly taken for one is merely published exactly.
+names it. No format marks its scales, so in a quantised model all but plain weights and biases are
+taken for scales. A tensor that is wrongly taken for one is merely published exactly.
 """
 
 import re
-from collections.abc import Container, Mapping
+from collections.abc import Container, Mapping, Sequence
 from fnmatch import fnmatchcase
 from typing import Any
 
@@ -16,6 +16,7 @@ import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
 from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.layout import Tensor
 
 _BY_ARRAY_NAME = {dtype.array_name: dtype for dtype in DTYPES.values()}
 # Narrower floats mean something only with their scales, so they are neither cast nor cast to.
@@ -23,22 +24,23 @@ _CASTABLE = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and
 
 _ALWAYS_A_SCALE = re.compile(r"(^|[._])(weight|input|q|k|v|kv|prob)_scale|scale_inv")
 _SCALE_IF_QUANTISED = re.compile(r"scal(e|ing)|amax|absmax|zero_?point", re.IGNORECASE)
+_INDEX = re.compile(r"(_ids|_index|tid2eid)$")
+_PLAIN = ("weight", "bias")
 
 
 class Cast:
-    def __init__(self, wanted: object, uncast: Container[str], own: Mapping[str, DType]) -> None:
+    def __init__(self, wanted: object, uncast: Container[str], own: Sequence[Tensor]) -> None:
         """`wanted` is a dtype, None, or either by patterns of names. The first that fits counts."""
-        rules = wanted if isinstance(wanted, Mapping) else {"*": wanted}
-        self._rules = [(pattern, _target(dtype)) for pattern, dtype in rules.items()]
-        self._uncast, self._own = uncast, own
+        self._rules = _rules(wanted)
+        self._uncast, self._own = uncast, {tensor.name: tensor.dtype for tensor in own}
         self._scales = set() if wanted is None else find_scales(own)
 
     def of(self, name: str) -> DType:
         own = self._own[name]
-        if own.array_name not in _CASTABLE or name in self._uncast:
+        if own.array_name not in _CASTABLE:
             return own
         fitting = ((pattern, to) for pattern, to in self._rules if fnmatchcase(name, pattern))
-        if name in self._scales:
+        if name in self._scales or name in self._uncast:
             fitting = ((pattern, to) for pattern, to in fitting if _singles_out(pattern, name))
         return next((to for _, to in fitting), None) or own
 
@@ -48,35 +50,49 @@ class Cast:
         return not is_named and self.of(name) != self._own[name]
 
 
-def find_scales(dtypes: Mapping[str, DType]) -> set[str]:
-    """The names of the tensors that say what a quantised tensor's numbers mean."""
-    quantised = {name for name, dtype in dtypes.items() if _is_quantised(name, dtype)}
-    # The top level is one layer only if it is named as a torch module is.
-    layers = {name.rpartition(".")[0] for name in quantised if "." in name or "weight" in name}
+def casts_to_fp16(wanted: object) -> bool:
+    return any(to == DTYPES["F16"] for _, to in _rules(wanted))
 
-    def is_scale(name: str) -> bool:
+
+def find_scales(tensors: Sequence[Tensor]) -> set[str]:
+    """The names of the tensors that may say what a quantised tensor's numbers mean."""
+    names = {tensor.name for tensor in tensors}
+    if not (quantised := {tensor.name for tensor in tensors if _is_quantised(tensor)}):
+        return set(filter(_ALWAYS_A_SCALE.search, names))
+    layers = {name.rpartition(".")[0] for name in quantised}
+
+    def is_plain(name: str) -> bool:
+        """A weight or bias, but not of a part of a quantised layer, as a codebook may be."""
         layer, _, leaf = name.rpartition(".")
-        if not quantised:
-            return bool(_ALWAYS_A_SCALE.search(name))
+        outer = (layer[: end.start()] for end in re.finditer(r"\.", layer))
+        stems = (name[: end.start()] for end in re.finditer(r"[._]", name))
         return (
-            bool(_SCALE_IF_QUANTISED.search(name))
-            or (layer in layers and leaf not in ("weight", "bias"))
-            or any(name[: end.start()] in quantised for end in re.finditer(r"[._]", name))
+            leaf in _PLAIN
+            and not _SCALE_IF_QUANTISED.search(name)
+            and layers.isdisjoint(outer)
+            and quantised.isdisjoint(stems)
         )
 
-    return set(filter(is_scale, dtypes))
+    return {name for name in names if not is_plain(name)}
 
 
-def _is_quantised(name: str, dtype: DType) -> bool:
-    """Wide integers may be packed weights, but are more often counters or indexes."""
+def _is_quantised(tensor: Tensor) -> bool:
+    """Wide integers may be packed weights, unless they are plainly counters or indexes."""
+    name, dtype = tensor.name, tensor.dtype
     if dtype.array_name in _CASTABLE or dtype.name in ("BOOL", "C64"):
         return False
-    return dtype.bits <= 8 or "weight" in name.rpartition(".")[2]
+    if dtype.bits <= 8 or "weight" in name.rpartition(".")[2]:
+        return True
+    are_counters = len(tensor.shape) < (2 if dtype.bits == 64 else 1)
+    return not (are_counters or _INDEX.search(name))
 
 
-def _singles_out(pattern: str, scale: str) -> bool:
-    is_about_scales = pattern == scale or _SCALE_IF_QUANTISED.search(pattern)
-    return bool(is_about_scales) and fnmatchcase(scale, pattern)
+def _singles_out(pattern: str, name: str) -> bool:
+    """By being about scales, or by ending in the tensor's own name, as "*.norm.weight" does."""
+    parts = name.split(".")
+    own_name = ".".join(parts[-2 if parts[-1] in _PLAIN else -1 :])
+    is_about_it = pattern.endswith(own_name) or _SCALE_IF_QUANTISED.search(pattern)
+    return bool(is_about_it) and fnmatchcase(name, pattern)
 
 
 def convert(source: npt.NDArray[Any], out: npt.NDArray[Any]) -> None:
@@ -93,6 +109,11 @@ def dtype_of(name: str, array_name: str) -> DType:
     if array_name not in _BY_ARRAY_NAME:
         raise BadWeights(f"safetensors has no dtype {array_name}: convert tensor {name!r}")
     return _BY_ARRAY_NAME[array_name]
+
+
+def _rules(wanted: object) -> list[tuple[str, DType | None]]:
+    rules = wanted if isinstance(wanted, Mapping) else {"*": wanted}
+    return [(pattern, _target(dtype)) for pattern, dtype in rules.items()]
 
 
 def _target(dtype: object) -> DType | None:

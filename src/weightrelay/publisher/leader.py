@@ -203,11 +203,11 @@ class Leader:
 
 def _check_scales(layout: Layout, holdings: list[list[Holding]]) -> None:
     """A rank can't tell that a tensor is a scale if another rank has the quantised weight."""
-    scales = find_scales({tensor.name: tensor.dtype for tensor in layout.tensors})
+    scales = find_scales(layout.tensors)
     for rank, held in enumerate(holdings):
         for name in (it.name for it in held if it.is_cast_by_default and it.name in scales):
             raise BadWeights(
-                f"rank {rank} would round {name!r}, which seems to scale a quantised weight: keep"
+                f"rank {rank} would round {name!r}, which may scale a quantised weight: keep"
                 f" it with dtype={{{name!r}: None, '*': ...}}, or name its dtype there"
             )
 

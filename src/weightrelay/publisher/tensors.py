@@ -18,7 +18,7 @@ from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
-from weightrelay.weights.layout import Chunk
+from weightrelay.weights.layout import Chunk, Tensor
 
 Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
 
@@ -104,7 +104,7 @@ class Arrays(Tensors):
             if not isinstance(name, str):
                 raise BadWeights(f"name every tensor with a string, unlike {name!r}")
             own[name], sources[name] = _source(name, value)
-        cast = Cast(dtype, uncast, own)
+        cast = Cast(dtype, uncast, [Tensor(name, own[name], sources[name].shape) for name in own])
         for name, value in tensors.items():
             self._add(name, value, sources[name], own[name], cast)
 

@@ -15,6 +15,9 @@ from weightrelay.publisher.tensors import Rows
 from weightrelay.publisher.torch.devices import reach_of
 from weightrelay.publisher.torch.shards import is_sharded, own_part
 
+# The dtype of a blank that is not to be cast. As the widest, it passes to whatever is made from it.
+_MARK = torch.float64
+
 
 class _NoCopies(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
     def __torch_function__(self, function: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
@@ -24,23 +27,27 @@ class _NoCopies(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
 
 
 def as_saved(
-    model: Any, state: dict[str, Any], buffers: set[str]
+    model: Any, state: dict[str, Any], uncast: set[str]
 ) -> tuple[dict[str, Any], set[str]]:
-    """Takes and returns the model's tensors and its buffers' names."""
-    shapes = {name: getattr(it, "shape", ()) for name, it in state.items()}
-    blanks = {name: torch.empty(shape, device="meta") for name, shape in shapes.items()}
+    """Takes and returns the model's tensors, and the names of those that keep their dtype."""
+    blanks = {name: _blank(it, _MARK if name in uncast else None) for name, it in state.items()}
     names = {blank.untyped_storage(): name for name, blank in blanks.items()}
     with _NoCopies():
         views = revert_weight_conversion(model, dict(blanks))
+    uncast = {name for name, view in views.items() if view.dtype == _MARK}
     if any(view.untyped_storage() not in names for view in views.values()):
-        return revert_weight_conversion(model, state), buffers  # It computes some, so it must copy.
+        return revert_weight_conversion(model, state), uncast  # It computes some, so it must copy.
 
     origins = {name: names[view.untyped_storage()] for name, view in views.items()}
     saved = {}
     for name, origin in origins.items():
         view, fused = views[name], state[origin]
         saved[name] = fused if view is blanks[origin] else _same_view(origin, fused, view)
-    return saved, {name for name, origin in origins.items() if origin in buffers}
+    return saved, uncast
+
+
+def _blank(value: Any, dtype: Any) -> Any:
+    return torch.empty(getattr(value, "shape", ()), dtype=dtype or torch.float32, device="meta")
 
 
 def _same_view(name: str, fused: Any, view: Any) -> Any:

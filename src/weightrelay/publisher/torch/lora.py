@@ -43,6 +43,7 @@ def merged(
     state = {name: it for name, it in state.items() if not name.startswith(insides)}
     for path, layer in adapted.items():
         state |= {f"{path}.{name}": it for name, it in _state_of_layer(path, layer).items()}
+        buffers = buffers | {f"{path}.{name}" for name, _ in _inner(layer).named_buffers()}
 
     prefix = ""
     if peft := next((it for it in layers.values() if isinstance(it, PeftModel)), None):
@@ -58,11 +59,18 @@ def merged(
     )
 
 
+def _inner(layer: Any) -> Any:
+    """The module that takes this wrapper's place."""
+    if not isinstance(layer, ModulesToSaveWrapper):
+        return layer.base_layer
+    copies = [] if layer.disable_adapters else layer.active_adapters
+    trained = [layer.modules_to_save[it] for it in copies if it in layer.modules_to_save]
+    return [*trained, layer.original_module][0]
+
+
 def _state_of_layer(path: str, layer: Any) -> dict[str, Any]:
     if isinstance(layer, ModulesToSaveWrapper):
-        copies = [] if layer.disable_adapters else layer.active_adapters
-        trained = [layer.modules_to_save[it] for it in copies if it in layer.modules_to_save]
-        return dict([*trained, layer.original_module][0].state_dict(keep_vars=True))
+        return dict(_inner(layer).state_dict(keep_vars=True))
     if type(layer) is not Linear or type(layer.base_layer) is not torch.nn.Linear:
         _refuse(f"{type(layer).__module__}.{type(layer).__name__} at {path!r}")
     state = dict(layer.base_layer.state_dict(keep_vars=True))

@@ -1,5 +1,6 @@
 """A module or a state dict, as the tensors that an engine expects under the names it knows."""
 
+import re
 import sys
 from collections.abc import Hashable, Mapping
 from dataclasses import replace
@@ -23,20 +24,20 @@ class State(NamedTuple):
     statistics: set[str]  # buffers such as a running mean, which differ from rank to rank
 
 
-def state_of(weights: Any) -> State:
+def state_of(weights: Any, to_fp16: bool) -> State:
     if isinstance(weights, torch.nn.Module):
-        state, buffers = _of_module(weights)
+        state, uncast = _of_module(weights, to_fp16)
     elif isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_memory(weights)
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
-        state, buffers = _untied(_renamed(weights, {""} if is_parallel else set())), set()
+        state, uncast = _untied(_renamed(weights, {""} if is_parallel else set())), set()
     else:
         return State(weights, set(), set())
     with torch.no_grad():
         tensors = {name: _own(name, value) for name, value in state.items()}
     wait_for_devices(_torch_tensors(state))
-    statistics = {name for name in buffers if _is_statistic(state.get(name))}
-    return State({name: it for name, it in tensors.items() if it is not None}, buffers, statistics)
+    statistics = {name for name in uncast if _is_statistic(state.get(name))}
+    return State({name: it for name, it in tensors.items() if it is not None}, uncast, statistics)
 
 
 def _is_statistic(value: Any) -> bool:
@@ -61,7 +62,8 @@ def _check_memory(state: Mapping[str, Any]) -> None:
             check_has_memory(name, value.to_local() if is_sharded(value) else value)
 
 
-def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
+def _of_module(module: Any, to_fp16: bool) -> tuple[dict[str, Any], set[str]]:
+    """Returns its tensors, and the names of those that keep their dtype."""
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
     modules = dict(module.named_modules(remove_duplicate=False))
@@ -71,11 +73,12 @@ def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
     state = _renamed(module.state_dict(keep_vars=True), parallel)
     state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
     _check_memory(state)
-    buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
+    uncast = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
     if "peft" in sys.modules:
         from weightrelay.publisher.torch.lora import merged
 
-        state, buffers = merged(state, buffers, layers)
+        state, uncast = merged(state, uncast, layers)
+    uncast |= _kept_in_fp32(state, layers, to_fp16)
     # Of tied names the first is kept, and transformers says which ones `save_pretrained` drops.
     aliases = getattr(layers[""], "all_tied_weights_keys", None) or ()
     state = _untied(dict(sorted(state.items(), key=lambda item: item[0] in aliases)))
@@ -83,8 +86,16 @@ def _of_module(module: Any) -> tuple[dict[str, Any], set[str]]:
     if _is_from_transformers(model):
         from weightrelay.publisher.torch.checkpoint import as_saved
 
-        return as_saved(model, state, buffers)
-    return state, buffers
+        return as_saved(model, state, uncast)
+    return state, uncast
+
+
+def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) -> set[str]:
+    """As transformers loads them. Its patterns are for names in memory, not the checkpoint's."""
+    lists = ["_keep_in_fp32_modules_strict", *["_keep_in_fp32_modules"] * to_fp16]
+    models = filter(_is_from_transformers, layers.values())
+    kept = {it for model in models for each in lists for it in getattr(model, each, None) or ()}
+    return {name for it in kept for name in state if re.search(it.replace("*", ".*"), name)}
 
 
 def _refuse_plain_shards(modules: dict[str, Any]) -> None:
@@ -94,8 +105,8 @@ def _refuse_plain_shards(modules: dict[str, Any]) -> None:
             parameters = dict(layer.named_parameters(path))
             if parameters and not any(map(is_sharded, parameters.values())):
                 raise BadWeights(
-                    f"{next(iter(parameters))!r} and the rest are one rank's tensor-parallel shards,"
-                    " and not DTensors: use transformers 5.16 or later, or a gathered state dict"
+                    f"{next(iter(parameters))!r} is of a tensor-parallel model whose shards are"
+                    " not DTensors: use transformers 5.16 or later, or a gathered state dict"
                 )
 
 
