@@ -133,7 +133,7 @@ def test_torchrun_ranks_give_the_hashes_of_one_process(launch: Launch, tmp_path:
     subprocess.run(command, check=True)
     trained = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "trained")
     with weightrelay.Publisher(config) as publisher:
-        models = trained, tiny_experts(), with_lora(tiny_model())
+        models = trained, *training.to_shard()
         hashes = [publisher.publish(it, dtype="bfloat16", new_layout=True).hash for it in models]
     assert [(tmp_path / f"hashes.{rank}").read_text().split() for rank in (0, 1)] == [hashes] * 2
 
@@ -154,6 +154,11 @@ def test_lora_is_merged_without_touching_the_model(tmp_path: Path) -> None:
     merged = published(model, "bfloat16")
     assert bits_of(model.state_dict()) == before
     assert merged == saved(model.merge_and_unload(), tmp_path)
+
+
+def test_replicated_layers_each_have_all_their_tensors() -> None:
+    model = with_lora(tiny_model(), target_modules=["q_proj"], layer_replication=[(0, 2), (1, 2)])
+    assert published(model).keys() == published(tiny_model(num_hidden_layers=3)).keys()
 
 
 @pytest.mark.parametrize("options", [{"use_dora": True}, {"target_modules": ["embed_tokens"]}])

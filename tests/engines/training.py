@@ -27,8 +27,9 @@ _SMALL = {
 def tiny_model(kind: str = "llama", **options: Any) -> Any:
     torch.manual_seed(0)
     options = {"num_attention_heads": 4, "num_key_value_heads": 2, **_SIZES, **options}
+    options = {"tie_word_embeddings": True, **options}
     config = transformers.AutoConfig.for_model(
-        kind, vocab_size=len(WORDS), tie_word_embeddings=True, eos_token_id=1, **options
+        kind, vocab_size=len(WORDS), eos_token_id=1, **options
     )
     return transformers.AutoModelForCausalLM.from_config(config)
 
@@ -58,6 +59,12 @@ def with_lora(model: Any, **options: Any) -> Any:
     for factor in (it for name, it in model.named_parameters() if "lora_" in name):
         factor.data.mul_(256).round_().div_(256)  # Their products are then exact in any order.
     return model
+
+
+def to_shard() -> list[Any]:
+    """With fused experts, with LoRA, and with a head that the checkpoint renames by its class."""
+    renamed = tiny_model("gpt_neox", tie_word_embeddings=False)
+    return [tiny_experts(), with_lora(tiny_model()), renamed]
 
 
 def tiny_tokenizer() -> Any:
@@ -97,7 +104,7 @@ def _main(config: str, folder: Path) -> None:
 
     mesh = torch.distributed.device_mesh.init_device_mesh("cpu", (trainer.args.world_size,))
     with weightrelay.Publisher(config, ranks=weightrelay.Ranks.from_env()) as publisher:
-        for model in (tiny_experts(), with_lora(tiny_model())):
+        for model in to_shard():
             fully_shard(model, mesh=mesh)
             hashes.append(publisher.publish(model, dtype="bfloat16", new_layout=True).hash)
     (folder / f"hashes.{trainer.args.process_index}").write_text(" ".join(hashes))

@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Hashable, Mapping
+from collections.abc import Container, Hashable, Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -79,14 +79,12 @@ def _of_module(module: Any, to_fp16: bool) -> tuple[dict[str, Any], set[str]]:
 
         state, uncast = merged(state, uncast, layers)
     uncast |= _kept_in_fp32(state, layers, to_fp16)
-    # Of tied names the first is kept, and transformers says which ones `save_pretrained` drops.
-    aliases = getattr(layers[""], "all_tied_weights_keys", None) or ()
-    state = _untied(dict(sorted(state.items(), key=lambda item: item[0] in aliases)))
+    state = _untied(state, getattr(layers[""], "all_tied_weights_keys", None))
     model = getattr(layers[""], "get_base_model", lambda: layers[""])()
     if _is_from_transformers(model):
         from weightrelay.publisher.torch.checkpoint import as_saved
 
-        return as_saved(model, state, uncast)
+        return as_saved(_unwrapped(model), state, uncast)
     return state, uncast
 
 
@@ -116,6 +114,18 @@ def _is_from_transformers(model: Any) -> bool:
     return isinstance(model, sys.modules["transformers"].PreTrainedModel)
 
 
+def _unwrapped(module: Any) -> Any:
+    """A shallow copy, as it was before it was wrapped or sharded. transformers finds the names of
+    a checkpoint by its modules' classes and paths, and FSDP2 gives a module a class of its own."""
+    children = dict(module.named_children())
+    if wrapped := _WRAPPED & children.keys():
+        return _unwrapped(children[wrapped.pop()])
+    kinds = (it for it in type(module).__mro__ if not it.__module__.startswith("torch.distributed"))
+    copy = object.__new__(next(it for it in kinds if issubclass(it, torch.nn.Module)))
+    vars(copy).update(vars(module), _modules={n: _unwrapped(it) for n, it in children.items()})
+    return copy
+
+
 def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:
     renamed = {}
     for name, value in state.items():
@@ -135,12 +145,16 @@ def _plain(name: str, parallel: set[str] | None = None) -> str:
     )
 
 
-def _untied(state: dict[str, Any]) -> dict[str, Any]:
-    """Only the first name of each tensor."""
-    names: dict[Hashable, str] = {}
-    for name, value in state.items():
-        names.setdefault(_identity(value) or name, name)
-    return {name: state[name] for name in names.values()}
+def _untied(state: dict[str, Any], aliases: Container[str] | None = None) -> dict[str, Any]:
+    """Only the first name of each tensor. But a transformers model says which names are aliases,
+    and an engine ties just those: layers that only share memory here need their own tensors."""
+    firsts: dict[Hashable, str] = {}
+    untied = {}
+    for name in sorted(state, key=lambda name: name in (aliases or ())):
+        is_first = firsts.setdefault(_identity(state[name]) or name, name) == name
+        if is_first or (aliases is not None and name not in aliases):
+            untied[name] = state[name]
+    return untied
 
 
 def _identity(value: Any) -> Hashable | None:
