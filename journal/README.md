@@ -89,3 +89,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w10-freed-tensors](bug-w10-freed-tensors.md): W10, a tensor whose memory was freed
 - [bug-w11-rounded-tensors](bug-w11-rounded-tensors.md): W11, scales and FP32 layers that were rounded
 - [bug-w12-published-names](bug-w12-published-names.md): W12, names under FSDP2, and replicated layers
+- [bug-w13-last-step-label](bug-w13-last-step-label.md): W13, the last weights under another step

@@ -126,6 +126,16 @@ def test_the_best_model_is_published_last_if_it_is_loaded(launch: Launch, tmp_pa
     assert served(local, callback) == (3, "1", saved(model, tmp_path))
 
 
+def test_a_best_step_that_was_never_saved_labels_nothing(launch: Launch, tmp_path: Path) -> None:
+    local, model = launch(), tiny_model()
+    callback = PublishCallback(local.config_path, every=9)
+    options = {"eval_strategy": "steps", "eval_steps": 1, "save_strategy": "steps", "save_steps": 2}
+    options |= {"load_best_model_at_end": True, "greater_is_better": True}
+    (trainer := make_trainer(model, tmp_path, [callback], **options)).train()
+    assert trainer.state.best_global_step == 1
+    assert served(local, callback) == (2, "3", saved(model, tmp_path))
+
+
 def test_torchrun_ranks_give_the_hashes_of_one_process(launch: Launch, tmp_path: Path) -> None:
     config = launch(settings=QUICK).config_path
     torchrun = [sys.executable, "-m", "torch.distributed.run", "--standalone", "--nproc-per-node=2"]

@@ -74,11 +74,12 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
 
     def on_train_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         self._settle(self._max_failures)
-        has_gone_back = args.load_best_model_at_end and state.best_global_step != state.global_step
-        if has_gone_back and state.best_global_step is not None:
-            self._submit(model, state.best_global_step)
-        elif self._step != state.global_step:
-            self._submit(model, state.global_step)
+        step = state.global_step
+        if args.load_best_model_at_end and state.best_model_checkpoint is not None:
+            # Not `best_global_step`, which the trainer can't go back to unless it was saved.
+            step = int(Path(state.best_model_checkpoint).name.rpartition("-")[2])
+        if self._step != step:
+            self._submit(model, step)
         self._settle(max_failures=0)  # No later version will make up for this one.
         self.close()
 
