@@ -90,3 +90,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w11-rounded-tensors](bug-w11-rounded-tensors.md): W11, scales and FP32 layers that were rounded
 - [bug-w12-published-names](bug-w12-published-names.md): W12, names under FSDP2, and replicated layers
 - [bug-w13-last-step-label](bug-w13-last-step-label.md): W13, the last weights under another step
+- [bug-f7-slow-vllm-start](bug-f7-slow-vllm-start.md): F7, a restarted vLLM that missed its 90 s

@@ -211,6 +211,7 @@ class TestFailures:
     def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
         folder = tmp_path_factory.mktemp("vllm")
         options = kit.options("--dtype", "float32", "--enforce-eager")
+        options["environment"] = options["environment"] | {"PYTHONPROFILEIMPORTTIME": "1"}
         with driving(subject_in(folder, options), folder) as driver:
             yield driver
 
@@ -223,6 +224,13 @@ class TestFailures:
             servers.add(kit.processes_under(os.getpid())["api"])
         driver.assert_serves(driver.load(version), version)
         assert servers == {kit.processes_under(os.getpid())["api"]}
+
+    def test_a_start_imports_vllm_only_twice(self, driver: Driver) -> None:
+        """One after the other, which is nearly all the time that a start takes."""
+        driver.load(version := driver.subject.versions[0])
+        log = (version.parent / "data/vllm/server.log").read_text()
+        imports, starts = re.findall(r"\| +vllm\.envs\n", log), log.count("non-default args")
+        assert 0 < len(imports) <= 2 * starts
 
     def test_it_listens_on_no_port_and_keeps_no_buffer_mapped(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])

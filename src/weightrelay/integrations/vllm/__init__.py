@@ -1,7 +1,8 @@
 """vLLM's own server, started by the worker and loaded from its shared memory.
 
 In the worker:  `engine` loads and asks; `server` starts and ends the processes.
-In vLLM:        `launch` begins them; `gate` stands before the routes; `rank` copies the weights.
+In vLLM:        `launch` and `api` begin them; `gate` stands before the routes; `rank` copies the
+                weights.
 
 The worker never imports vLLM, so it may live in another Python environment.
 """

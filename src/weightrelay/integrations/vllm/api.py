@@ -1,0 +1,52 @@
+"""vLLM's API server, by the steps of its own entry point, but with a core that is forked.
+
+On a CPU, making the configuration tells vLLM to spawn every process, so each imports it all again.
+The ranks need that, since OpenMP reads its settings only as it is loaded. The core only schedules.
+"""
+
+import os
+from argparse import Namespace
+from typing import Any
+
+import uvloop
+from vllm.engine.arg_utils import AsyncEngineArgs
+from vllm.entrypoints.launchers.api_server import entry
+from vllm.entrypoints.launchers.cli_args import make_arg_parser, validate_parsed_serve_args
+from vllm.entrypoints.launchers.launcher import setup_server
+from vllm.entrypoints.serve.utils.api_utils import cli_env_setup
+from vllm.logger import configure_logging_from_args
+from vllm.platforms import current_platform
+from vllm.utils.argparse_utils import FlexibleArgumentParser
+from vllm.utils.system_utils import decorate_logs
+
+_METHOD = "VLLM_WORKER_MULTIPROC_METHOD"
+
+
+class _WithForkedCore(AsyncEngineArgs):  # type: ignore[misc]
+    def create_engine_config(self, *args: Any, **options: Any) -> Any:
+        config = super().create_engine_config(*args, **options)
+        if config.parallel_config.distributed_executor_backend == "mp":  # The ranks are apart.
+            os.environ[_METHOD] = "fork"
+            os.register_at_fork(after_in_child=lambda: os.environ.update({_METHOD: "spawn"}))
+        return config
+
+
+def main() -> None:
+    if not current_platform.is_cpu() or _METHOD in os.environ:
+        entry.main()
+        return
+    cli_env_setup()
+    arguments = make_arg_parser(FlexibleArgumentParser()).parse_args()
+    configure_logging_from_args(arguments)
+    validate_parsed_serve_args(arguments)
+    decorate_logs("APIServer")
+    uvloop.run(_serve(arguments))
+
+
+async def _serve(arguments: Namespace) -> None:
+    address, listener = setup_server(arguments, reuse_port=False)
+    os.register_at_fork(after_in_child=listener.close)  # or it would outlive this process
+    settings = _WithForkedCore.from_cli_args(arguments)
+    async with entry.build_async_engine_client_from_engine_args(settings) as engine:
+        stopped = await entry.build_and_serve(engine, address, listener, arguments)
+    await stopped
