@@ -121,7 +121,7 @@ def _unwrapped(module: Any) -> Any:
     if wrapped := _WRAPPED & children.keys():
         return _unwrapped(children[wrapped.pop()])
     kinds = (it for it in type(module).__mro__ if not it.__module__.startswith("torch.distributed"))
-    copy = object.__new__(next(it for it in kinds if issubclass(it, torch.nn.Module)))
+    copy: Any = object.__new__(next(it for it in kinds if issubclass(it, torch.nn.Module)))
     vars(copy).update(vars(module), _modules={n: _unwrapped(it) for n, it in children.items()})
     return copy
 
