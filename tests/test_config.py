@@ -23,3 +23,13 @@ def test_the_lease_is_read_and_written_as_lease_s() -> None:
 def test_its_old_key_is_refused_and_not_ignored() -> None:
     with pytest.raises(BadConfig, match="unknown field `cutoff_s`"):
         parse_cluster(CLUSTER + "cutoff_s = 6", Path("cluster.toml"))
+
+
+def test_four_stores_are_refused_since_two_pairs_of_them_need_not_overlap() -> None:
+    def with_more(names: str) -> str:
+        more = "".join(f', {{name = "{name}", address = "{name}:2"}}' for name in names)
+        return CLUSTER.replace("}]", f"}}{more}]")
+
+    assert len(parse_cluster(with_more("c"), Path("cluster.toml")).stores) == 3
+    with pytest.raises(BadConfig, match="at most three"):
+        parse_cluster(with_more("cd"), Path("cluster.toml"))

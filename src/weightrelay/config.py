@@ -235,6 +235,11 @@ def _check(cluster: Cluster) -> None:
         raise BadConfig("list the members of etcd")
     if len({store.failure_domain for store in cluster.stores}) < 2:
         raise BadConfig("too few stores: list at least two, on different machines")
+    if len(cluster.stores) > 3:
+        raise BadConfig(
+            "too many stores: list at most three, so that any two include one of the two"
+            " that hold a version"
+        )
     for name, count in Counter(node.name for node in nodes).items():
         if count > 1:
             raise BadConfig(f"give each node its own name: {count} are called {name!r}")

@@ -1,6 +1,7 @@
 """An HTTP proxy that refuses some methods, to make a server that works only in part."""
 
 import threading
+from collections.abc import Callable
 from contextlib import closing, suppress
 from http.client import HTTPConnection
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -15,6 +16,7 @@ class Gate(ThreadingHTTPServer):
         self.upstream = upstream
         self.address = f"127.0.0.1:{self.server_port}"
         self.refused: set[str] = set()
+        self.refuses: Callable[[str, str], bool] = lambda method, _: method in self.refused
         self.passed = 0
 
     def __enter__(self) -> Self:
@@ -31,7 +33,7 @@ class _Passage(BaseHTTPRequestHandler):
 
     def _pass(self) -> None:
         body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
-        if self.command in self.server.refused:
+        if self.server.refuses(self.command, self.path):
             self.send_error(503)
             return
         with suppress(OSError), closing(HTTPConnection(self.server.upstream)) as upstream:

@@ -231,6 +231,26 @@ def test_a_bucket_that_answers_reads_but_takes_no_upload_is_not_called_well(lab:
         lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+def test_publish_does_not_return_until_the_bucket_has_its_mark(lab: Lab) -> None:
+    local, right = lab.local, lab.local.config_path.read_text()
+    with Gate(local.address("bucket")) as gate:
+        local.config_path.write_text(right.replace(local.address("bucket"), gate.address))
+        lab.lose(*STORES)
+        lab.start(*STORES)
+        lab.wait_for_stores("state", "up")
+        lab.trainer.restart()
+        lab.trainer.publish()
+        gate.refuses = lambda method, path: (
+            method == "PUT" and "/seen/" in path and path.endswith(f"-{2:019}")
+        )
+        with pytest.raises(weightrelay.Uncertain, match="the bucket s3://"):
+            lab.trainer.publish()
+        assert (mark := BucketHighWaterMarks(lab.bucket).newest()) and mark.version == 1
+        gate.refuses = lambda *_: False
+        lab.wait_for_stores("bucket_trouble", None)
+        lab.trainer.assert_served(lab.trainer.publish().number)
+
+
 def test_a_mark_that_rots_on_the_servers_own_disk_does_not_stop_publishing(lab: Lab) -> None:
     local, head, marks = lab.local, lab.trainer.publish(2), BucketHighWaterMarks(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == head.number, "its mark")

@@ -47,6 +47,7 @@ ROUTES = [
     *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
+    *("POST /confirm", "GET /mark"),
 ]
 UPGRADE = {
     "Connection": "upgrade",
@@ -69,9 +70,9 @@ GRANTED = {
     "store-1": grant(HEALTH + WATCH, *ROLES)
     | grant([*READS, "POST /head", "GET /notifications/0"], "trainer", "store", "relay", "operator")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
-    | grant([SUBSCRIBE["store"]], "store")
+    | grant([SUBSCRIBE["store"], "GET /mark"], "store")
     | grant([SUBSCRIBE["relay"]], "relay")
-    | grant(["POST /replicate", "GET /room/1"], "trainer", "store")
+    | grant(["POST /replicate", "POST /confirm", "GET /room/1"], "trainer", "store")
     | grant([*WRITES, "PUT /history", "POST /room"], "trainer"),
     "us-relay-1": grant(HEALTH + WATCH, *ROLES)
     | grant([MANIFEST, CHUNK, "POST /head"], "relay", "worker")

@@ -195,5 +195,12 @@ def gone_backwards(state: LogState, seen_version: int) -> BadLog:
     )
 
 
+def lost_commit(entry: Entry) -> BadLog:
+    return BadLog(
+        f"the log has gone backwards (it has lost the commit of version {entry.version}):"
+        f" {RESTORE_ADVICE}"
+    )
+
+
 def _changed(state: LogState, **fields: object) -> LogState:
     return msgspec.structs.replace(state, revision=state.revision + 1, **fields)

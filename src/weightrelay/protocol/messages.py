@@ -37,6 +37,15 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     # The highest in the names of the bucket's marks, damaged ones too.
     marked_version: int = 0
     marked_epoch: int = 0
+    caught_up: bool = False  # If not, `seen` may be short of what it saw before it lost its disk.
+
+
+class Mark(msgspec.Struct, frozen=True, array_like=True):
+    """How far a store has seen the log go."""
+
+    store: str
+    seen: LogState
+    caught_up: bool
 
 
 def encode(message: object) -> bytes:

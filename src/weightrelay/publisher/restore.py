@@ -70,7 +70,7 @@ async def restore(cluster: Cluster) -> Manifest:
             lambda: log.change(lambda state: finish_restore(state, token, entry, keyframe)),
             timeout_s,
         )
-        await stores.quorum_read(timeout_s)
+        await stores.confirm(entry, timeout_s)
         return manifest
 
 

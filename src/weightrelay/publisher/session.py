@@ -10,11 +10,11 @@ import asyncio
 import contextlib
 import secrets
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Iterator
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
-from weightrelay.errors import Fenced, Unavailable, Uncertain, WeightRelayError
+from weightrelay.errors import BadLog, Fenced, Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import log as changes
 from weightrelay.protocol.freshness import earliest_commit_s
@@ -92,7 +92,7 @@ class Session:
         await self._commit(manifest)
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
-        await self._confirm(manifest)
+        await self._confirm(manifest, state.epoch)
         self.stores.record(Publication.of(manifest, changed, time.time(), self._ended_s))
 
     async def _quorum_read(self) -> None:
@@ -127,8 +127,13 @@ class Session:
                 self._seen = await self._log.change(
                     lambda state: changes.commit(state, token, entry, manifest.base)
                 )
-            except Fenced:  # An earlier try may have landed, and been built on since.
-                if await self._log.committed(entry.version) != entry:
+            except (Fenced, BadLog):
+                # An earlier try may have landed, and been built on since. Only a log that has not
+                # gone back can say that it didn't.
+                landed = await self._log.committed(entry.version) == entry
+                with _uncertainty(manifest):
+                    await self._quorum_read()
+                if not landed:
                     raise
 
         try:
@@ -136,12 +141,21 @@ class Session:
         except Unavailable as error:
             raise _uncertain(manifest, error) from None
 
-    async def _confirm(self, manifest: Manifest) -> None:
-        """Until two stores have seen the commit, a log that went back could lose it unnoticed."""
-        try:
-            await self._quorum_read()
-        except WeightRelayError as error:
-            raise _uncertain(manifest, error) from None
+    async def _confirm(self, manifest: Manifest, epoch: int) -> None:
+        """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
+        with _uncertainty(manifest):
+            for state in await self.stores.confirm(manifest.entry, self._timeout_s):
+                if state.epoch != epoch:
+                    raise BadLog("the log has been restored meanwhile")
+                self._seen = self._seen.or_later(state)
+
+
+@contextlib.contextmanager
+def _uncertainty(manifest: Manifest) -> Iterator[None]:
+    try:
+        yield
+    except WeightRelayError as error:
+        raise _uncertain(manifest, error) from None
 
 
 def _uncertain(manifest: Manifest, error: WeightRelayError) -> Uncertain:

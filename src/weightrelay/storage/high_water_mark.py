@@ -1,6 +1,12 @@
-"""Remembers how far the log has been seen to go, across restarts, to refuse one that goes back."""
+"""Remembers how far the log has been seen to go, across restarts, to refuse one that goes back.
+
+A store that has lost its mark may have been one of only two to see a commit. It has *caught up*
+once it has read a log that follows from the marks of all the other stores, or from the bucket's.
+Until then it saves no mark, so a mark on a store's disk is always one that can be relied on.
+"""
 
 import asyncio
+import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
@@ -17,12 +23,17 @@ _MARK_WAIT_S = 2.0
 
 
 class HighWaterMark:
-    def __init__(self, cluster_name: str, folder: Path, *, has_bucket: bool = False) -> None:
+    def __init__(
+        self, cluster_name: str, folder: Path, *, of_store: bool = False, has_bucket: bool = False
+    ) -> None:
         self._path = folder / "seen"
         self._trouble = Trouble("save the log's state")
         self._saving = asyncio.Lock()
         self.changes = Notifier()
-        self.seen = self._load() or LogState(cluster_name)
+        loaded = self._load()
+        self.seen = loaded or LogState(cluster_name)
+        self.caught_up = loaded is not None or not of_store
+        self.has_bucket = has_bucket
         self._saved: LogState | None = self.seen
         # How far the bucket says that the log went. A store with an empty disk has only that to
         # go by, so until it has been read this is None, and no read of the log is believed.
@@ -34,6 +45,9 @@ class HighWaterMark:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
             )
+
+    def note_caught_up(self) -> None:
+        self.caught_up, self._saved = True, None
 
     def note_bucket_mark(self, mark: LogState, version: int) -> None:
         """`version` is above the mark's own if a later mark is damaged."""
@@ -66,16 +80,22 @@ class HighWaterMark:
         return accept
 
     async def save(self) -> None:
-        """A disk that can't be written costs this safeguard, but doesn't stop the node."""
+        """A disk that can't be written doesn't stop the node, which may have to free it."""
+        with contextlib.suppress(Unavailable):
+            await self.save_or_raise()
+
+    async def save_or_raise(self) -> None:
         async with self._saving:
+            if not self.caught_up:
+                raise Unavailable("this store has not caught up with the others")
             if (state := self.seen) is self._saved:
                 return
             try:
                 await in_thread(None, self._write, state)
             except OSError as error:
                 self._trouble.note(error)
-            else:
-                self._trouble.end()
+                raise Unavailable(f"can't save the log's state: {error}") from None
+            self._trouble.end()
             self._saved = state
 
     async def scrub(self) -> None:

@@ -16,7 +16,7 @@ from typing import Any
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Item
-from weightrelay.config import Cluster, addresses_of, find_node
+from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import (
     BadLog,
     Declined,
@@ -31,7 +31,8 @@ from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState, check_cluster
-from weightrelay.protocol.messages import Progress, Replicate
+from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.messages import Mark, Progress, Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
@@ -42,12 +43,13 @@ from weightrelay.protocol.signed_head import (
 )
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel, mark_seen
+from weightrelay.runtime.tasks import cancel, gather_or_cancel, mark_seen
 from weightrelay.storage.paths import path_of
 from weightrelay.storage.remote import Remote
 
 COPIES = 2
 _READ_TIMEOUT_S = 4.0
+_MARK_TIMEOUT_S = 2.0
 _LAST_WORD_S = 1.0
 # Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
 _STRAGGLING_BYTES = 32 << 20
@@ -110,6 +112,46 @@ class Stores:
     async def quorum_read(self, timeout_s: float) -> LogState:
         """Has two machines read the log. They remember it, and refuse one that has gone back."""
         return reduce(LogState.or_later, await self._read_on_two(timeout_s))
+
+    async def confirm(self, entry: Entry, timeout_s: float) -> list[LogState]:
+        """Returns once two machines have saved states of the log that include this commit."""
+        states: list[LogState] = []
+
+        async def ask(at: str) -> str:
+            body = messages.encode(entry)
+            reply = await self._client.request(at, "POST", "/confirm", body, timeout_s=timeout_s)
+            mark = self._open_mark(reply)
+            states.append(mark.seen)
+            return mark.store
+
+        await self._on_two(lambda address: retry(lambda: ask(address), timeout_s))
+        return list(states)
+
+    async def all_marks(self, *, but: str) -> list[LogState]:
+        """Of every store but the one of that name."""
+        marks: list[LogState] = []
+
+        async def ask(store: StoreNode) -> None:
+            try:
+                mark = await self._ask_mark(store.address)
+            except WeightRelayError as error:
+                raise Unavailable(f"{store.name} has not answered ({error})") from None
+            if mark.store != store.name:
+                raise Unavailable(f"{store.name}'s address is that of {mark.store}")
+            marks.append(mark.seen)
+
+        await gather_or_cancel(*(ask(it) for it in self._client.cluster.stores if it.name != but))
+        return marks
+
+    async def _ask_mark(self, address: str) -> Mark:
+        return self._open_mark(
+            await self._client.ask(address, "GET", "/mark", timeout_s=_MARK_TIMEOUT_S)
+        )
+
+    def _open_mark(self, reply: bytearray) -> Mark:
+        mark = messages.decode(reply, Mark)
+        check_cluster(mark.seen, self._client.cluster.cluster)
+        return mark
 
     async def agree_on_log(self, timeout_s: float) -> LogState:
         """A state that two machines have each accepted."""

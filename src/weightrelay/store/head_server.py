@@ -8,6 +8,8 @@ from weightrelay.codec.envelope import Sign
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.manifest import Entry
+from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.reports import MAX_TEXT, LogReport
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
@@ -21,6 +23,7 @@ from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.history import packed
 from weightrelay.store.reader import Reader
+from weightrelay.store.witness import Witness
 
 _NOTIFICATION_HOLD_S = 20.0
 _MEMBER_TIMEOUT_S = 1.2
@@ -32,6 +35,7 @@ class HeadServer:
         name: str,
         log: Log,
         reader: Reader,
+        witness: Witness,
         high_water: HighWaterMark,
         sign: Sign,
         lease_s: float,
@@ -39,6 +43,7 @@ class HeadServer:
         self._name = name
         self._log = log
         self._reader = reader
+        self._witness = witness
         self._high_water = high_water
         self._sign = sign
         self._lease_s = lease_s
@@ -50,6 +55,7 @@ class HeadServer:
         # This asker hears two stores itself. It gets one store's own read, once that is on disk,
         # under a root that no worker would accept.
         if "remember" in request.query:
+            await self._reader.catch_up()
             state, root, name = await self._reader.read(), unvouched(root), self._name
         else:
             state, name = await self._reader.vouch(), ""
@@ -61,6 +67,14 @@ class HeadServer:
             head = replace(head, state=b"")
         head = replace(head, ages_s=ages_s, store=name)
         return web.Response(body=messages.encode(head))
+
+    async def post_confirm(self, request: web.Request) -> web.Response:
+        state = await self._witness.remember(messages.decode(await request.read(), Entry))
+        return web.Response(body=messages.encode(Mark(self._name, state, caught_up=True)))
+
+    async def get_mark(self, _: web.Request) -> web.Response:
+        mark = Mark(self._name, self._high_water.seen, self._high_water.caught_up)
+        return web.Response(body=messages.encode(mark))
 
     async def get_notification(self, request: web.Request) -> web.Response:
         """Answers as soon as the head is beyond the asker's, or with nothing after a while."""

@@ -52,6 +52,7 @@ from weightrelay.store.head_server import HeadServer
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
+from weightrelay.store.witness import Witness
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import LinkUploader, Uploader
 
@@ -71,13 +72,10 @@ class Store:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
         log = Log(cluster, client, first=cluster.stores.index(node))
-        self._high_water = HighWaterMark(cluster.cluster, folder, has_bucket=bool(cluster.bucket))
+        self._high_water = HighWaterMark(cluster.cluster, folder, of_store=True, has_bucket=bool(cluster.bucket))
         self._tethers = Tethers(cluster, client)
         self._reader = reader = Reader(
-            cluster.settings, log, self._high_water, Stores(cluster, client), self._tethers
-        )
-        self._head_server = HeadServer(
-            node.name, log, reader, self._high_water, client.keys.sign, self._settings.lease_s
+            node.name, cluster.settings, log, self._high_water, Stores(cluster, client), self._tethers
         )
         self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
         self._scheduler = Scheduler()
@@ -101,6 +99,10 @@ class Store:
             uploads = Uploads(bucket, cache, client, node.address)
             self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
         durable = self._bucket or self._disk
+        witness = Witness(log, reader, self._high_water, durable)
+        self._head_server = HeadServer(
+            node.name, log, reader, witness, self._high_water, client.keys.sign, self._settings.lease_s
+        )
         self._replicator = Replicator(cluster, client, cache, log, reader, durable)
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
@@ -205,11 +207,13 @@ class Store:
             ],
             (Role.TRAINER, Role.STORE): [
                 web.post("/replicate", counted(self._replicate)),
+                web.post("/confirm", counted(self._head_server.post_confirm)),
                 web.get(r"/room/{size_bytes:[0-9]{1,19}}", self._get_room),
             ],
             (Role.RELAY,): [web.get("/subscribe/relay", self._for_relays.handle)],
             (Role.STORE,): [
                 web.get("/subscribe/store", self._for_stores.handle),
+                web.get("/mark", self._head_server.get_mark),
                 *(self._bucket.uploads.routes() if self._bucket else []),
             ],
             (Role.TRAINER,): [
@@ -260,7 +264,7 @@ class Store:
         return web.Response()
 
     async def _inventory(self, _: web.Request) -> web.Response:
-        inventory = messages.Inventory(self._high_water.seen, [], [], [], self._name)
+        inventory = messages.Inventory(self._high_water.seen, [], [], [], self._name, caught_up=self._high_water.caught_up)
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)

@@ -12,7 +12,7 @@ import math
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.protocol.freshness import GapDetector, read_period_s
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -30,12 +30,14 @@ _SECOND_HEAD_START_S = 0.1  # A second store's word is better: it assumes nothin
 class Reader:
     def __init__(
         self,
+        name: str,
         settings: Settings,
         log: Log,
         high_water: HighWaterMark,
         stores: Stores,
         tethers: Tethers,
     ) -> None:
+        self._name = name
         self._log = log
         self._high_water = high_water
         self._stores = stores
@@ -43,6 +45,8 @@ class Reader:
         self._period_s = min(1.0, read_period_s(settings.lease_s))
         self._gaps = GapDetector(settings.lease_s)
         self._repairing = SingleFlight[int, LogState]()
+        self._catching_up = SingleFlight[None, None]()
+        self._lack = "the other stores have not been asked yet"
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
         # That is about when each was committed, as a publisher then has the stores read the log.
@@ -55,8 +59,14 @@ class Reader:
         await self._high_water.save()
         return state
 
+    async def catch_up(self) -> None:
+        """Raises unless this store's mark is as good as any that it may have lost."""
+        if not self._high_water.caught_up:
+            await self._catching_up.join(None, self._catch_up)
+
     async def vouch(self) -> LogState:
         """A read that workers may rely on. It doesn't wait for the disk."""
+        await self.catch_up()
         state = await self._read()
         if (gaps := self._gaps.open_gaps) is not None:
             # Shared by all who ask, since a break often means that the store is short of CPU.
@@ -76,6 +86,30 @@ class Reader:
     def check_ready(self) -> None:
         if now_s() - self._read_at_s > _READY_S:
             raise Unavailable(self._trouble)
+        if not self._high_water.caught_up:
+            raise Unavailable(self._lack)
+
+    async def _catch_up(self) -> None:
+        try:
+            # Every read is checked against the bucket's mark, if there is one.
+            marks = [] if self._high_water.has_bucket else await self._marks_of_the_others()
+            state = await self._read()
+            for mark in marks:
+                check_follows(state, mark)
+        except WeightRelayError as error:
+            self._lack = str(error)
+            raise
+        self._high_water.note_caught_up()
+        await self._high_water.save()
+
+    async def _marks_of_the_others(self) -> list[LogState]:
+        try:
+            return await self._stores.all_marks(but=self._name)
+        except Unavailable as error:
+            raise Unavailable(
+                "this store is new, and counts only once it has heard from all the others: start"
+                f" them, with an empty disk if one is lost for good; {error}"
+            ) from None
 
     async def _repair(self, gaps: int) -> LogState:
         """Shows, in whichever way is quicker, that the log did not go back during the gaps."""
