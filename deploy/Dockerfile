@@ -8,8 +8,9 @@ FROM debian:bookworm-slim AS etcd
 RUN apt-get update \
     && apt-get install -y --no-install-recommends etcd-client etcd-server \
     && rm -rf /var/lib/apt/lists/*
+COPY deploy/etcd-guard /usr/local/bin/etcd-guard
 USER 10001:10001
-ENTRYPOINT ["etcd"]
+ENTRYPOINT ["etcd-guard", "/var/lib/etcd/log", "etcd"]
 
 FROM python:3.11-bookworm AS build
 WORKDIR /build

@@ -39,6 +39,7 @@ class Box:
             *(word for path in shared for word in _at(path, path)),
             *_at(Path(sys.prefix, "bin/weightrelay"), "/opt/weightrelay/bin/weightrelay"),
             *_at(DEPLOY / "probe", "/opt/weightrelay/bin/probe"),
+            *_at(DEPLOY / "etcd-guard", "/opt/weightrelay/bin/etcd-guard"),
             *("--remount-ro", "/", "--chdir", "/"),
         ]
         self._enter = [*prefix, program("bwrap"), *map(str, options)]

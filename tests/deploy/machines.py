@@ -16,6 +16,7 @@ from pathlib import Path
 import tomli_w
 
 from tests.cluster.kit import cli
+from tests.deploy.box import DEPLOY
 from tests.deploy.documents import snippets
 from weightrelay.config import Cluster, load_cluster, split_address
 from weightrelay.local.etcd import find_etcd
@@ -79,6 +80,7 @@ class Site:
         for host in self.hosts("etcd"):
             with (self._folder / host / "etc/default/etcd").open("a") as file:
                 file.write(f"ETCD_INITIAL_CLUSTER={members}\n")
+            (self._folder / host / "var/lib/etcd/default.may-start-empty").touch()
         for host in self._roles():
             self.start(host)
 
@@ -87,7 +89,8 @@ class Site:
         python, env = str(root / "opt/weightrelay/bin/python"), dict(os.environ)
         if role == "etcd":
             lines = re.findall(r'(\w+)="?([^"\n]*)', (root / "etc/default/etcd").read_text())
-            command, env = [find_etcd()], dict(lines)
+            env = dict(lines, PATH=os.defpath)
+            command = _etcd_command(env["ETCD_DATA_DIR"])
         elif role == "trainer":
             command = [
                 python,
@@ -181,8 +184,20 @@ class Site:
         (root / "opt/weightrelay").symlink_to(self._release)
         (root / "opt/weightrelay-new").symlink_to(sys.prefix)
         if role == "etcd":
+            (root / "var/lib/etcd").mkdir(parents=True)
             settings = _etcd_settings(host, root, keys).items()
             (root / "etc/default/etcd").write_text("".join(f"ETCD_{k}={v}\n" for k, v in settings))
+
+
+def _etcd_command(data_dir: str) -> list[str]:
+    unit = (DEPLOY / "systemd/etcd.service.d/guard.conf").read_text()
+    here = {
+        "/usr/local/bin/etcd-guard": str(DEPLOY / "etcd-guard"),
+        "${ETCD_DATA_DIR}": data_dir,
+        "/usr/bin/etcd": find_etcd(),
+    }
+    [line] = re.findall(r"^ExecStart=(.+) \$DAEMON_ARGS$", unit, re.M)
+    return [here[word] for word in line.split()]
 
 
 def _etcd_settings(host: str, root: Path, keys: Path) -> dict[str, object]:

@@ -8,6 +8,7 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
 
+import pytest
 import yaml
 
 import weightrelay
@@ -23,7 +24,7 @@ from weightrelay.local.probe import Probe
 MANIFESTS = sorted(DEPLOY.glob("kubernetes/*/*.yaml"))
 OBJECTS = [each for path in MANIFESTS for each in yaml.safe_load_all(path.read_text())]
 WORKLOADS = [each for each in OBJECTS if "template" in each["spec"]]
-ENTRYPOINTS = {"weightrelay": ["tini", "--", "weightrelay"], "weightrelay-etcd": ["etcd"]}
+ENTRYPOINT = ["tini", "--", "weightrelay"]
 
 
 def test_the_dockerfile_passes_its_linter_and_copies_what_is_there() -> None:
@@ -72,7 +73,7 @@ class Pod:
                     (source / "keys" / Path(inner["mountPath"]).name).mkdir(parents=True)
             mounts += ["--dir", Path(mount["mountPath"]).parent, how, source, mount["mountPath"]]
         self.box = Box(name, mounts, environment, place.prefix)
-        self.command = ENTRYPOINTS[self._container["image"].split(":")[0]] + [
+        self.command = self._container.get("command", ENTRYPOINT) + [
             re.sub(r"\$\((\w+)\)", lambda match: environment[match[1]], argument)
             for argument in self._container["args"]
         ]
@@ -113,8 +114,17 @@ def _init_as_the_readme_says(folder: Path) -> None:
     subprocess.run(["bash", "-ec", script], cwd=folder.parent, check=True)
 
 
+def _permit_as_the_readme_says(member: Pod, capfd: pytest.CaptureFixture[str]) -> None:
+    [command] = re.findall(r"exec \$pod -- (.*)", (DEPLOY / "README.md").read_text())
+    wait_until(lambda: command in capfd.readouterr().err, "the empty member to ask for a permit")
+    assert not member.passes("startup")
+    assert member.box.run(command.split()).returncode == 0
+
+
 @needs_root
-def test_the_pods_make_a_cluster_that_serves(tmp_path: Path) -> None:
+def test_the_pods_make_a_cluster_that_serves(
+    tmp_path: Path, capfd: pytest.CaptureFixture[str]
+) -> None:
     for name in ("curl", "tini"):
         program(name)
     _init_as_the_readme_says(lab := tmp_path / "lab")
@@ -139,6 +149,8 @@ def test_the_pods_make_a_cluster_that_serves(tmp_path: Path) -> None:
             for pod in group:
                 pod.box.start(pod.command)
                 stack.callback(pod.box.close)
+                if pod in members:
+                    _permit_as_the_readme_says(pod, capfd)
             for pod in group:
                 pod.wait_for("startup")
                 assert pod.passes("liveness")

@@ -69,6 +69,20 @@ def test_two_are_replaced_at_new_addresses_with_no_restart_and_no_refusal(
     assert (traffic.refusals, traffic.failures) == ({}, [])
 
 
+def test_a_member_that_has_lost_its_disk_waits_until_it_is_added_again(site: Site) -> None:
+    program("etcdctl")
+    lost, *others = site.hosts("etcd")
+    site.run("weightrelay wait --config cluster.toml")
+    site.kill(lost)
+    site.run(
+        f"ssh {lost} 'rm -r /var/lib/etcd/*;"
+        " echo ETCD_INITIAL_CLUSTER_STATE=existing >>/etc/default/etcd; systemctl start etcd'"
+    )
+    wait_until(lambda: "has no data" in site.log_of(lost), "the member to be held back")
+    names = {"old.lab": lost, "new.lab": lost, "a.lab": others[0], "b.lab": others[1]}
+    assert "settled" in site.follow("A member of etcd", names)
+
+
 def test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back(site: Site) -> None:
     with under_load(site) as traffic:
         traffic.await_a_new_version()

@@ -45,6 +45,8 @@ spec:
       containers:
         - name: etcd
           image: weightrelay-etcd:3.4.23
+          # Named here too, so that an image without the guard fails to start.
+          command: [etcd-guard, /var/lib/etcd/log, etcd]
           args:
             - --name=$(POD)
             - --data-dir=/var/lib/etcd/log
@@ -54,7 +56,7 @@ spec:
             - --advertise-client-urls=https://$(POD).$(DOMAIN):2379
             - --initial-advertise-peer-urls=https://$(POD).$(DOMAIN):2380
             - --initial-cluster=etcd-1=https://etcd-1.$(DOMAIN):2380,etcd-2=https://etcd-2.$(DOMAIN):2380,etcd-3=https://etcd-3.$(DOMAIN):2380
-            - --initial-cluster-state=new  # Once they have all started, make it `existing`.
+            - --initial-cluster-state=new  # `existing` for a member that has been added again
             - --auto-compaction-retention=1h
             - --pre-vote
             - --logger=zap
