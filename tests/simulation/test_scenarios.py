@@ -170,7 +170,9 @@ def _versions_lost_by_a_worker_whose_store_blinked(fleet: RealFleet) -> int:
     """The log goes back within one publish interval of a commit, and the worker loses its disk as
     well."""
     world, ledger = fleet.world, fleet.ledger
-    world.run(4)
+    with patch.object(fleet, "_roll_out", lambda *_: asyncio.sleep(0)):  # A pin delays a swap.
+        world.run_until(lambda: len(ledger.returned_s) > 7, 60)
+        world.run(4)
     backup, head = fleet.log_history[-1], ledger.head
     fleet.network.troubles.append(Trouble(frozenset(STORES[:1]), frozenset(MEMBERS)))
     assert world.run_until(lambda: max(ledger.active.values()) > head, 4)

@@ -25,7 +25,9 @@ def test_a_slow_read_of_a_log_that_went_back_is_not_vouched_for(tmp_path: Path) 
 
     async def overtake() -> LogState:
         others: Any = SimpleNamespace(read=read, agree_on_log=agree_on_log)
-        reader = Reader("store", Settings(), others, HighWaterMark("test", tmp_path), others, others)
+        reader = Reader(
+            "store", Settings(), others, HighWaterMark("test", tmp_path), others, others
+        )
         slow, slow_answer = asyncio.create_task(reader.vouch()), await answers.get()
         quick = asyncio.create_task(reader.vouch())
         (await answers.get()).set_result(new)

@@ -72,10 +72,17 @@ class Store:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
         log = Log(cluster, client, first=cluster.stores.index(node))
-        self._high_water = HighWaterMark(cluster.cluster, folder, of_store=True, has_bucket=bool(cluster.bucket))
+        self._high_water = HighWaterMark(
+            cluster.cluster, folder, of_store=True, has_bucket=bool(cluster.bucket)
+        )
         self._tethers = Tethers(cluster, client)
         self._reader = reader = Reader(
-            node.name, cluster.settings, log, self._high_water, Stores(cluster, client), self._tethers
+            node.name,
+            cluster.settings,
+            log,
+            self._high_water,
+            Stores(cluster, client),
+            self._tethers,
         )
         self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
         self._scheduler = Scheduler()
@@ -101,7 +108,13 @@ class Store:
         durable = self._bucket or self._disk
         witness = Witness(log, reader, self._high_water, durable)
         self._head_server = HeadServer(
-            node.name, log, reader, witness, self._high_water, client.keys.sign, self._settings.lease_s
+            node.name,
+            log,
+            reader,
+            witness,
+            self._high_water,
+            client.keys.sign,
+            self._settings.lease_s,
         )
         self._replicator = Replicator(cluster, client, cache, log, reader, durable)
         self._open_requests = OpenRequests()
@@ -264,7 +277,9 @@ class Store:
         return web.Response()
 
     async def _inventory(self, _: web.Request) -> web.Response:
-        inventory = messages.Inventory(self._high_water.seen, [], [], [], self._name, caught_up=self._high_water.caught_up)
+        inventory = messages.Inventory(
+            self._high_water.seen, [], [], [], self._name, caught_up=self._high_water.caught_up
+        )
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)
