@@ -88,6 +88,13 @@ def test_a_worker_that_is_cut_off_refuses_and_comes_back_by_itself(
     trainer.assert_served(5)
 
 
+def test_a_worker_that_is_cut_off_before_its_first_version_says_so(launch: Launch) -> None:
+    local = launch(settings=QUICK, network=ShapedProxy(100e6))
+    wait_until(lambda: local.status(WORKER)["head"] == 0)
+    local.network.cut("us")
+    wait_until(lambda: local.status(WORKER)["reason"].startswith("starting: cut off"))
+
+
 def test_a_worker_serves_3_behind_and_refuses_4_behind(launch: Launch, train: Train) -> None:
     local = launch(settings=Settings(cutoff_s=3.0, drain_s=600, pin_limit_s=600))
     trainer = train(local)

@@ -62,19 +62,16 @@ class Admission:
             raise Stale("draining: this worker has been told to stop, so use another")
         if read is None:
             raise Stale(f"starting: {self._watcher.trouble}")
+        age_s, version = now - read.asked_at_s, version or self._buffers.version
+        verdict = judge(read, version, arrived_at_s, now)
+        if verdict is Verdict.CUT_OFF:  # First, since a cut also keeps a build from finishing.
+            cut_off = f"cut off from the head for {age_s:.0f} s: {self._watcher.trouble}"
+            raise Stale(cut_off if manifest else f"starting: {cut_off}")
         if manifest is None:
             doing = f"fetching version {read.version}" if read.version else "nothing is published"
             raise Stale(f"starting: {doing}{trouble}")
         if self._buffers.damaged:
             raise Stale(f"version {manifest.version} was damaged in memory: repairing it{trouble}")
-        age_s, version = now - read.asked_at_s, version or manifest.version
-        match judge(read, version, arrived_at_s, now):
-            case Verdict.CUT_OFF:
-                raise Stale(f"cut off from the head for {age_s:.0f} s: {self._watcher.trouble}")
-            case Verdict.BEHIND:
-                behind = read.version - version
-                raise Stale(f"{behind} versions behind the head: catching up{trouble}")
-            case Verdict.ASK:
-                return read.lease_s - age_s
-            case Verdict.ADMIT:
-                return None
+        if verdict is Verdict.BEHIND:
+            raise Stale(f"{read.version - version} versions behind the head: catching up{trouble}")
+        return read.lease_s - age_s if verdict is Verdict.ASK else None
