@@ -92,3 +92,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w13-last-step-label](bug-w13-last-step-label.md): W13, the last weights under another step
 - [bug-f7-slow-vllm-start](bug-f7-slow-vllm-start.md): F7, a restarted vLLM that missed its 90 s
 - [bug-f1-cut-off-at-start](bug-f1-cut-off-at-start.md): F1, a new worker that is cut off said that nothing was published
+- [bug-w1-two-writers](bug-w1-two-writers.md): W1, a failed attempt's bits were served under its retry's tag

@@ -37,6 +37,7 @@ class Loop(asyncio.BaseEventLoop):
         self._serials = itertools.count()
         # Held even once the process is killed, so that no `finally` of theirs ever runs.
         self._tasks: list[_Task] = []
+        self.job_began = 0  # the event in which the latest thread to run was given its work
 
     def time(self) -> float:
         return self._process.booted_s + self._world.now_s * self._process.rate
@@ -67,12 +68,13 @@ class Loop(asyncio.BaseEventLoop):
         """A thread's work happens in one step, a little later, and now and then much later."""
 
         def work() -> None:
+            self.job_began = began
             try:
                 future.set_result(func(*args))
             except Exception as error:
                 future.set_exception(error)
 
-        future = self.create_future()
+        future, began = self.create_future(), self._world.events
         self.call_later(0.2 * self._world.rng.random() ** 24, work)
         return future
 

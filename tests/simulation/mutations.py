@@ -98,6 +98,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "min(self._standby.hashed_at_s, default=now_s())", "now_s()"),
     ("a pending version is pre-applied in a pinned buffer", "roles", "worker/buffers.py",
      "await self.changes.until(lambda: not standby.pins)", "standby.pins.clear()"),
+    ("two attempts write one chunk at once", "roles", "worker/buffers.py",
+     "self._being_written.isdisjoint(span)", "True"),
     ("nobody forwards", "peer", "worker/swarm.py",
      "            self._held.add(item)\n", ""),
     ("a relay announces everything to everyone", "peer", "protocol/tracker.py",

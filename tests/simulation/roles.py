@@ -35,6 +35,7 @@ from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
 from tests.simulation.world import World
+from weightrelay.codec.chunk import Decoding, decode_chunks
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
@@ -86,6 +87,7 @@ class RealFleet(Fleet):
         self._rotten: set[Buffer] = set()
         # Each byte that has rotted, and when its chunk had been pre-applied and hashed, if it had.
         self._pre_applied_rot: dict[Buffer, list[tuple[int, float]]] = {}
+        self._written_in: dict[tuple[Loop, int], int] = {}  # the last event, by a chunk's address
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
         self._cluster = self._clusters[TRAINERS[0]]
@@ -113,6 +115,18 @@ class RealFleet(Fleet):
 
     def _crashed(self, trace: str) -> None:
         self.world.require(False, f"crash: {self.world.current.name}: {trace}")
+
+    def _decode_alone(self, jobs: Iterable[Decoding]) -> list[bool]:
+        """A thread's work is one step here, so two threads can't mix their writes as real ones
+        would. It is therefore a violation that both had the same chunk to write at one time."""
+        jobs, name, now = list(jobs), self.world.current.name, self.world.events
+        loop = self._wire.loops[name]
+        for _, _, out, _ in jobs if name in self.workers else ():
+            chunk = loop, np.frombuffer(out, np.uint8).ctypes.data
+            has_rival = loop.job_began < self._written_in.get(chunk, 0) < now
+            self.world.require(not has_rival, f"2: two threads of {name} write one chunk at once")
+            self._written_in[chunk] = now
+        return decode_chunks(jobs)
 
     def _stand_ins(self) -> dict[str, object]:
         remove, serials = DiskBlobStore.remove, itertools.count()
@@ -149,6 +163,7 @@ class RealFleet(Fleet):
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
             "weightrelay.storage.disk.write_file": write_unless_full,
+            "weightrelay.storage.rebuild.decode_chunks": self._decode_alone,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.

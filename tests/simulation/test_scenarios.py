@@ -9,6 +9,7 @@ from functools import partial
 from typing import Any, TypeVar
 from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Shape
@@ -345,3 +346,42 @@ def _wait_s_before_asking_for_help(fleet: RealFleet) -> float:
 
 def test_a_worker_that_falls_2_behind_while_it_waits_asks_for_help_before_it_stalls() -> None:
     assert 1 < play(_wait_s_before_asking_for_help) < TIMING.stall_s - 1
+
+
+def _replace_the_trainer_under_a_long_rollout(fleet: RealFleet) -> int:
+    """The pin keeps the pieces of the first trainer's attempt waiting until the second's have come
+    too. Returns how many attempts then had pieces waiting."""
+    world, ledger, name = fleet.world, fleet.ledger, fleet.workers[0]
+    buffers, swarm = fleet._workers[name]._buffers, fleet._workers[name]._swarm
+    offer, publish = fleet._publish, Leader.publish
+
+    async def offer_the_same_tensors(leader: Leader, _: object) -> None:
+        await offer(leader, {it: np.frombuffer(fleet.rng.randbytes(2048), "u2") for it in "abcd"})
+
+    async def upload_a_delta(leader: Leader, weights: Any, options: Options) -> object:
+        return await publish(leader, weights, dataclasses.replace(options, keyframe=False))
+
+    with (
+        patch.object(fleet, "_publish", offer_the_same_tensors),
+        patch.object(fleet, "_roll_out", lambda *_: asyncio.sleep(0)),
+        patch.object(Leader, "publish", upload_a_delta),
+        # The worker doesn't know of the new fence, as it doesn't until its next read.
+        patch("weightrelay.worker.swarm.may_commit", lambda *_: True),
+    ):
+        world.run(2 * _SHAPE.lease_s)
+        assert world.run_until(lambda: buffers.version == ledger.head, 30)
+        pin = buffers.pin()
+        assert world.run_until(lambda: buffers.version > pin.version, 30)
+        world.run(2)
+        fleet.kill(TRAINERS[0])
+        fleet.start(TRAINERS[1])
+        world.run(4)
+        assert buffers.manifest
+        attempts = {names[0].attempt for names in swarm._pending_pieces(buffers.manifest.attempt)}
+        world.after(0, fleet.processes[name], pin.release)
+        world.require(world.run_until(lambda: buffers.version > pin.version + 1, 30), "6: no swap")
+    return len(attempts)
+
+
+def test_a_failed_attempt_and_its_retry_never_write_one_chunk_at_once() -> None:
+    assert play(_replace_the_trainer_under_a_long_rollout) == 2

@@ -72,7 +72,8 @@ class Region:
                 self.taken[span.start] += 1
                 self.starts.append(route.steps[0].manifest.version)
                 await send(span.start)
-            standby.end_write(span, list(map(target.chunk_hash, span)), 0.0)
+            async with standby.writing(span):
+                standby.note_hashes(span, list(map(target.chunk_hash, span)), 0.0)
 
         async def tick() -> None:
             await asyncio.sleep(0)

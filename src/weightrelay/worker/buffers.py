@@ -2,6 +2,7 @@
 
 Only the standby buffer is ever written, and only once nothing pins it. The swap is one assignment
 on the event loop, which is also the only place where pins are taken, so no rollout sees it halfway.
+A chunk has one writer at a time (`Buffer.writing`), so the hash noted for it is of what it holds.
 
 A version with other tensors needs a new buffer, and there is room for only two. So the standby
 buffer is freed first, on a thread, whoever in this process still refers to it (see `mapping`).
@@ -9,12 +10,13 @@ Readers in other processes notice that its file is gone and unmap it too (see `a
 """
 
 import asyncio
+import contextlib
 import errno
 import math
 import mmap
 import secrets
 import shutil
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 
 from weightrelay.config import Settings
@@ -50,6 +52,8 @@ class Buffer:
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self._being_written: set[int] = set()  # the chunks that have a writer
+        self._write_ends = Notifier()
         self._weights_file: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
         try:
@@ -107,11 +111,27 @@ class Buffer:
     def chunks(self, span: range) -> tuple[Chunk, ...]:
         return self.layout.chunks[span.start : span.stop]
 
-    def begin_write(self, span: range) -> None:
-        self.holds[span.start : span.stop] = [None] * len(span)
+    @contextlib.asynccontextmanager
+    async def writing(self, span: range) -> AsyncIterator[list[bytes | None]]:
+        """Waits until these chunks have no other writer, and gives the hashes of what they held.
 
-    def end_write(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
-        """The span has been written, and hashed where it lies, all of it later than `since_s`."""
+        Two attempts at one version have pieces for the same chunks. Side by side, one could
+        overwrite a chunk that the other had hashed but not yet noted.
+        """
+        await self._write_ends.until(lambda: self._being_written.isdisjoint(span))
+        assert self.manifest is None and not self.pins
+        held = self.holds[span.start : span.stop]
+        self.holds[span.start : span.stop] = [None] * len(span)
+        self._being_written.update(span)
+        try:
+            yield held
+        finally:
+            self._being_written.difference_update(span)
+            self._write_ends.announce()
+
+    def note_hashes(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
+        """Its writer has hashed the span where it lies, all of it later than `since_s`."""
+        assert self._being_written.issuperset(span)
         self.holds[span.start : span.stop] = hashes
         self.hashed_at_s[span.start : span.stop] = [since_s] * len(span)
 

@@ -129,17 +129,17 @@ class Builder:
 
         def apply(span: range) -> None:
             began_s = now_s()
-            standby.begin_write(span)
             chains: Iterator[list[Decoding]] = (
                 [(piece.chunk(c.index), active.view(c), standby.view(c), c.tensor.dtype)]
                 for c in standby.chunks(span)
             )
-            standby.end_write(span, list(make_chunks(chains)), began_s)
+            standby.note_hashes(span, list(make_chunks(chains)), began_s)
 
         is_small = standby.layout.span_bytes(piece.span) <= _ONE_THREAD_BYTES
         within = slice(piece.span.start, piece.span.stop)
         spans = [piece.span] if is_small else plan_spans(standby.layout, within)
-        await gather_or_cancel(*(in_thread(self._pool, apply, span) for span in spans))
+        async with standby.writing(piece.span):
+            await gather_or_cancel(*(in_thread(self._pool, apply, span) for span in spans))
 
     # After it.
 
@@ -214,14 +214,14 @@ class Builder:
         await map_bounded(dict.fromkeys(step.piece_chunks.values()), take, width=_WIDTH)
 
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
-        slots = [self._slot(standby, chunk) for chunk in standby.chunks(span)]
-        began_s = now_s()
-        standby.begin_write(span)
-        repaired = await self._rebuilder.fill(route, target, slots)
-        # Repairing can take long, and comes after the other chunks were hashed.
-        standby.end_write(
-            span, list(map(target.chunk_hash, span)), began_s if repaired else now_s()
-        )
+        async with standby.writing(span) as held:
+            slots = list(map(partial(self._slot, standby), standby.chunks(span), held))
+            began_s = now_s()
+            repaired = await self._rebuilder.fill(route, target, slots)
+            # Repairing can take long, and comes after the other chunks were hashed.
+            standby.note_hashes(
+                span, list(map(target.chunk_hash, span)), began_s if repaired else now_s()
+            )
         if repaired:
             metrics.BAD_CHUNKS.labels("build").inc(len(repaired))
         # Their base may have rotted, and rollouts are reading it.
@@ -238,12 +238,12 @@ class Builder:
         except WrongBase:  # A restore may go on from a version other than the one held here.
             return await find_route(self._swarm, newest_keyframe(state, target.version), target)
 
-    def _slot(self, standby: Buffer, chunk: Chunk) -> Slot:
+    def _slot(self, standby: Buffer, chunk: Chunk, held_hash: bytes | None) -> Slot:
         slot = Slot(chunk, standby.view(chunk))
         if self._buffers.active:
             slot.held |= self._buffers.active.held(chunk.key)
-        if (chunk_hash := standby.holds[chunk.index]) is not None:
-            slot.held[chunk_hash] = slot.out
+        if held_hash is not None:
+            slot.held[held_hash] = slot.out
         return slot
 
 
