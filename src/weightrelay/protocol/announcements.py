@@ -58,9 +58,11 @@ def lowest(bits: int) -> int:
 
 
 def positions(bits: int) -> Iterator[int]:
-    while bits:
-        yield lowest(bits)
-        bits &= bits - 1
+    """A byte at a time, since each operation on the whole integer would copy it."""
+    for index, byte in enumerate(pack(bits)):
+        while byte:
+            yield 8 * index + lowest(byte)
+            byte &= byte - 1
 
 
 def pack(bits: int) -> bytes:
@@ -206,6 +208,11 @@ class PendingVersion(_Message, frozen=True, tag=8):
 
 FromSubscriber = Ping | Hello | Request | StandingRequest | Due | Stalled
 FromSource = Ping | Announcement | Block | Refusal | PeerList | PendingVersion
+
+# A frame is a list of messages, and is decoded in one go. A message can be as short as two bytes.
+MAX_FRAME_MESSAGES = 4096
+SubscriberFrame = Annotated[list[FromSubscriber], msgspec.Meta(max_length=MAX_FRAME_MESSAGES)]
+SourceFrame = Annotated[list[FromSource], msgspec.Meta(max_length=MAX_FRAME_MESSAGES)]
 
 
 def may_commit(attempt: Attempt, state: LogState) -> bool:

@@ -344,8 +344,10 @@ class Scheduler:
     def announced_by_any(self, series: Series) -> int:
         return _union([source.announced[series] for source in self._sources.values()])
 
-    def announced_series(self) -> list[Series]:
-        return list({s: None for source in self._sources.values() for s in source.announced.series})
+    def announced_series(self, *, by_stores: bool = False) -> list[Series]:
+        """Any other source may have made up thousands."""
+        sources = self._stores() if by_stores else self._sources.values()
+        return list({series: None for source in sources for series in source.announced.series})
 
     def available(self, series: Series) -> int:
         """What sources in this region have announced, or are sending, if they can be believed.

@@ -8,7 +8,7 @@ import math
 from aiohttp import web
 
 from weightrelay.codec.piece import Item
-from weightrelay.config import Cluster, RegionNode, find_node
+from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.net.access import Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
@@ -117,10 +117,11 @@ class Relay:
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
 
-    def _on_message(self, _source: str, message: PendingVersion | PeerList) -> None:
-        """Workers can apply only a delta ahead of its commit."""
+    def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
+        """Only a store hears from the trainer. Workers can apply only a delta ahead of its commit."""
         if (
             isinstance(message, PendingVersion)
+            and source in addresses_of(self._client.cluster.stores)
             and self._prefetcher.fetch_pending_version(message)
             and message.base
         ):

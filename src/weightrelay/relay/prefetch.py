@@ -12,11 +12,12 @@ from functools import partial
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
-from weightrelay.protocol.announcements import ALL, PendingVersion, Series, locate, may_commit
+from weightrelay.protocol.announcements import ALL, ItemSet, PendingVersion, Series, locate, may_commit
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import is_sent
+from weightrelay.protocol.scheduler import STANDING_SERIES
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.runtime import metrics
@@ -31,6 +32,8 @@ _WIDTH = 2048
 # A keyframe that no worker is waiting for has one piece on its way to each of two relays.
 _BACKGROUND_WIDTH = 2
 _LOOK_AGAIN_S = 5.0
+# A worker may name any series, and while the link is down the log's chain can't refute it.
+_MOST_FOR_WORKERS = 1024
 
 
 class Prefetcher:
@@ -69,7 +72,8 @@ class Prefetcher:
         return True
 
     def fetch_for_worker(self, series: Series, needed: int) -> None:
-        self._for_workers.start(series, partial(self._fetch_needed, series, needed))
+        if len(self._for_workers) < _MOST_FOR_WORKERS:
+            self._for_workers.start(series, partial(self._fetch_needed, series, needed))
 
     def is_for_workers(self, item: Item) -> bool:
         """Other old pieces come slowly, for a compaction. A worker that was given those would
@@ -122,19 +126,21 @@ class Prefetcher:
 
         # After an outage the log is read before the stores have announced anything.
         newest = await named_manifest(self._cache, head)
-        announced = self._link.scheduler.announced_series()
+        announced = self._link.scheduler.announced_series(by_stores=True)
         attempts = [s.attempt for s in announced if not s.compacted and version < s.version]
         await gather_or_cancel(*(fetch_ahead(it) for it in attempts if it.version < head.version))
         return await manifests_after(self._cache, version, newest)
 
     def _end_pending_versions(self) -> None:
-        """Those that have arrived, that can no longer commit, or that workers will skip."""
+        """Those that have arrived, that can no longer commit, or that workers will skip. And all
+        but the last few, since a trainer may begin any number of attempts that fail."""
         state = self._watcher.state
         done = self._caught_up.version if self._caught_up else 0
         skipped = wanted_after(state, self._caught_up) - 1 if state.head else 0
+        surplus = self._pending_versions[:-STANDING_SERIES]
         for attempt in list(self._pending_versions):
             has_failed = attempt.version > state.version and not may_commit(attempt, state)
-            if has_failed or attempt.version <= max(done, skipped):
+            if has_failed or attempt.version <= max(done, skipped) or attempt in surplus:
                 self._pending_versions.remove(attempt)
                 self._link.fetcher.prefetch(Series(attempt), 0)
 
@@ -165,9 +171,8 @@ class Prefetcher:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
                 await self._fetch([step], _WIDTH)
-            items: list[Item] = [series.attempt, *step.pieces()]
-            named = set(series.items(needed))
-            await gather_or_cancel(*(self._cache.obtain(item) for item in items if item in named))
+            existing = ItemSet(step.pieces())[series] | 1  # with the manifest
+            await gather_or_cancel(*map(self._cache.obtain, series.items(needed & existing)))
 
     # Fetching.
 

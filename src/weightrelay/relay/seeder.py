@@ -60,7 +60,7 @@ class Seeder(Uploader):
 
     def _help(self, subscriber: Subscriber, series: Series) -> None:
         del self._waiting_for[subscriber]
-        is_owed = bool(subscriber.deltas or subscriber.snapshots)
+        is_owed = bool(subscriber.owed)
         peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
         subscriber.send(PeerList(peers))
         self._announce_all_to(subscriber)

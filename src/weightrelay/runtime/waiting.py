@@ -26,6 +26,21 @@ class Notifier:
         return bool(condition())
 
 
+class Turns:
+    """Reading what has already arrived never suspends a task, and nor does writing to a socket with
+    room. So a loop that another node feeds must give the other tasks their turn by itself."""
+
+    _STEPS_PER_TURN = 16
+
+    def __init__(self) -> None:
+        self._steps = 0
+
+    async def step(self) -> None:
+        self._steps += 1
+        if self._steps % self._STEPS_PER_TURN == 0:
+            await asyncio.sleep(0)
+
+
 class ByteSemaphore:
     """Bounds the bytes in flight, first come first served. One oversized claim may go alone."""
 

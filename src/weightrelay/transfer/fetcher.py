@@ -14,6 +14,7 @@ from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import (
+    MAX_FRAME_MESSAGES,
     Announcement,
     Block,
     Due,
@@ -26,6 +27,7 @@ from weightrelay.protocol.announcements import (
     Refusal,
     Request,
     Series,
+    SourceFrame,
     Stalled,
     StandingRequest,
     locate,
@@ -37,7 +39,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel
-from weightrelay.runtime.waiting import Notifier
+from weightrelay.runtime.waiting import Notifier, Turns
 from weightrelay.storage.paths import limit_of
 
 T = TypeVar("T")
@@ -67,12 +69,24 @@ class _Subscription:
     framed_bytes: int = 0  # likewise, when the last whole frame was read
     credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
     announced_bytes: dict[Series, int] = field(default_factory=dict)
+    all_announced_bytes: int = 0
     reply: bytearray = field(default_factory=bytearray)  # its blocks so far
     is_checking: bool = False
 
     def send(self, message: FromSubscriber) -> None:
-        self.outbox.append(message)
-        self.has_work.set()
+        if len(self.outbox) < MAX_FRAME_MESSAGES:
+            self.outbox.append(message)
+            self.has_work.set()
+        else:
+            _give_up(self, "it does not read what it is sent")
+
+    def count_announced(self, message: Announcement) -> None:
+        self.all_announced_bytes -= self.announced_bytes.pop(message.series, 0)
+        if bitmap_bytes := len(message.held) + len(message.crossing):
+            self.announced_bytes[message.series] = _BYTES_PER_SERIES + bitmap_bytes
+            self.all_announced_bytes += _BYTES_PER_SERIES + bitmap_bytes
+        if self.all_announced_bytes > _MAX_ANNOUNCED_BYTES:
+            raise Corrupt("it announces more than any node holds")
 
     def take_reply(self) -> bytearray:
         reply, self.reply, self.credited_bytes = self.reply, bytearray(), 0
@@ -346,34 +360,26 @@ class Fetcher(Generic[T]):
     # Replies.
 
     async def _listen(self, address: str, subscription: _Subscription) -> None:
+        turns = Turns()
         while True:
-            batch = await subscription.channel.receive(list[FromSource])
+            await turns.step()
+            batch: list[FromSource] = await subscription.channel.receive(SourceFrame)
             subscription.framed_bytes = subscription.channel.arrived_bytes()
             subscription.heard_at_s = self._clock_s()
             for message in batch:
                 match message:
                     case Announcement():
-                        self._take_announcement(address, subscription, message)
+                        subscription.count_announced(message)
+                        held, crossing = unpack(message.held), unpack(message.crossing)
+                        self._scheduler.announced(address, message.series, held, crossing)
                     case Block() | Refusal():
                         await self._take_reply(address, subscription, message)
                     case PendingVersion() | PeerList():
                         self.on_message(address, message)
+                await turns.step()
             if address in self._presence:
                 self._presence[address] = Presence.UP
             self._changed()
-
-    def _take_announcement(
-        self, address: str, subscription: _Subscription, message: Announcement
-    ) -> None:
-        sizes = subscription.announced_bytes
-        is_new = message.series not in sizes
-        sizes[message.series] = _BYTES_PER_SERIES + len(message.held) + len(message.crossing)
-        if not (message.held or message.crossing):
-            del sizes[message.series]
-        if is_new and sum(sizes.values()) > _MAX_ANNOUNCED_BYTES:
-            raise Corrupt("it announces more than any node holds")
-        held, crossing = unpack(message.held), unpack(message.crossing)
-        self._scheduler.announced(address, message.series, held, crossing)
 
     async def _take_reply(
         self, address: str, subscription: _Subscription, message: Block | Refusal

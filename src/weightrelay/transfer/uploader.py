@@ -4,15 +4,17 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterable
+from itertools import islice
 
 from aiohttp import web
 
-from weightrelay.codec.piece import MAX_PIECES, Attempt, Item, is_compacted
+from weightrelay.codec.piece import Attempt, Item, is_compacted
 from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net import channel
 from weightrelay.net.channel import Channel
 from weightrelay.protocol.announcements import (
     ALL,
+    MAX_FRAME_MESSAGES,
     Announcement,
     Block,
     Due,
@@ -26,6 +28,7 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
     StandingRequest,
+    SubscriberFrame,
     locate,
     pack,
     unpack,
@@ -33,7 +36,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
 from weightrelay.runtime import metrics
 from weightrelay.runtime.tasks import gather_or_cancel
-from weightrelay.runtime.waiting import Notifier
+from weightrelay.runtime.waiting import Notifier, Turns
 
 # Gives an item's bytes a block at a time, each with whether it is the last. It raises if the item
 # is no longer held.
@@ -54,6 +57,10 @@ class Subscriber:
         self.has_work = asyncio.Event()
         self.has_pinged = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
+
+    @property
+    def owed(self) -> int:
+        return len(self.deltas) + len(self.snapshots)
 
     def send(self, message: FromSource) -> None:
         topic = message.series if isinstance(message, Announcement) else type(message)
@@ -76,8 +83,9 @@ class Subscriber:
             self.enqueue(series.items(bits))
 
     def take_outbox(self) -> list[FromSource]:
-        messages, self.outbox = list(self.outbox.values()), {}
-        return messages
+        """As much as fits in a frame, beside one reply."""
+        topics = list(islice(self.outbox, MAX_FRAME_MESSAGES - 1))
+        return [self.outbox.pop(topic) for topic in topics]
 
 
 class Uploader:
@@ -173,13 +181,14 @@ class Uploader:
     # One connection.
 
     async def _listen(self, connection: Channel, subscriber: Subscriber) -> None:
+        turns = Turns()
         while True:
+            await turns.step()
             async with asyncio.timeout(self.heartbeat_s + TIMING.disconnect_s):
-                batch = await connection.receive(list[FromSubscriber])
+                batch: list[FromSubscriber] = await connection.receive(SubscriberFrame)
             for message in batch:
                 if isinstance(message, Request):
-                    if len(subscriber.deltas) + len(subscriber.snapshots) >= self.most_owed:
-                        raise Corrupt("it has requested more at once than any node does")
+                    self._check_may_owe(subscriber, 1)
                     subscriber.enqueue([message.series.item_at(message.position)])
                 elif isinstance(message, Ping):
                     subscriber.has_pinged = True
@@ -189,9 +198,16 @@ class Uploader:
                         subscriber.announced.pop(message.series, None)
                         self._announce_to(subscriber, message.series)
                     self._on_message(subscriber, message)
+                await turns.step()
+
+    def _check_may_owe(self, subscriber: Subscriber, count: int) -> None:
+        if subscriber.owed + count > self.most_owed:
+            raise Corrupt("it has requested more at once than any node does")
 
     async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
+        turns = Turns()
         while True:
+            await turns.step()
             await subscriber.has_work.wait()
             if subscriber.outbox:
                 await connection.send(subscriber.take_outbox())
@@ -225,7 +241,8 @@ class Uploader:
 class LinkUploader(Uploader):
     """A store as the relays' source. It takes standing requests, and so can announce seldom."""
 
-    most_owed = MAX_PIECES
+    # Tens of GB. A relay that is further behind connects again, and requests a few at a time.
+    most_owed = 1 << 14
 
     def announce(self, series: Series) -> None:
         for subscriber in self._subscribers:
@@ -243,9 +260,13 @@ class LinkUploader(Uploader):
             subscriber.standing[message.series] = unpack(message.items)
             for old in subscriber.standing.series[:-STANDING_SERIES]:
                 subscriber.standing[old] = 0
-            subscriber.take_standing(message.series, self._held[message.series])
-        elif isinstance(message, Due) and len(subscriber.deltas) < self.most_owed:
-            subscriber.take_standing(message.series, unpack(message.items))
+            self._fall_due(subscriber, message.series, self._held[message.series])
+        elif isinstance(message, Due):
+            self._fall_due(subscriber, message.series, unpack(message.items))
+
+    def _fall_due(self, subscriber: Subscriber, series: Series, bits: int) -> None:
+        self._check_may_owe(subscriber, (bits & subscriber.standing[series]).bit_count())
+        subscriber.take_standing(series, bits)
 
 
 async def in_blocks(data: bytes | bytearray) -> AsyncGenerator[tuple[memoryview, bool], None]:
