@@ -131,3 +131,50 @@ def test_one_worker_that_always_stalls_does_not_slow_the_help_for_the_others() -
         for worker in [0, *(set(range(1, 300)) - unchoked(tracker))]:
             tracker.help(worker, 1, round_ * STALL_S)
     assert len(unchoked(tracker)) == 300
+
+
+def crowded_region() -> Tracker[int]:
+    """Workers 0 to 5 share a host, and the rest are one worker on another that has joined often."""
+    tracker = Tracker[int](random.Random(0), STALL_S)
+    for worker in range(46):
+        tracker.join(worker, f"w{worker}:1", "honest" if worker < 6 else "hostile")
+    return tracker
+
+
+def test_a_host_that_joins_many_times_is_never_the_only_one_to_be_seeded_a_piece() -> None:
+    tracker = crowded_region()
+    for index in range(100):
+        tracker.seed(PieceName(V2.attempt, index), is_owner=False)
+        tracker.seed(PieceName(V1.attempt, index), is_owner=True)
+    assert sum(tracker.shown_to(worker, V1).bit_count() for worker in range(6)) == 100
+
+
+def test_a_host_that_joins_many_times_fills_only_its_share_of_a_list_of_peers() -> None:
+    tracker, honest = crowded_region(), {f"w{worker}:1" for worker in range(6)}
+    assert {len(honest & {*tracker.join(0, "w0:1")}) for _ in range(20)} == {3}
+
+
+def test_a_host_that_joins_many_times_and_always_stalls_does_not_use_up_the_help() -> None:
+    tracker = crowded_region()
+    for round_ in range(2):
+        for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker)), *range(6, 46)]:
+            tracker.help(worker, 1, round_ * STALL_S)
+    assert unchoked(tracker) >= set(range(6))
+
+
+def test_once_a_second_host_has_left_the_first_one_s_workers_take_turns_again() -> None:
+    tracker = crowded_region()
+    for worker in range(6, 46):
+        tracker.leave(worker)
+    for index in range(6 // OWNER_SEEDS):
+        tracker.seed(PieceName(V1.attempt, index), is_owner=True)
+    assert [tracker.shown_to(worker, V1).bit_count() for worker in range(6)] == [1] * 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: nothing tells them apart")
+def test_one_that_joins_many_times_from_its_victims_own_address_does_not_use_up_the_help() -> None:
+    tracker = region(46)
+    for round_ in range(6):
+        for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker))]:
+            tracker.help(worker, 1, round_ * STALL_S)
+    assert unchoked(tracker) >= set(range(6))

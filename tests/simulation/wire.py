@@ -38,6 +38,10 @@ class Request:
     socket: "Socket | None" = None  # the receiver's end, if it asks for a WebSocket
 
     @property
+    def remote(self) -> str:
+        return self.sender
+
+    @property
     def content_length(self) -> int:
         return len(self.body)
 

@@ -7,18 +7,24 @@ and announces each new piece to only one or two workers (super-seeding).
 That leaves the workers whose peers can't or won't supply them. They report that they have stalled.
 The relay then *unchokes* a few, which means that it announces to them all that it holds so far,
 and it introduces the stalled workers to each other.
+
+All workers show the same certificate, so one may connect any number of times. Seeds, lists of peers
+and help are therefore shared out among the hosts that connections come from.
 """
 
 import math
 import random
+from collections import Counter
 from collections.abc import Container, Hashable, Iterable
 from dataclasses import dataclass, field
 from functools import lru_cache
+from itertools import chain, zip_longest
 from typing import Generic, TypeVar
 
 from weightrelay.codec.piece import MAX_PIECES, PIECES_PER_RANGE, Item, attempt_of
 from weightrelay.protocol.announcements import ALL, ItemSet, Series
 
+T = TypeVar("T")
 W = TypeVar("W", bound=Hashable)
 
 MAX_WORKERS = 20_000
@@ -56,6 +62,7 @@ def _turns(count: int) -> list[int]:
 @dataclass
 class _Worker:
     address: str
+    host: str
     seeded: ItemSet = field(default_factory=ItemSet)
     unchoked_version: int = 0
 
@@ -68,12 +75,19 @@ class _Round(Generic[W]):
     quota: int = _LEAST_UNCHOKED
     refused: Container[W] = ()  # in the round before. For these the quota is larger.
     stalled: dict[W, bool] = field(default_factory=dict)  # each with whether it was admitted
-    unhelped: int = 0  # how many of those were unchoked already
+    admitted: Counter[Hashable] = field(default_factory=Counter)  # by host
+    unhelped: set[Hashable] = field(default_factory=set)  # the hosts of any unchoked already
 
-    def admit(self, worker: W) -> bool:
-        growth = _SLOW_GROWTH if self.unhelped > 1 else _FAST_GROWTH
-        quota = growth * self.quota if worker in self.refused else self.quota
-        return self.stalled.setdefault(worker, sum(self.stalled.values()) < quota)
+    def admit(self, worker: W, host: Hashable) -> bool:
+        """Another host uses up one place of the quota, however many of its workers have one."""
+        if worker not in self.stalled:
+            growth = _SLOW_GROWTH if len(self.unhelped) > 1 else _FAST_GROWTH
+            quota = growth * self.quota if worker in self.refused else self.quota
+            other_hosts = len(self.admitted) - (host in self.admitted)
+            self.stalled[worker] = other_hosts + self.admitted[host] < quota
+            if self.stalled[worker]:
+                self.admitted[host] += 1
+        return self.stalled[worker]
 
     def next(self, now_s: float, stall_s: float) -> "_Round[W]":
         if now_s - self.began_s >= 3 * stall_s:
@@ -89,32 +103,39 @@ class Tracker(Generic[W]):
         self._rng = rng
         self._stall_s = stall_s
         self._workers: dict[W, _Worker] = {}
-        self._turns: list[W] = []  # those that have not been seeded in this pass over them all
+        self._hosts = Counter[str]()  # with how many workers each has
+        self._turns: list[W] = []  # one of each host that has not been seeded in this pass
         self._round = _Round[W](-math.inf)
         self._newest_version = 0
 
     def __len__(self) -> int:
         return len(self._workers)
 
-    def join(self, worker: W, address: str) -> list[str]:
-        """Returns some peers for it. A worker calls again when it has lost one."""
-        if len(self._workers) < MAX_WORKERS:
-            self._workers.setdefault(worker, _Worker(address))
+    def join(self, worker: W, address: str, host: str = "") -> list[str]:
+        """Returns some peers for it. A worker calls again when it has lost one.
+
+        `address` is what it says, and `host` is where its connection really comes from.
+        """
+        if worker not in self._workers and len(self._workers) < MAX_WORKERS:
+            self._workers[worker] = _Worker(address, host)
+            self._hosts[host] += 1
         return self._sample(self._workers, worker)
 
     def leave(self, worker: W) -> None:
-        self._workers.pop(worker, None)
+        if known := self._workers.pop(worker, None):
+            self._hosts -= Counter([known.host])
 
     def seed(self, item: Item, *, is_owner: bool) -> None:
         """Workers take turns, in random order, since a seed sends more copies than the others."""
         self._newest_version = max(self._newest_version, attempt_of(item).version)
         count = min(OWNER_SEEDS if is_owner else 1, len(self._workers))
-        seeds: set[W] = set()
-        while len(seeds) < count:
+        hosts: set[Hashable] = set()
+        while len(hosts) < count:
             if not self._turns:
-                self._turns = self._rng.sample(list(self._workers), len(self._workers))
-            if (worker := self._turns.pop()) in self._workers:
-                seeds.add(worker)
+                shuffled = self._rng.sample(list(self._workers), len(self._workers))
+                self._turns = list({self._host_of(it): it for it in shuffled}.values())
+            if (worker := self._turns.pop()) in self._workers and self._host_of(worker) not in hosts:
+                hosts.add(self._host_of(worker))
                 self._workers[worker].seeded.add(item)
 
     def forget(self, series: Series) -> None:
@@ -141,15 +162,29 @@ class Tracker(Generic[W]):
         if now_s - self._round.began_s >= self._stall_s:
             self._round = self._round.next(now_s, self._stall_s)
         if is_owed and version <= known.unchoked_version and worker not in self._round.stalled:
-            self._round.unhelped += 1
-        if self._round.unhelped > _MOST_UNHELPED:
+            self._round.unhelped.add(self._host_of(worker))
+        if len(self._round.unhelped) > _MOST_UNHELPED:
             self._round = _Round(now_s)
             for other in self._workers.values():
                 other.unchoked_version = 0
-        if self._round.admit(worker):  # One that lacks a version needs the later ones too.
+        if self._round.admit(worker, self._host_of(worker)):
+            # One that lacks a version needs the later ones too.
             known.unchoked_version = max(known.unchoked_version, version, self._newest_version)
         return self._sample(self._round.stalled, worker) or self._sample(self._workers, worker)
 
+    def _host_of(self, worker: W) -> Hashable:
+        """If all come from one address, as behind a proxy, only connections tell them apart."""
+        return self._workers[worker].host if len(self._hosts) > 1 else worker
+
     def _sample(self, among: Iterable[W], but: W) -> list[str]:
-        others = [self._workers[it].address for it in among if it != but and it in self._workers]
-        return self._rng.sample(others, min(_LISTED_PEERS, len(others)))
+        """From as many hosts as there are."""
+        by_host: dict[Hashable, list[str]] = {}
+        for other in among:
+            if other != but and other in self._workers:
+                by_host.setdefault(self._host_of(other), []).append(self._workers[other].address)
+        hosts = self._some_of(list(by_host.values()))
+        drawn = [self._some_of(addresses) if addresses[1:] else addresses for addresses in hosts]
+        return list(filter(None, chain(*zip_longest(*drawn))))[:_LISTED_PEERS]
+
+    def _some_of(self, choices: list[T]) -> list[T]:
+        return self._rng.sample(choices, min(_LISTED_PEERS, len(choices)))

@@ -48,7 +48,8 @@ class Seeder(Uploader):
 
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if isinstance(message, Hello):
-            subscriber.send(PeerList(self._tracker.join(subscriber, message.address)))
+            peers = self._tracker.join(subscriber, message.address, subscriber.host)
+            subscriber.send(PeerList(peers))
             self._refresh_if_few()
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)

@@ -49,7 +49,8 @@ _FRAME_BYTES = 256 << 10
 class Subscriber:
     """What is waiting to be sent on one connection."""
 
-    def __init__(self) -> None:
+    def __init__(self, host: str = "") -> None:
+        self.host = host  # that the connection comes from
         self.announced: dict[Series, Announcement] = {}  # the latest for each series
         # A later message replaces an earlier one of its kind, which bounds this.
         self.outbox: dict[object, FromSource] = {}
@@ -126,7 +127,7 @@ class Uploader:
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves one subscriber until it leaves, falls silent or breaks the protocol."""
-        response, subscriber = channel.new_response(), Subscriber()
+        response, subscriber = channel.new_response(), Subscriber(request.remote or "")
         async with channel.accept(request, response) as connection:
             self._subscribers[subscriber] = None
             try:
