@@ -13,7 +13,7 @@ from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Series
+from weightrelay.protocol.announcements import PendingVersion, Series
 from weightrelay.protocol.reports import Condition, RegistryReport, Report
 from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
 from weightrelay.relay.head_watcher import HeadWatcher
@@ -101,3 +101,12 @@ def test_an_old_piece_is_seeded_only_if_a_worker_has_asked_for_its_version(relay
         assert await is_seeded(old)
 
     asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(("source", "is_believed"), [("store:1", True), ("sibling:1", False)])
+def test_only_a_store_is_believed_about_a_pending_version(
+    relay: Relay, source: str, is_believed: bool
+) -> None:
+    prefetcher = relay._prefetcher = Mock()
+    relay._link.fetcher.on_message(source, PendingVersion(Attempt(9, 1, 1), None))
+    assert prefetcher.fetch_pending_version.called == is_believed

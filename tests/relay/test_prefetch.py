@@ -5,17 +5,18 @@ import contextlib
 import time
 from collections.abc import AsyncIterator, Callable
 from typing import Any
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock, call, patch
 
 import pytest
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
 from weightrelay.config import Settings
-from weightrelay.protocol.announcements import ItemSet, PendingVersion
+from weightrelay.protocol.announcements import ItemSet, PendingVersion, Series
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.protocol.scheduler import SERVER, Scheduler
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.waiting import Notifier
@@ -211,3 +212,40 @@ def test_a_relay_that_has_not_read_the_log_fetches_no_pending_version() -> None:
     watcher.has_read = True
     assert prefetcher.fetch_pending_version(pending)
     link.fetcher.prefetch.assert_called_once()
+
+
+def test_only_the_last_few_of_many_pending_versions_are_fetched() -> None:
+    link = Mock()
+    prefetcher = Prefetcher(Settings(), Mock(state=LogState("test")), link, Mock(held=ItemSet()))
+    for nonce in range(100):
+        prefetcher.fetch_pending_version(PendingVersion(Attempt(7, 1, nonce), None))
+    wanted = dict(each.args for each in link.fetcher.prefetch.call_args_list)
+    assert [series.attempt.nonce for series in wanted if wanted[series]] == [*range(84, 100)]
+
+
+def test_a_stalled_worker_is_fetched_only_the_pieces_that_exist() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            series, cache = Series(Attempt(2, 1, 1)), AsyncMock(manifest=region.manifest)
+            cache.chain.return_value = {series.attempt}
+            with patch.object(region.prefetcher, "_cache", cache):
+                began_s = time.thread_time()
+                await region.prefetcher._fetch_needed(series, (1 << MAX_PIECES) - 1)
+                assert time.thread_time() - began_s < 2
+            assert cache.obtain.await_count == 1 + PIECES
+
+    asyncio.run(scenario())
+
+
+def test_versions_that_only_a_sibling_announces_are_not_fetched_ahead() -> None:
+    async def scenario() -> None:
+        async with level_at_version_2() as region:
+            scheduler = region.prefetcher._link.scheduler = Scheduler()
+            scheduler.connected("sibling:1", SERVER)
+            scheduler.announced("sibling:1", Series(Attempt(3, 9, 9)), 1)
+            region.commit(2)
+            with patch.object(region, "obtain", wraps=region.obtain) as obtain:
+                await region.until_asked(4, PIECES - 1)
+            assert call(Attempt(3, 9, 9)) not in obtain.call_args_list
+
+    asyncio.run(scenario())

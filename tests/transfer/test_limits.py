@@ -1,0 +1,160 @@
+"""What one connection's messages may cost a node: a short turn of its loop, and little memory."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from typing import Any
+from unittest.mock import AsyncMock, Mock, patch
+
+import pytest
+
+from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
+from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.protocol import messages
+from weightrelay.protocol.announcements import (
+    Announcement,
+    Due,
+    ItemSet,
+    PendingVersion,
+    Ping,
+    Series,
+    SourceFrame,
+    Stalled,
+    StandingRequest,
+    positions,
+)
+from weightrelay.protocol.scheduler import PEER, Scheduler
+from weightrelay.runtime.tasks import cancel
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.uploader import LinkUploader, Subscriber, Uploader
+
+SERIES = Series(Attempt(1, 1, 1))
+FULL = b"\xff" * (MAX_PIECES // 8)
+
+
+class Flood:
+    """A connection on which all these frames have already arrived, and which then ends."""
+
+    def __init__(self, *frames: Sequence[object]) -> None:
+        self.frames = list(map(messages.encode, frames))
+
+    async def receive(self, kind: Any) -> Any:
+        if not self.frames:
+            raise Unavailable("the flood is over")
+        return messages.decode(self.frames.pop(0), kind)
+
+    async def send(self, _batch: object) -> None:
+        await asyncio.Future()
+
+    def arrived_bytes(self) -> int:
+        return 0
+
+
+def subscribed_to(flood: Flood) -> Fetcher[None]:
+    @contextlib.asynccontextmanager
+    async def connect(*_: object, **__: object) -> AsyncIterator[Flood]:
+        yield flood
+
+    return Fetcher(Mock(connect=connect), Scheduler(), AsyncMock(), sources_show_all=False)
+
+
+def listen(uploader: Uploader, flood: Any) -> Coroutine[Any, Any, None]:
+    return uploader._listen(flood, Subscriber())
+
+
+async def most_in_one_turn(work: Coroutine[Any, Any, None], count: Callable[[], int]) -> int:
+    task, most = asyncio.create_task(work), 0
+    while not task.done():
+        before = count()
+        await asyncio.sleep(0)
+        most = max(most, count() - before)
+    with pytest.raises(Unavailable, match="the flood is over"):
+        task.result()
+    return most
+
+
+def test_the_largest_bitmap_is_walked_in_linear_time() -> None:
+    """That takes 0.1 s, and took 30 s when it was quadratic."""
+    began_s = time.thread_time()
+    assert sum(1 for _ in positions((1 << MAX_PIECES) - 1)) == MAX_PIECES
+    assert time.thread_time() - began_s < 2
+
+
+@pytest.mark.parametrize(("frames", "each"), [(1, 1000), (1000, 1), (1000, 0)])
+def test_a_subscriber_s_flood_is_handled_a_little_at_a_time(frames: int, each: int) -> None:
+    uploader, flood = Uploader(ItemSet(), Mock()), Flood(*[[Stalled(SERIES, b"\1")] * each] * frames)
+    with patch.object(uploader, "_on_message") as handled:
+        work = most_in_one_turn(
+            listen(uploader, flood), lambda: handled.call_count - len(flood.frames)
+        )
+        assert asyncio.run(work) < 50
+
+
+@pytest.mark.parametrize(("frames", "each"), [(1, 1000), (1000, 1), (1000, 0)])
+def test_a_source_s_flood_is_handled_a_little_at_a_time(frames: int, each: int) -> None:
+    flood = Flood(*[[PendingVersion(SERIES.attempt, None)] * each] * frames)
+    fetcher = subscribed_to(flood)
+    handled = fetcher.on_message = Mock()
+    work = most_in_one_turn(
+        fetcher.subscribe("peer:1", PEER), lambda: handled.call_count - len(flood.frames)
+    )
+    assert asyncio.run(work) < 50
+
+
+def test_a_frame_of_more_messages_than_any_node_sends_is_refused_both_ways() -> None:
+    with pytest.raises(Corrupt):
+        asyncio.run(listen(Uploader(ItemSet(), Mock()), Flood([Ping()] * 100_000)))
+    with pytest.raises(Corrupt):
+        asyncio.run(subscribed_to(Flood([Ping()] * 100_000)).subscribe("peer:1", PEER))
+
+
+def test_a_source_that_holds_thousands_of_versions_announces_them_in_several_frames() -> None:
+    subscriber, told = Subscriber(), 0
+    for version in range(1, 10_001):
+        subscriber.send(Announcement(Series(Attempt(version, 1, 1)), b"\1"))
+    while subscriber.outbox:
+        frame = messages.encode([*subscriber.take_outbox(), Ping()])
+        told += len(messages.decode(frame, SourceFrame)) - 1
+    assert told == 10_000
+
+
+def test_a_source_cannot_pass_the_limit_on_announcements_by_enlarging_old_ones() -> None:
+    made_up = [Series(Attempt(9, 9, nonce)) for nonce in range(300)]
+    flood = Flood(*([Announcement(series, bits) for series in made_up] for bits in (b"\1", FULL)))
+    with pytest.raises(Corrupt, match="more than any node holds"):
+        asyncio.run(subscribed_to(flood).subscribe("peer:1", PEER))
+
+
+def test_what_a_source_has_withdrawn_or_replaced_no_longer_counts_against_it() -> None:
+    flood = Flood(*[[Announcement(SERIES, bits) for bits in (FULL, FULL, b"")]] * 300)
+    with pytest.raises(Unavailable, match="the flood is over"):
+        asyncio.run(subscribed_to(flood).subscribe("peer:1", PEER))
+
+
+def test_a_source_that_reads_nothing_is_dropped_before_much_has_queued_for_it() -> None:
+    async def scenario() -> None:
+        flood = Flood()
+        fetcher = subscribed_to(flood)
+        with patch.object(flood, "receive", flood.send):
+            subscribing = asyncio.create_task(fetcher.subscribe("peer:1", PEER))
+            while not fetcher.sources:
+                await asyncio.sleep(0)
+            for _ in range(10_000):
+                fetcher.send("peer:1", Ping())
+            await asyncio.wait([subscribing], timeout=10)
+            await cancel([subscribing])
+            assert not subscribing.cancelled()
+
+    asyncio.run(scenario())
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [[StandingRequest(SERIES, FULL[:16])] * 1000, [StandingRequest(SERIES, FULL), Due(SERIES, FULL)]],
+    ids=["the same pieces again", "pieces that do not exist"],
+)
+def test_standing_requests_cannot_queue_more_than_plain_ones(frame: list[object]) -> None:
+    store = LinkUploader(ItemSet(PieceName(SERIES.attempt, n) for n in range(100)), Mock())
+    with pytest.raises(Corrupt, match="more at once than any node does"):
+        asyncio.run(listen(store, Flood(frame)))
