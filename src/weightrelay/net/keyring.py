@@ -4,6 +4,7 @@ While a `Client` is open it follows their changes on disk, so keys are rotated w
 """
 
 import asyncio
+import contextlib
 import hashlib
 import os
 import ssl
@@ -78,6 +79,7 @@ class Keyring:
         self._loaded: _Loaded | None = None
         self._stamp: object = None
         self._trouble = Trouble("renew the keys")
+        self._thread: DaemonThread | None = None
         self.renew()
 
     @classmethod
@@ -92,10 +94,17 @@ class Keyring:
         return self._folder is not None
 
     async def follow(self) -> None:
-        with DaemonThread() as thread:
+        with DaemonThread() as self._thread:
             while True:
                 await asyncio.sleep(_RECHECK_S)
-                await thread.call(self.renew)
+                await self._thread.call(self.renew)
+
+    async def renew_now(self) -> None:
+        """While it is followed. The read may hang, so this waits for a moment at most."""
+        if self._thread:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_RECHECK_S):
+                    await self._thread.call(self.renew)
 
     def renew(self) -> None:
         if self._folder is None:

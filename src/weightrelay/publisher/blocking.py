@@ -162,7 +162,8 @@ class Publisher:
 
     async def _open(self, ranks: Ranks, threads: int) -> None:
         cluster, enter = self._cluster, self._resources.enter_async_context
-        client = await enter(Client(cluster, Keyring(cluster, Role.TRAINER)))
+        self._keys = Keyring(cluster, Role.TRAINER)
+        client = await enter(Client(cluster, self._keys))
         self._group = Group(cluster, client, ranks)
         await enter(self._group.joined())
         role = Leader if ranks.rank == LEADER else Follower
@@ -175,7 +176,11 @@ class Publisher:
         await cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
     def _start_call(self, number: int, work: Callable[[], Awaitable[Version]]) -> Future[Version]:
-        return self._start(partial(measured, partial(self._group.call, number, work)))
+        async def call() -> Version:
+            await self._keys.renew_now()  # So no key that was replaced before the call signs it.
+            return await self._group.call(number, work)
+
+        return self._start(partial(measured, call))
 
     def _start(self, work: Callable[[], Awaitable[T]]) -> Future[T]:
         async def alone() -> T:
