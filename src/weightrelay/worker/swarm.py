@@ -6,8 +6,9 @@ version that it holds, and encodes those pieces out of its buffer when they are 
 """
 
 import contextlib
-from collections.abc import AsyncGenerator, Iterable, Iterator
+from collections.abc import AsyncGenerator, Iterator, Sequence
 from dataclasses import dataclass
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 
@@ -99,6 +100,9 @@ class Swarm:
         self._arrivals = Notifier()
         self._snapshots: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
         self._awaited_snapshots = Recent[Attempt, Manifest](16)  # to check their pieces by
+        self._building = WeakValueDictionary[
+            Attempt, Manifest
+        ]()  # likewise, while a build has them
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
@@ -137,6 +141,7 @@ class Swarm:
     async def piece(self, step: Step, index: int) -> Piece:
         if step.compacted:
             self._awaited_snapshots[step.manifest.attempt] = step.manifest
+        self._building[step.manifest.attempt] = step.manifest
         piece = await self._take(step.piece(index))
         assert isinstance(piece, Piece)
         try:
@@ -178,8 +183,9 @@ class Swarm:
         return any(pending.base == base for pending in self._live_pending_versions())
 
     @contextlib.contextmanager
-    def prefetching(self, steps: Iterable[Step]) -> Iterator[None]:
+    def prefetching(self, steps: Sequence[Step]) -> Iterator[None]:
         """A piece spreads only through the workers that want it, so they should want it early."""
+        self._building.update((step.manifest.attempt, step.manifest) for step in steps)
         wanted = ItemSet(name for step in steps for name in step.pieces())
         for series in wanted.series:
             self._fetcher.prefetch(series, wanted[series] & ~self._held[series])
@@ -289,8 +295,11 @@ class Swarm:
         return opened
 
     def _open_signed(self, item: Item, data: bytearray) -> Piece | Manifest:
+        """A manifest vouches for its pieces, even if the key that signed those has been retired."""
         if isinstance(item, Attempt):
             return open_manifest(self._keys, item, data)
+        if (manifest := self._building.get(item.attempt)) and item.index in manifest.pieces:
+            return prove_piece(Step(manifest), item.index, data)
         return open_signed_piece(self._keys, item, data)
 
     def _on_stalled(self, series: Series, needed: int) -> None:

@@ -1,0 +1,70 @@
+"""The trainer's new key arrives just before a publish, or in the midst of one."""
+
+from pathlib import Path
+
+import pytest
+
+from tests.cluster.kit import Trainer, files_of, pieces_stuck
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay.codec import envelope
+from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.authority import Authority
+from weightrelay.net.keyring import is_signed_by
+
+WORKER = "us-worker-1"
+
+
+def trust_new_keys(local: LocalCluster) -> Authority:
+    authority = Authority(local.cluster)
+    authority.add_generation()
+    restart(local, "etcd-1", "etcd-2", "etcd-3", "store-1", "store-2", "store-3")
+    return authority
+
+
+def restart(local: LocalCluster, *names: str) -> None:
+    """A node that has just started surely has the keys that are on its disk."""
+    for name in names:
+        local.kill(name)
+    for name in names:
+        local.start(name)
+    for name in names:
+        path = "/health" if name.startswith("etcd") else "/healthz"
+        wait_until(lambda: local.probe(name).answers(path), name)  # noqa: B023
+
+
+def has_newest_signature(authority: Authority, path: Path) -> bool:
+    sealed = envelope.unseal(path.read_bytes(), path.name)
+    return is_signed_by([authority.newest_trainer_key()], sealed.body_hash, sealed.signature)
+
+
+def test_a_publish_that_begins_after_the_switch_is_signed_with_the_new_key(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    local = launch()
+    authority = trust_new_keys(local)
+    monkeypatch.setattr("weightrelay.net.keyring._RECHECK_S", 3600)  # The regular look comes late.
+    trainer = Trainer(local, 500_000)
+    with trainer.publisher:
+        authority.issue()
+        trainer.publish()
+    files = [path for node in local.cluster.stores for path in files_of(local, node.name, 1)]
+    assert files and all(has_newest_signature(authority, path) for path in files)
+
+
+def test_a_worker_starts_from_a_keyframe_whose_pieces_a_retired_key_signed(launch: Launch) -> None:
+    local = launch()
+    authority, trainer = trust_new_keys(local), Trainer(local, 500_000)
+    local.kill(WORKER)
+    with trainer.publisher as publisher:
+        with pieces_stuck(local):
+            publishing = publisher.submit(trainer.synth.tensors)
+            wait_until(lambda: files_of(local, "store-1", 1, "p*"), "the first piece")
+            authority.issue()
+            publisher._keys.renew()
+        trainer.history[publishing.result().number] = trainer.synth.data
+    assert not has_newest_signature(authority, files_of(local, "store-1", 1, "p*")[0])
+    authority.retire()
+    restart(local, "etcd-1", "etcd-2", "etcd-3")
+    local.start(WORKER)
+    trainer.assert_served(1)
