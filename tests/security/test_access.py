@@ -67,7 +67,8 @@ def grant(routes: list[str], *callers: str) -> set[tuple[str, str]]:
 
 # From docs/security.md. Whatever is not here must be refused.
 GRANTED = {
-    "store-1": grant(HEALTH + WATCH, *ROLES)
+    "store-1": grant(HEALTH, *ROLES)
+    | grant(WATCH, *ROLES - {"worker"})
     | grant([*READS, "POST /head", "GET /notifications/0"], "trainer", "store", "relay", "operator")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
     | grant([SUBSCRIBE["store"], "GET /mark"], "store")

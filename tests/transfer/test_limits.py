@@ -11,6 +11,7 @@ import pytest
 
 from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
 from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.net.keyring import Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import (
     Announcement,
@@ -51,12 +52,13 @@ class Flood:
         return 0
 
 
-def subscribed_to(flood: Flood) -> Fetcher[None]:
+def subscribed_to(flood: Flood, role: Role = Role.WORKER) -> Fetcher[None]:
     @contextlib.asynccontextmanager
     async def connect(*_: object, **__: object) -> AsyncIterator[Flood]:
         yield flood
 
-    return Fetcher(Mock(connect=connect), Scheduler(), AsyncMock(), sources_show_all=False)
+    client = Mock(connect=connect, role_at=lambda _: role)
+    return Fetcher(client, Scheduler(), AsyncMock(), sources_show_all=False)
 
 
 def listen(uploader: Uploader, flood: Any) -> Coroutine[Any, Any, None]:
@@ -83,7 +85,10 @@ def test_the_largest_bitmap_is_walked_in_linear_time() -> None:
 
 @pytest.mark.parametrize(("frames", "each"), [(1, 1000), (1000, 1), (1000, 0)])
 def test_a_subscriber_s_flood_is_handled_a_little_at_a_time(frames: int, each: int) -> None:
-    uploader, flood = Uploader(ItemSet(), Mock()), Flood(*[[Stalled(SERIES, b"\1")] * each] * frames)
+    uploader, flood = (
+        Uploader(ItemSet(), Mock()),
+        Flood(*[[Stalled(SERIES, b"\1")] * each] * frames),
+    )
     with patch.object(uploader, "_on_message") as handled:
         work = most_in_one_turn(
             listen(uploader, flood), lambda: handled.call_count - len(flood.frames)
@@ -151,10 +156,19 @@ def test_a_source_that_reads_nothing_is_dropped_before_much_has_queued_for_it() 
 
 @pytest.mark.parametrize(
     "frame",
-    [[StandingRequest(SERIES, FULL[:16])] * 1000, [StandingRequest(SERIES, FULL), Due(SERIES, FULL)]],
+    [
+        [StandingRequest(SERIES, FULL[:16])] * 1000,
+        [StandingRequest(SERIES, FULL), Due(SERIES, FULL)],
+    ],
     ids=["the same pieces again", "pieces that do not exist"],
 )
 def test_standing_requests_cannot_queue_more_than_plain_ones(frame: list[object]) -> None:
     store = LinkUploader(ItemSet(PieceName(SERIES.attempt, n) for n in range(100)), Mock())
     with pytest.raises(Corrupt, match="more at once than any node does"):
         asyncio.run(listen(store, Flood(frame)))
+
+
+@pytest.mark.parametrize("role", [Role.RELAY, Role.STORE, Role.ETCD])
+def test_a_node_of_another_role_is_not_taken_for_a_peer(role: Role) -> None:
+    with pytest.raises(Unavailable, match="is no worker"):
+        asyncio.run(subscribed_to(Flood(), role).subscribe("elsewhere:1", PEER))

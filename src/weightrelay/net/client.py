@@ -79,6 +79,10 @@ class Client:
         """For a peer that the configuration doesn't list."""
         self._roles[address] = role
 
+    def role_at(self, address: str) -> Role:
+        """Whose certificate it must show. Workers join without being listed."""
+        return self._roles.get(address, Role.WORKER)
+
     def url(self, address: str) -> str:
         return f"{'https' if self.keys.is_secure else 'http'}://{address}"
 
@@ -148,7 +152,7 @@ class Client:
     ) -> bytearray:
         if self._is_closed:  # A probe or a shared fetch may outlive its askers.
             raise Unavailable(f"{address}: this client has been closed")
-        peer = self._roles.get(address, Role.WORKER)  # Workers join without being listed.
+        peer = self.role_at(address)
         tls = self.keys.client_context(peer)
         with self._blaming(address), pool.session_for(address) as session:
             async with (
@@ -187,7 +191,7 @@ class Client:
 
     async def _blocking_connection(self, address: str) -> BlockingConnection:
         """An idle one, unless it has been closed or the keys have changed since it was made."""
-        peer = self._roles.get(address, Role.WORKER)
+        peer = self.role_at(address)
         tls = self.keys.client_context(peer)
         idle = self._idle_connections.setdefault(address, [])
         while idle:
@@ -216,7 +220,7 @@ class Client:
         """`timeout_s` is for opening it. Closing it doesn't wait for the other node."""
         if self._is_closed:
             raise Unavailable(f"{address}: this client has been closed")
-        peer = self._roles.get(address, Role.WORKER)
+        peer = self.role_at(address)
         tls = self.keys.client_context(peer)
         with self._blaming(address):
             async with asyncio.timeout(timeout_s):

@@ -104,9 +104,10 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
 
     app = web.Application(middlewares=[_errors_as_statuses], client_max_size=_SMALL_BODY_BYTES)
     app.on_response_prepare.append(_drop_idle_headers)
+    watchers = tuple(it for it in WATCHERS if (it, keys.role) != (Role.WORKER, Role.STORE))
     common: Routes = {
         (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
-        WATCHERS: [web.get("/status", status), web.get("/metrics", scrape)],
+        watchers: [web.get("/status", status), web.get("/metrics", scrape)],
     }
     for callers, routes in [*common.items(), *service.routes().items()]:
         for route in routes:

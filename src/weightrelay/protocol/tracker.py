@@ -134,7 +134,9 @@ class Tracker(Generic[W]):
             if not self._turns:
                 shuffled = self._rng.sample(list(self._workers), len(self._workers))
                 self._turns = list({self._host_of(it): it for it in shuffled}.values())
-            if (worker := self._turns.pop()) in self._workers and self._host_of(worker) not in hosts:
+            if (worker := self._turns.pop()) in self._workers and self._host_of(
+                worker
+            ) not in hosts:
                 hosts.add(self._host_of(worker))
                 self._workers[worker].seeded.add(item)
 

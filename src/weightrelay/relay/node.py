@@ -118,7 +118,7 @@ class Relay:
             self._seeder.seed(item, has_crossed=has_crossed)
 
     def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
-        """Only a store hears from the trainer. Workers can apply only a delta ahead of its commit."""
+        """Only stores hear from the trainer. Workers can apply only a delta before its commit."""
         if (
             isinstance(message, PendingVersion)
             and source in addresses_of(self._client.cluster.stores)

@@ -12,7 +12,14 @@ from functools import partial
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
-from weightrelay.protocol.announcements import ALL, ItemSet, PendingVersion, Series, locate, may_commit
+from weightrelay.protocol.announcements import (
+    ALL,
+    ItemSet,
+    PendingVersion,
+    Series,
+    locate,
+    may_commit,
+)
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest

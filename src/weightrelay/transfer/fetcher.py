@@ -13,6 +13,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
+from weightrelay.net.keyring import Role
 from weightrelay.protocol.announcements import (
     MAX_FRAME_MESSAGES,
     Announcement,
@@ -34,7 +35,7 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
-from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler, State
+from weightrelay.protocol.scheduler import PEER, TIMING, Kind, Scheduler, State
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
@@ -186,6 +187,8 @@ class Fetcher(Generic[T]):
         heartbeat_s: float = TIMING.heartbeat_s,
     ) -> NoReturn:
         """Uses a source until it fails, and then raises the reason."""
+        if kind is PEER and self._client.role_at(address) is not Role.WORKER:
+            raise Unavailable(f"{address}: it was named as a peer, but is no worker")
         path = f"/subscribe/{self._client.keys.role}"
         async with self._client.connect(address, path, TIMING.heartbeat_s) as channel:
             if address in self._subscriptions:
