@@ -459,6 +459,22 @@ def test_a_relay_that_has_never_crossed_still_finds_out_a_sibling_that_dawdles()
     assert crossings_of_a_relay_with_no_share(1000 * MB, V1)[1] < 4 * TIMING.stall_s
 
 
+def test_the_round_trip_of_a_fast_link_does_not_excuse_a_sibling_that_dawdles() -> None:
+    node, owed = Node(owned=0), dict[str, list[int]](store=[], sibling=[])
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER)
+    node.want(bits(*range(1, 100)))
+    while not node.stalled:
+        for name, position in node.requests():
+            owed[name].append(position)
+        node.wait(TIMING.tick_s)  # the link's round trip
+        while owed["store"]:
+            node.deliver("store", owed["store"].pop(0))
+        if node.now_s % 0.75 == 0:
+            node.deliver("sibling", owed["sibling"].pop(0))
+        assert node.now_s < 3 * TIMING.stall_s
+
+
 @pytest.mark.parametrize(("crossing", "stalls"), [(bits(1), 3), (0, 1)])
 def test_a_sibling_gets_time_for_a_large_piece_that_it_has_requested(
     crossing: int, stalls: int

@@ -30,7 +30,7 @@ from itertools import accumulate, cycle, product
 from typing import NamedTuple
 
 from weightrelay.codec.piece import PIECES_PER_RANGE, Item, attempt_of, is_compacted
-from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest
+from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest, positions
 
 
 @dataclass(frozen=True)
@@ -75,6 +75,7 @@ def worker_timing(min_publish_interval_s: float) -> Timing:
 _SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
 _PACE_REPLIES = 16
+_PIPELINED_SAMPLES = 4
 # However slow the link is, a store may owe this many, so that a small delta needs only one store.
 _LEAST_LINK_DEPTH = 10
 # The standing requests that a store and a relay each remember on one connection.
@@ -122,9 +123,13 @@ class _Pace:
             middle = bisect_left(list(accumulate(sizes)), sum(sizes) / 2)
             self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
 
-    @property
-    def is_known(self) -> bool:
-        return self._s_per_byte < math.inf
+    def samples_wanted(self, long_s: float) -> int:
+        """A lone reply that was not long may have been all round trip. Only replies that follow
+        each other closely then show the pace."""
+        if not self._replies:
+            return 1
+        is_short = self._reply_bytes * self._s_per_byte < long_s
+        return _PIPELINED_SAMPLES if len(self._replies) == 1 and is_short else 0
 
     @property
     def usual_allowance_s(self) -> float:
@@ -533,11 +538,12 @@ class Scheduler:
 
     def _measure_link(self, series: Series, want: _Want) -> None:
         """A relay that has never used the link can't tell whether the link is slow or another relay
-        is dawdling. So it crosses for one item: the last, which the other would reach last."""
-        if not (self._link_pace.is_known or series.compacted or want.stalled):
-            stores = self._stores()
-            unrequested = self._unrequested(series) & _union([s.announced[series] for s in stores])
-            want.stalled = 1 << unrequested.bit_length() >> 1
+        is dawdling. So it crosses for the last items, which the other would reach last."""
+        count = self._link_pace.samples_wanted(self._timing.deadline_s)
+        if count and not (series.compacted or want.stalled & want.bits):
+            announced = _union([store.announced[series] for store in self._stores()])
+            for position in list(positions(self._unrequested(series) & announced))[-count:]:
+                want.stalled |= 1 << position
 
 
 def _preference(source: _Source) -> tuple[int, int, int]:
