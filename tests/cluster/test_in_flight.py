@@ -24,7 +24,7 @@ def connections_to_stores(local: LocalCluster, relay: str) -> int:
 
 
 def test_a_relay_crosses_its_link_on_few_connections(launch: Launch, train: Train) -> None:
-    local = launch(settings=Settings(), network=ShapedProxy(50e6))
+    local = launch(settings=Settings(), network=ShapedProxy(200e6))
     local.kill("us-relay-2")
     trainer = train(local, size_bytes=40_000_000)
     trainer.assert_served(trainer.publish().number)

@@ -110,4 +110,4 @@ def test_a_lone_piece_crosses_a_slow_link_once(launch: Launch) -> None:
     with Publisher(local.config_path) as publisher:
         version = publisher.publish({"w": np.random.default_rng(1).integers(0, 256, 1 << 20, "u1")})
     local.wait_for_version(version.number, timeout_s=100)
-    assert sum(local.network.link_bytes("us")) < 1.2 * version.size_bytes
+    assert sum(local.network.link_bytes("us")) < 1.1 * version.size_bytes
