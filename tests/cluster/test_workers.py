@@ -199,7 +199,9 @@ def test_what_rots_while_a_build_is_stalled_is_never_served(launch: Launch, trai
     settings = Settings(cutoff_s=3.0, scrub_pause_s=1.0)
     local = launch(settings=settings, network=ShapedProxy(20e6))
     trainer = train(local, size_bytes=20_000_000)
+    local.network.cut("us")  # Or a late manifest would queue behind all the pieces.
     trainer.publish()
+    local.network.heal("us")
     start = trainer.history[1][:1_000_000].tobytes()
 
     def half_built() -> list[Path]:
