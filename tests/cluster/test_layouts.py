@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -14,6 +13,7 @@ import weightrelay
 from tests.cluster.kit import QUICK, assert_one_clear_line, cli
 from tests.cluster.test_small_files import FILES, files_served, weights
 from tests.conftest import Launch
+from tests.ports import reserved_port
 from weightrelay.errors import BadWeights, Corrupt, Missing
 from weightrelay.storage.tensorfile import TensorFiles
 
@@ -105,8 +105,7 @@ def test_every_rank_hears_the_refusal_and_files_are_kept(launch: Launch) -> None
     local = launch(settings=QUICK)
     with weightrelay.Publisher(local.config_path) as publisher:
         publisher.publish(MORE, files=FILES)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+    leader = f"127.0.0.1:{reserved_port()}"
 
     def train(rank: int) -> int:
         ranks = weightrelay.Ranks(rank, 2, leader)

@@ -1,7 +1,6 @@
 """A sharded trainer, as real processes. Each overwrites its tensors as soon as it may."""
 
 import signal
-import socket
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -13,6 +12,7 @@ import weightrelay
 from tests.cluster.kit import QUICK, files_of, flatten, pieces_stuck, send, served_by
 from tests.cluster.rank import Rank, model
 from tests.conftest import Launch
+from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
@@ -27,8 +27,7 @@ Start = Callable[[LocalCluster, int], list[Rank]]
 
 @pytest.fixture
 def port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return int(listener.getsockname()[1])
+    return reserved_port()
 
 
 @pytest.fixture

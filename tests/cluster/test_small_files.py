@@ -1,7 +1,6 @@
 """A model's configuration and tokenizer, carried by its versions."""
 
 import shutil
-import socket
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -13,6 +12,7 @@ from safetensors.numpy import load_file, save_file
 import weightrelay
 from tests.cluster.kit import QUICK, assert_one_clear_line, cli, flip_byte, versions_on_disk
 from tests.conftest import Launch
+from tests.ports import reserved_port
 from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
@@ -95,8 +95,7 @@ def test_files_outlast_the_version_that_brought_them(launch: Launch) -> None:
 
 def test_of_many_ranks_the_first_gives_the_files(launch: Launch) -> None:
     local = launch(settings=QUICK)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+    leader = f"127.0.0.1:{reserved_port()}"
 
     def train(rank: int) -> int:
         ranks, files = weightrelay.Ranks(rank, 2, leader), {"other": b"!"} if rank else FILES

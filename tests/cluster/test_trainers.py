@@ -1,5 +1,4 @@
 import gc
-import socket
 import subprocess
 import sys
 import weakref
@@ -14,6 +13,7 @@ import pytest
 import weightrelay
 from tests.cluster.kit import QUICK, cli
 from tests.conftest import Launch
+from tests.ports import reserved_port
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
 from weightrelay.local.launcher import LocalCluster
@@ -102,8 +102,7 @@ def test_a_reader_sees_the_step_and_labels(launch: Launch) -> None:
 def test_a_rank_may_not_round_the_scale_of_another_ranks_weight(launch: Launch) -> None:
     config = launch(settings=QUICK).config_path
     held = {"a.weight": np.ones(4, np.int8)}, {"a.factor": np.array([0.1], np.float32)}
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+    leader = f"127.0.0.1:{reserved_port()}"
 
     def train(rank: int) -> int:
         with weightrelay.Publisher(config, ranks=weightrelay.Ranks(rank, 2, leader)) as publisher:

@@ -2,7 +2,6 @@
 
 import contextlib
 import multiprocessing
-import socket
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
 from pathlib import Path
@@ -11,6 +10,7 @@ from typing import Any
 import weightrelay
 from tests.faults import holds
 from tests.faults.calls import Alternating
+from tests.ports import reserved_port
 
 STARTED = "started a rank as process"
 
@@ -30,8 +30,7 @@ class Sharded:
 
 @contextlib.contextmanager
 def sharded(config: Path, count: int) -> Iterator[Sharded]:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+    leader = f"127.0.0.1:{reserved_port()}"
     context, pipes = multiprocessing.get_context("spawn"), []
     for rank in range(1, count):
         ours, theirs = context.Pipe()
