@@ -45,6 +45,9 @@ class Settings(_Section, frozen=True):
     # and once in this many, relays fetch it over the link instead.
     send_keyframe_every: Count = 200
     # The most that a region's relays take from its link between them, by the region's name.
+    # It leaves room for other traffic: with a limit of 80 on 200 Mbit/s they took 81 on average.
+    # There is none by default, since it makes versions later and turns off standing requests. Set
+    # it if something else needs the link, and a delta still fits. See journal/link.md.
     link_limit_mbit_per_s: dict[Name, Annotated[float, msgspec.Meta(ge=1)]] = {}
     # The most that a store or a relay keeps on its disk.
     disk_limit_bytes: Count = 1 << 40
@@ -62,9 +65,15 @@ class Settings(_Section, frozen=True):
 
 
 class Security(_Section, frozen=True):
-    # Turns on mutual TLS, signatures and API keys. `weightrelay init` fills it.
+    # Turns on mutual TLS, signatures and API keys, which keep out everyone without credentials.
+    # It is off only because it needs keys, so `weightrelay init` makes them and fills it. Have it
+    # on for any cluster beyond one machine. Where no link is the limit it costs about a fifth: a
+    # delta's time-to-fleet was 1.17 s against 0.99. See journal/security.md.
     keys_dir: Folder | None = None
     # Without keys, nodes listen only on loopback, unless this says that the network is trusted.
+    # That saves the keys, and the fifth that TLS costs. It is off because whoever can reach a node
+    # could then read and replace the weights. Turn it on only for a trial on a closed network. See
+    # journal/security.md.
     allow_plaintext: bool = False
 
 
@@ -133,12 +142,23 @@ class Cluster(_Section, frozen=True, kw_only=True):
     etcd: list[Address]
     settings: Settings = Settings()
     security: Security = Security()
-    engine: EngineSettings | None = None  # With one, each worker runs a gateway in front of it.
-    bucket: BucketSettings | None = None  # With one, the stores' disks are only caches.
+    # With one, each worker runs a gateway in front of it, which loads each version and tags each
+    # rollout. That adds 0.9 ms to a short stream, and 2 ms to a short whole reply, at the median.
+    # It is off because only you know your engine. Set it unless your own code reads the weights
+    # with `attach`. See journal/gateway.md.
+    engine: EngineSettings | None = None
+    # With one, the stores' disks are only caches, and versions outlive the loss of them all. It is
+    # off because it needs credentials, and because publishing then stops while the bucket is down.
+    # A bucket next door cost 0.16 s (4.5%) of time-to-fleet, and a cloud's was not measured. Set it
+    # if you trust a bucket more than the stores' disks. See journal/bucket.md.
+    bucket: BucketSettings | None = None
     stores: list[StoreNode]
     relays: list[RegionNode] = []
     workers: list[RegionNode] = []
-    monitor: Address | None = None  # where browsers and Prometheus reach `weightrelay monitor`
+    # Where browsers and Prometheus reach `weightrelay monitor`, which gives a page of the fleet
+    # (a gain that was not measured). It is off because it is one more process, with the operator's
+    # keys. Set it for any fleet that people watch. See journal/page.md.
+    monitor: Address | None = None
     # Relative paths start here. By default, the folder that holds the configuration.
     root_dir: Folder = "."
     data_root: Folder = "data"

@@ -18,6 +18,8 @@ def run(
     path: WeightsPath,
     config: Config,
     step: Annotated[int | None, typer.Option(help="The trainer's step, as a label.")] = None,
+    # publisher/previous.py explains --keyframe, --new-layout and --keep-files, from
+    # journal/keyframes.md and journal/mistakes.md.
     keyframe: Annotated[bool, typer.Option("--keyframe", help="Send all the weights.")] = False,
     files: Annotated[
         bool,

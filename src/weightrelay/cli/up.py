@@ -19,10 +19,13 @@ def run(
     folder: Annotated[Path, typer.Option("--dir", help="For cluster.toml, the data and logs.")],
     regions: Annotated[int, typer.Option(min=1, help="Each has two relays.")] = 3,
     workers: Annotated[int, typer.Option(min=0, help="In each region.")] = 2,
+    # config.py explains `engine` and `bucket`, from journal/gateway.md and journal/bucket.md.
     engine: Annotated[
         str | None,
         typer.Option(help="Serve OpenAI's API with this kind. `standin` takes any weights."),
     ] = None,
+    # Shows how versions fare on a slow link (a gain that was not measured). It is off since it only
+    # makes things slower. Set it to try your model at your links' rate. See journal/shaping.md.
     link_mbit: Annotated[
         float | None,
         typer.Option(help="Slow each region's link to this many Mbit/s.", show_default="no limit"),
@@ -33,6 +36,9 @@ def run(
     shm_dir: Annotated[
         Path, typer.Option(help="Needs room for two copies of the model for each worker.")
     ] = Path(DEFAULTS.shm_dir),
+    # Runs as real machines do. It is off so that curl and a browser work with no keys, which is
+    # safe on loopback, and it costs about a fifth of time-to-fleet. Turn it on to try a client's
+    # credentials, or on a machine with users whom you don't trust. See journal/security.md.
     tls: Annotated[
         bool, typer.Option(help="Use TLS, signatures and an API key, as real machines do.")
     ] = False,

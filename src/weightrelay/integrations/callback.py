@@ -29,10 +29,17 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         config: str | Path,
         *,
         every: int = 1,
+        # Training then never waits for the last version to be committed (a gain that was not
+        # measured). It is off since "3 versions behind" would mean more than 3 steps. Turn it on if
+        # steps take under a third of `lease_s`. See journal/trainers.md.
         skip_if_busy: bool = False,
+        # Training then outlasts an outage of the stores (a gain that was not measured). It is off
+        # since rollouts would come from ever older weights, and nobody be told. Raise it if a
+        # restart costs more than a few unpublished steps. See journal/trainers.md.
         max_failures: int = 0,
         dtype: Any = "auto",
         files: SmallFiles | None = None,
+        # publisher/previous.py explains these two, from journal/mistakes.md.
         new_layout: bool = False,
         keep_files: bool = False,
         threads: int | None = None,

@@ -40,6 +40,7 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         dtype: object = None,
         timeout_s: float = 600.0,
         files: SmallFiles | None = None,
+        # publisher/previous.py explains these two, from journal/mistakes.md.
         new_layout: bool = False,
         keep_files: bool = False,
         is_master: bool = False,

@@ -68,6 +68,7 @@ class Publisher:
             self.close()
             raise
 
+    # `Options` explains why `keyframe`, `new_layout` and `keep_files` are off, and when not.
     def publish(
         self,
         weights: Model,

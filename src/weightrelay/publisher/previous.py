@@ -31,9 +31,19 @@ class Options:
     """What a call of `publish` says besides its tensors. See `Publisher.publish`."""
 
     labels: dict[str, str] = field(default_factory=dict)
+    # Sends all the weights, so that the version rests on no older one or older key. It is off since
+    # a keyframe is about 66% of the raw size, and far slower to cross than a delta. Turn it on
+    # once, after a leak of keys or if the chain is broken. Its gain was not measured. See
+    # journal/keyframes.md.
     keyframe: bool = False
     files: Files | None = None
+    # Lets tensors go, or change shape or dtype (a gain that was not measured). It is off since that
+    # is usually a slip, which reaches every engine: an adapter's folder once kept vLLM out for
+    # 150 s. Turn it on for the call that really changes the model. See journal/mistakes.md.
     new_layout: bool = False
+    # Carries the last version's files over a change of layout (a gain that was not measured). It is
+    # off since the old configuration may not describe the new tensors. Turn it on if you know that
+    # it does, as after a change of dtype alone. See journal/mistakes.md.
     keep_files: bool = False
 
 
