@@ -93,3 +93,16 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-f7-slow-vllm-start](bug-f7-slow-vllm-start.md): F7, a restarted vLLM that missed its 90 s
 - [bug-f1-cut-off-at-start](bug-f1-cut-off-at-start.md): F1, a new worker that is cut off said that nothing was published
 - [bug-w1-two-writers](bug-w1-two-writers.md): W1, a failed attempt's bits were served under its retry's tag
+- [unlanded](unlanded.md): work that never passed CI, and the bugs that it found
+
+**Bugs, one page each**
+
+- [bug-s1-one-message](bug-s1-one-message.md): S1, one message froze a store or a relay
+- [bug-s2-announcements](bug-s2-announcements.md): S2, announcements and standing requests filled a node's memory
+- [bug-s3-pending-versions](bug-s3-pending-versions.md): S3, a relay believed its sibling's pending versions
+- [bug-s6-many-joins](bug-s6-many-joins.md): S6, a worker that joined many times starved its region
+- [bug-s8-roles](bug-s8-roles.md): S8, a worker reached nodes that it has no business with
+- [bug-f2-old-key](bug-f2-old-key.md): F2, a publish after the switch was signed with the old key
+- [bug-h5-retired-key](bug-h5-retired-key.md): H5, a worker could not start after a rotation
+- [bug-t5-lingering-relay](bug-t5-lingering-relay.md): T5 in part, a link's round trip excused a sibling that lingers
+- [bug-f3-f6-races-in-tests](bug-f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
