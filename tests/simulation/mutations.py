@@ -117,7 +117,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a worker never asks a relay for help", "hostile", "worker/peers.py",
      "self._fetcher.send(source, stalled)", "pass"),
     ("a relay unchokes nobody", "hostile", "protocol/tracker.py",
-     "if self._round.admit(worker):", "if False:"),
+     "if self._round.admit(worker, self._host_of(worker)):", "if False:"),
     ("a relay believes its sibling's crossings for ever", "hostile", "protocol/scheduler.py",
      " | self._wants[series].stalled)", ")"),
     ("what has been deleted is awaited for ever", "roles", "worker/swarm.py",
