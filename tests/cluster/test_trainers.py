@@ -115,8 +115,7 @@ def test_a_rank_may_not_round_the_scale_of_another_ranks_weight(launch: Launch) 
 
 
 def on_two_ranks(local: LocalCluster, train: Callable[[weightrelay.Publisher, int], T]) -> list[T]:
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        leader = f"127.0.0.1:{listener.getsockname()[1]}"
+    leader = f"127.0.0.1:{reserved_port()}"
 
     def run(rank: int) -> T:
         ranks = weightrelay.Ranks(rank, 2, leader)
