@@ -83,7 +83,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-l13-diff-overwrites-input](bug-l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input
 - [bug-w9-checkpoint-saved-again](bug-w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture
 - [bug-w15-another-cluster-s-history](bug-w15-another-cluster-s-history.md): W15, `log` and `explain` answered for another cluster
-- [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's `vocab.py` reached the workers
+- [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's Python code reached the workers
 - [bug-h12-refused-command-fences](bug-h12-refused-command-fences.md): H12, a refused `publish` command fenced off the trainer
 - [bug-w8-shards-taken-for-replicas](bug-w8-shards-taken-for-replicas.md): W8, half of a tensor-parallel model
 - [bug-w10-freed-tensors](bug-w10-freed-tensors.md): W10, a tensor whose memory was freed

@@ -1,6 +1,6 @@
-# A folder's `vocab.py` reached the workers (S7)
+# A folder's `vocab.*` in Python reached the workers (S7)
 
-Found by the review of the publisher. `chat_template.py` did too, though no Python code is meant to be taken from a folder.
+Found by the review of the publisher. `chat_template.*` in Python did too, though no Python code is meant to be taken from a folder.
 
 **Cause.** Two of the patterns left the extension open. **Fix.** They name the kinds that tokenizers read.
 
