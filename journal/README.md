@@ -106,3 +106,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h5-retired-key](bug-h5-retired-key.md): H5, a worker could not start after a rotation
 - [bug-t5-lingering-relay](bug-t5-lingering-relay.md): T5 in part, a link's round trip excused a sibling that lingers
 - [bug-f3-f6-races-in-tests](bug-f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
+- [bug-w5-engines-round](bug-w5-engines-round.md): W5, engines that rounded the weights

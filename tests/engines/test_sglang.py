@@ -105,6 +105,14 @@ class TestSglang(Contract):
         with pytest.raises(BadConfig, match="chat_template"):
             driver.load(changed)
 
+    def test_what_sglang_would_round_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
+        version, norm = driver.subject.versions[0], {"model.norm.weight": torch.rand(256).double()}
+        with pytest.raises(BadWeights, match=r"may round model\.norm\.weight to float32"):
+            driver.load(edited(version, tmp_path / "one", lambda tensors: tensors.update(norm)))
+        wider = edited(version, tmp_path / "all", lambda t: t.update({n: t[n].double() for n in t}))
+        with pytest.raises(BadConfig, match="would round float64 weights to float32"):
+            driver.load(wider)
+
     def test_an_update_that_sglang_refuses_holds_nothing(self, driver: Driver) -> None:
         first, second = driver.subject.versions
         held, broken = driver.load(first), driver.offer(second)

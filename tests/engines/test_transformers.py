@@ -190,6 +190,17 @@ def test_a_configuration_that_says_float32_makes_no_copy(start: Start, tmp_path:
     assert all(lies_in(load, tensor) for tensor in model_in(driver).parameters())
 
 
+def test_no_weight_is_rounded(start: Start, tmp_path: Path) -> None:
+    version, norm = save(tiny_model(1), tmp_path / "plain"), 1 + torch.rand(256)
+    with pytest.raises(BadConfig, match="would round bfloat16 weights to float16"):
+        start(dtype="float16").load(version)
+    mixed = edited(version, tmp_path / "mixed", lambda it: it.update({"model.norm.weight": norm}))
+    with pytest.raises(BadWeights, match=r"norm\.weight would be rounded"):
+        start(dtype="bfloat16").load(mixed)
+    (driver := start()).load(mixed)
+    assert model_in(driver).model.norm.weight.tolist() == norm.tolist()
+
+
 @pytest.mark.parametrize("config", [{}, {"kind": "mistral", "sliding_window": 8}])
 def test_requests_join_and_leave_a_running_batch(
     start: Start, tmp_path: Path, config: Json

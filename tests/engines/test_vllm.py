@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -183,6 +184,22 @@ class TestTied(LikeAFreshServer):
         same = edited(version, lambda t: t.update({"lm_head.weight": t[EMBEDDING].clone()}))
         assert answer(driver, driver.load(same)) == fresh[version]
 
+    def test_a_wider_tensor_is_not_rounded(self, driver: Driver, fresh: dict[Path, Answer]) -> None:
+        version = driver.subject.versions[0]
+        for name in K_PROJ, "model.norm.weight":
+            wider = edited(version, lambda t: t.update({name: t[name].float() + 1e-6}))  # noqa: B023
+            with pytest.raises(BadWeights, match=f"{name} would be rounded"):
+                driver.load(wider)
+        assert answer(driver, driver.load(version)) == fresh[version]
+
+    def test_it_computes_in_the_weights_dtype_whatever_the_configuration_says(
+        self, driver: Driver, fresh: dict[Path, Answer]
+    ) -> None:
+        version = driver.subject.versions[0]
+        path = edited(version, lambda _: None) / "config.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"dtype": "float16"}))
+        assert answer(driver, driver.load(path.parent)) == fresh[version]
+
 
 class TestTensorParallel(LikeAFreshServer):
     model: ClassVar[Json] = {"tie_word_embeddings": True}
@@ -315,6 +332,13 @@ def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options())
     (subject.versions[0] / "config.json").unlink()
     with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="publish with files"):
+        driver.load(subject.versions[0])
+
+
+@pytest.mark.parametrize("arguments", [("--dtype", "float16"), ("--dtype=half",)])
+def test_a_dtype_that_would_round_is_refused(tmp_path: Path, arguments: tuple[str, ...]) -> None:
+    subject = subject_in(tmp_path, kit.options(*arguments))
+    with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="would round"):
         driver.load(subject.versions[0])
 
 

@@ -10,6 +10,7 @@ import asyncio
 import contextlib
 import json
 import math
+import re
 from collections.abc import AsyncGenerator
 from itertools import starmap, zip_longest
 from pathlib import Path
@@ -18,6 +19,7 @@ import aiohttp
 import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.streams import broken_as_unavailable, posting, read_chunks, streamed
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
@@ -34,6 +36,8 @@ _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bo
 _CHAT_ONLY = ("tools", "response_format")
 # SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
 _INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
+# It can't be asked which parameters it keeps in FP32, but these it does.
+_KEPT_WIDE = re.compile(r"[._](scale|scale_inv|scale_2|e_score_correction_bias)$")
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -59,24 +63,24 @@ class SglangEngine:
         self._vocabulary_size = math.inf
 
     async def check(self, load: Load) -> None:
-        await in_thread(None, _check, load, self._model_dir)
+        with contextlib.suppress(Unavailable):  # That is no fault of the version's.
+            await self._check(load)
 
     async def load(self, load: Load) -> None:
         self._token = None
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         if self._update is not None:
             await asyncio.wait([self._update])
-        config = await in_thread(None, _check, load, self._model_dir)
+        config = await self._check(load)
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load))
         await asyncio.shield(self._update)
         self._token = load.token
 
     async def holds(self, token: str) -> bool:
-        with contextlib.suppress(Unavailable), broken_as_unavailable(_NAME):
-            async with asyncio.timeout(_ANSWER_S), self._session.get("/model_info") as reply:
-                held = (await reply.json()).get("weight_version")
-                return bool(held == token == self._token)
+        with contextlib.suppress(Unavailable):
+            held = (await self._get("/model_info")).get("weight_version")
+            return bool(held == token == self._token)
         return False
 
     async def close(self) -> None:
@@ -102,6 +106,19 @@ class SglangEngine:
             yield first
             async for chunk in chunks:
                 yield chunk
+
+    async def _check(self, load: Load) -> Json:
+        """Raises unless the version fits the server's model, whose configuration it returns."""
+        config = await in_thread(None, _check_folder, load, self._model_dir)
+        _check_precision(load, config, await self._get("/server_info"))
+        return config
+
+    async def _get(self, route: str) -> Json:
+        with broken_as_unavailable(_NAME):
+            async with asyncio.timeout(_ANSWER_S), self._session.get(route) as reply:
+                reply.raise_for_status()
+                found: Json = await reply.json()
+                return found
 
     async def _replace_weights(self, load: Load) -> None:
         update = {
@@ -163,8 +180,7 @@ def _chat_logprobs(found: Json) -> list[Json]:
     ]
 
 
-def _check(load: Load, model_dir: Path) -> Json:
-    """Raises unless the version fits the server's model, whose configuration it returns."""
+def _check_folder(load: Load, model_dir: Path) -> Json:
     _check_files(load, model_dir)
     config = _read_config(model_dir)
     _check_tensors(load, model_dir, config)
@@ -204,6 +220,20 @@ def _check_tensors(load: Load, model_dir: Path, config: Json) -> None:
                 f"version {load.version} {problem} {name} of shape {shape}: publish the tensors"
                 f" that {model_dir} has"
             )
+
+
+def _check_precision(load: Load, config: Json, server: Json) -> None:
+    if (dtype := server["dtype"]) == "auto":
+        named = config.get("dtype") or config.get("torch_dtype")
+        dtype = "bfloat16" if named == "bfloat16" else "float16"  # for float32 too
+    dtype = dtype_for(load.layout, dtype)
+    for tensor in beyond(dtype, load.layout):
+        if not _KEPT_WIDE.search(tensor.name):
+            raise BadWeights(
+                f"SGLang may round {tensor.name} to {dtype}: name it in the publisher's dtype"
+            )
+    if server.get("quantization") and "quantization_config" not in config:
+        raise BadConfig("SGLang would quantize the weights: start it without --quantization")
 
 
 def _is_below(ids: object, limit: float) -> bool:

@@ -5,7 +5,6 @@ is missing just as it would for a checkpoint. The next version then only needs i
 """
 
 import os
-from collections import Counter
 from pathlib import Path
 from typing import Any
 
@@ -14,11 +13,13 @@ import transformers
 from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected
+from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.transformers.batch import Batch
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import core_count
+from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048
@@ -34,7 +35,7 @@ class Policy:
         self._tokenizer = transformers.AutoTokenizer.from_pretrained(
             folder, trust_remote_code=False
         )
-        self.model = _build(folder, tensors, options.dtype)
+        self.model = _build_exactly(folder, tensors, load.layout, options.dtype)
         self._places = _find_places(self.model, tensors)
         if self._places is None:
             logger.warning("transformers converts these weights, so each load may make a copy")
@@ -121,14 +122,26 @@ def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
     return tensors
 
 
-def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str | None) -> Any:
+def _build_exactly(
+    folder: Path, tensors: dict[str, torch.Tensor], layout: Layout, given: str | None
+) -> Any:
+    """In the dtype of most weights, or else in FP32 if transformers would round the others."""
+    for dtype in [dtype_for(layout, given), *(() if given else ["float32"])]:
+        model = _build(folder, tensors, dtype)
+        held = {tensor.data_ptr() for tensor in model.state_dict().values()}
+        copied = [it for it in beyond(dtype, layout) if tensors[it.name].data_ptr() not in held]
+        if not copied:
+            return model
+    raise BadWeights(f"{copied[0].name} would be rounded to {dtype}: publish it as that")
+
+
+def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
     config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
     model, report = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)].from_pretrained(
         None,
         config=config,
         state_dict=dict(tensors),
-        # Not the configuration's, which a trainer with FP32 masters leaves at float32.
-        dtype=dtype or _commonest_dtype(tensors),
+        dtype=dtype,
         output_loading_info=True,
         ignore_mismatched_sizes=True,  # They are in the report, with their names.
     )
@@ -147,13 +160,6 @@ def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str | None) ->
     if not layers <= {DynamicLayer, DynamicSlidingWindowLayer}:
         raise BadConfig(f"{config.model_type} keeps more than keys and values: use another engine")
     return model.eval().requires_grad_(False)
-
-
-def _commonest_dtype(tensors: dict[str, torch.Tensor]) -> torch.dtype:
-    sizes = Counter[torch.dtype]()
-    for tensor in tensors.values():
-        sizes[tensor.dtype] += tensor.numel() * tensor.is_floating_point()
-    return sizes.most_common(1)[0][0]
 
 
 def _find_places(

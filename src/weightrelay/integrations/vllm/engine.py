@@ -42,7 +42,7 @@ class VllmEngine:
 
     async def load(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
-        server = await self._server_for(model.files)
+        server = await self._server_for(model)
         order = {"token": load.token, "path": str(load.path.absolute())}
         try:
             with broken_as_unavailable(_NAME):
@@ -88,13 +88,14 @@ class VllmEngine:
             async for _ in self.generate(Request(token, "completions", body)):
                 pass
 
-    async def _server_for(self, files: dict[str, bytes]) -> Server:
-        """vLLM reads the configuration and the tokenizer only once: new ones need a new server."""
-        if self._server is None or self._server.files != files or await self._server.has_failed():
+    async def _server_for(self, model: Model) -> Server:
+        """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
+        server, wanted = self._server, (model.files, model.dtype)
+        if server is None or (server.files, server.dtype) != wanted or await server.has_failed():
             await self.close()
-            self._server = Server(self._setup, self._options, files)
-        await self._server.started()
-        return self._server
+            server = self._server = Server(self._setup, self._options, *wanted)
+        await server.started()
+        return server
 
 
 def _streamed_if_possible(body: Json) -> Json:

@@ -3,10 +3,12 @@
 import json
 import re
 from dataclasses import dataclass
+from itertools import pairwise
 from pathlib import Path
 from typing import Self
 
 from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.vllm.server import Options
 from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
@@ -26,6 +28,7 @@ class Model:
     files: dict[str, bytes]
     config: Json
     layout: Layout
+    dtype: str  # that vLLM is to compute in
 
     @classmethod
     def of(cls, load: Load, options: Options) -> Self:
@@ -45,7 +48,7 @@ class Model:
             config = {k: v for k, v in json.loads(text).items() if k not in _IRRELEVANT}
         except (ValueError, AttributeError, RecursionError):
             raise BadConfig("its config.json is not a JSON object: publish a whole one") from None
-        return cls(files, config, load.layout)
+        return cls(files, config, load.layout, dtype_for(load.layout, _given_dtype(options)))
 
     def check_can_follow(self, loaded: Self, options: Options) -> None:
         """`loaded` filled vLLM's model, so it shows what its configuration calls for."""
@@ -74,3 +77,8 @@ class Model:
             "tie_word_embeddings", True
         )
         return not (may_be_tied or _OPTIONAL.search(name))
+
+
+def _given_dtype(options: Options) -> str | None:
+    words = [word for argument in options.arguments for word in argument.split("=", 1)]
+    return dict(pairwise(words)).get("--dtype")

@@ -4,11 +4,13 @@ vLLM's own reload takes a checkpoint that lacks tensors without an error. So thi
 steps, and looks at what each layer has been given before the last.
 """
 
+import contextlib
 from collections.abc import Iterator
 from typing import Any
 
 import torch
 from safetensors import safe_open
+from torch.utils._python_dispatch import TorchDispatchMode
 from vllm.config import set_current_vllm_config
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
@@ -30,6 +32,8 @@ class Rank:
 
     def weightrelay_load(self: Any, path: str) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
+        if self.model_config.quantization and not _is_quantised(self.model_config):
+            return "vLLM would quantize them: leave out --quantization, or publish them quantized"
         with safe_open(path, "pt") as file, set_current_vllm_config(self.vllm_config):
             # Views of the mapping, which goes with the last of them.
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
@@ -40,8 +44,8 @@ class Rank:
 
 
 def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]:
-    ties = _ties(model)
-    with torch.no_grad():
+    ties, rounding = _ties(model), _Rounding(tensors, model_config.dtype)
+    with torch.no_grad(), rounding if rounding.watched else contextlib.nullcontext():
         _forget_expert_kernels(model)
         layerwise.initialize_layerwise_reload(model)
         loaded = model.load_weights(iter(tensors.items()))
@@ -49,11 +53,50 @@ def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]
         layerwise.finalize_layerwise_reload(model, model_config)
         for name in ties:
             _repack(model.get_submodule(name.rpartition(".")[0]))
-    return [f"{name} is missing, or a part of it" for name in missing] + [
+    faults = [f"{name} is missing, or a part of it" for name in missing]
+    faults += [
+        f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
+        for name, dtype in rounding.found.items()
+    ]
+    return faults + [
         f"{name} differs from {first}, to which the configuration ties it"
         for name, first in ties.items()
         if name in tensors and first in tensors and not torch.equal(tensors[name], tensors[first])
     ]
+
+
+class _Rounding(TorchDispatchMode):  # type: ignore[misc]
+    """Sees which tensors are copied into a dtype that can't hold them.
+
+    A model keeps a few parameters wider than its own dtype. Only its loaders know which.
+    """
+
+    def __init__(self, tensors: dict[str, Any], dtype: Any) -> None:
+        super().__init__()
+        self.watched = {
+            name: range(it.data_ptr(), it.data_ptr() + it.nbytes)
+            for name, it in tensors.items()
+            if it.is_floating_point() and it.itemsize > 1 and _rounds(dtype, it.dtype)
+        }
+        self.found: dict[str, Any] = {}
+
+    def __torch_dispatch__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        result = op(*args, **(kwargs or {}))
+        if op in (torch.ops.aten.copy_.default, torch.ops.aten._to_copy.default):
+            source = args[op is torch.ops.aten.copy_.default]
+            if torch.is_tensor(source) and source.is_cpu and _rounds(result.dtype, source.dtype):
+                at = source.data_ptr()
+                self.found |= {name: result.dtype for name, it in self.watched.items() if at in it}
+        return result
+
+
+def _rounds(dtype: Any, given: Any) -> bool:
+    return dtype != given and bool(dtype.itemsize <= given.itemsize)
+
+
+def _is_quantised(model_config: Any) -> bool:
+    """By the checkpoint's own account, and not only by vLLM's arguments."""
+    return model_config.model_arch_config.quantization_config is not None
 
 
 def _ties(model: Any) -> dict[str, str]:

@@ -48,8 +48,8 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class Server:
-    def __init__(self, setup: Setup, options: Options, files: dict[str, bytes]) -> None:
-        self.files = files
+    def __init__(self, setup: Setup, options: Options, files: dict[str, bytes], dtype: str) -> None:
+        self.files, self.dtype = files, dtype
         self.is_warm = False
         self._setup = setup
         self._options = options
@@ -137,7 +137,7 @@ class Server:
             "--disable-uvicorn-access-log",
             *self._options.arguments,
             *("--model", self._model_dir(), "--served-model-name", self._setup.model),
-            *("--load-format", "dummy", "--uds", self._socket),
+            *("--dtype", self.dtype, "--load-format", "dummy", "--uds", self._socket),
             *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),
             *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
         ]

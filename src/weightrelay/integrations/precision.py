@@ -1,0 +1,50 @@
+"""The dtype that an engine must compute in, if its replies are to carry a version's tag.
+
+Engines round whatever they are given to their own dtype, which they take from config.json. But that
+file is often an older checkpoint's, so only the weights can say. A wider dtype loses nothing.
+"""
+
+from collections import Counter
+from math import prod
+
+from weightrelay.errors import BadConfig
+from weightrelay.weights.dtypes import DTYPES, DType
+from weightrelay.weights.layout import Layout, Tensor
+
+_FLOATS = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and it.bits >= 16}
+_ALIASES = {"half": "float16", "float": "float32"}
+
+
+def dtype_for(layout: Layout, given: str | None) -> str:
+    """That of most weights, unless the operator has given one. Raises if that would round them."""
+    sizes = Counter[str]()
+    for tensor in _floats(layout):
+        sizes[str(tensor.dtype.array_name)] += prod(tensor.shape)
+    own = max(sizes, key=sizes.__getitem__, default=None)
+    if given in (None, "auto"):
+        return own or "auto"
+    dtype = _ALIASES.get(given, given)
+    if own and not _holds(dtype, _FLOATS[own]):
+        raise BadConfig(
+            f"the engine would round {own} weights to {dtype}: give it the dtype {own}, or publish"
+            f" them as {dtype}"
+        )
+    return dtype
+
+
+def beyond(dtype: str, layout: Layout) -> list[Tensor]:
+    """The tensors that an engine of this dtype rounds, unless its model keeps them wider."""
+    return [tensor for tensor in _floats(layout) if not _holds(dtype, tensor.dtype)]
+
+
+def _holds(dtype: str, other: DType) -> bool:
+    """Whether it has every value of the other."""
+    own = _FLOATS.get(dtype)
+    if own is None:
+        return False
+    return own.exponent_bits >= other.exponent_bits and own.mantissa_bits >= other.mantissa_bits
+
+
+def _floats(layout: Layout) -> list[Tensor]:
+    """Narrower ones are quantised, and an engine takes them as they are or not at all."""
+    return [it for it in layout.tensors if it.dtype.array_name in _FLOATS and it.size_bytes]
