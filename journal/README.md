@@ -107,3 +107,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t5-lingering-relay](bug-t5-lingering-relay.md): T5 in part, a link's round trip excused a sibling that lingers
 - [bug-f3-f6-races-in-tests](bug-f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
 - [bug-w5-engines-round](bug-w5-engines-round.md): W5, engines that rounded the weights
+- [bug-w6-sglang-old-config](bug-w6-sglang-old-config.md): W6, SGLang's old configuration under a new tag

@@ -47,6 +47,12 @@ class Server:
     def wait(self) -> None:
         wait_until(self._is_up, "SGLang to start", 900)
 
+    def forget_loads(self) -> None:
+        """It then looks as if no worker had met it yet."""
+        headers = {"Authorization": f"Bearer {API_KEY}", "Content-Type": "application/json"}
+        url, body = f"{self.url}/update_weight_version", b'{"new_version": "default"}'
+        urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=60).close()
+
     def kill(self) -> None:
         if self._process is not None:
             os.killpg(self._process.pid, signal.SIGKILL)

@@ -105,6 +105,12 @@ class TestSglang(Contract):
         with pytest.raises(BadConfig, match="chat_template"):
             driver.load(changed)
 
+    def test_a_version_that_has_dropped_a_file_fails(self, driver: Driver, tmp_path: Path) -> None:
+        bare = shutil.copytree(driver.subject.versions[0], tmp_path / "bare")
+        (bare / "generation_config.json").unlink()
+        with pytest.raises(BadConfig, match="generation_config"):
+            driver.load(bare)
+
     def test_what_sglang_would_round_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
         version, norm = driver.subject.versions[0], {"model.norm.weight": torch.rand(256).double()}
         with pytest.raises(BadWeights, match=r"may round model\.norm\.weight to float32"):
@@ -134,3 +140,27 @@ class TestSglang(Contract):
     def test_an_adapter_cannot_be_slipped_in(self, driver: Driver) -> None:
         with pytest.raises(Rejected, match="lora_path"):
             driver.ask(driver.load(driver.subject.versions[0]), lora_path="other")
+
+    def test_a_replaced_folder_needs_a_restart(
+        self, driver: Driver, root: Path, server: Server, tmp_path: Path
+    ) -> None:
+        old = driver.subject.versions[0]
+        new = save(tiny_model(1, tie_word_embeddings=True, rms_norm_eps=0.5).float(), tmp_path)
+        held = driver.load(old)
+        try:
+            shutil.copy2(new / "config.json", root / "0")
+            assert isinstance(driver.engine, SglangEngine)
+            with pytest.raises(BadConfig, match="restart SGLang"):
+                driver.run(driver.engine.check(driver.offer(new)))
+            driver.assert_serves(held, old)
+            with pytest.raises(BadConfig, match="restart SGLang"):
+                driver.load(new)
+            server.forget_loads()
+            with pytest.raises(BadConfig, match="restart SGLang"):
+                driver.load(new)
+        finally:
+            shutil.copy2(old / "config.json", root / "0")
+            server.kill()
+            server.start()
+            server.wait()
+        driver.assert_serves(driver.load(old), old)

@@ -20,7 +20,9 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.precision import beyond, dtype_for
+from weightrelay.integrations.sglang_folder import check_unchanged
 from weightrelay.integrations.streams import broken_as_unavailable, posting, read_chunks, streamed
+from weightrelay.publisher.files import read_files
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.tensorfile import TensorFiles
@@ -29,6 +31,7 @@ from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 _NAME = "SGLang"
 _ANSWER_S = 10.0
 _IDLE_WAIT_S = 30
+_BEFORE_HASH = "+folder-"  # in a `weight_version`, after the token
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
@@ -71,16 +74,16 @@ class SglangEngine:
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         if self._update is not None:
             await asyncio.wait([self._update])
-        config = await self._check(load)
+        config, folder_hash = await self._check(load)
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
-        self._update = asyncio.create_task(self._replace_weights(load))
+        self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
         await asyncio.shield(self._update)
         self._token = load.token
 
     async def holds(self, token: str) -> bool:
         with contextlib.suppress(Unavailable):
-            held = (await self._get("/model_info")).get("weight_version")
-            return bool(held == token == self._token)
+            held, _ = await self._held()
+            return held == token == self._token
         return False
 
     async def close(self) -> None:
@@ -107,11 +110,21 @@ class SglangEngine:
             async for chunk in chunks:
                 yield chunk
 
-    async def _check(self, load: Load) -> Json:
-        """Raises unless the version fits the server's model, whose configuration it returns."""
+    async def _check(self, load: Load) -> tuple[Json, str]:
+        """Raises unless the version fits the server. Returns config.json and the folder's hash."""
         config = await in_thread(None, _check_folder, load, self._model_dir)
-        _check_precision(load, config, await self._get("/server_info"))
-        return config
+        server, (_, last_hash) = await self._get("/server_info"), await self._held()
+        folder_hash = await in_thread(
+            None, check_unchanged, self._model_dir, last_hash, server.get("launch_command")
+        )
+        _check_precision(load, config, server)
+        return config, folder_hash
+
+    async def _held(self) -> tuple[str, str]:
+        """The token of the server's last load, and the hash that its folder had then."""
+        version = str((await self._get("/model_info")).get("weight_version"))
+        token, _, folder_hash = version.partition(_BEFORE_HASH)
+        return token, folder_hash
 
     async def _get(self, route: str) -> Json:
         with broken_as_unavailable(_NAME):
@@ -120,11 +133,11 @@ class SglangEngine:
                 found: Json = await reply.json()
                 return found
 
-    async def _replace_weights(self, load: Load) -> None:
+    async def _replace_weights(self, load: Load, folder_hash: str) -> None:
         update = {
             "model_path": str(load.folder.absolute()),
             "load_format": "safetensors",  # even if it was started on dummy weights
-            "weight_version": load.token,
+            "weight_version": f"{load.token}{_BEFORE_HASH}{folder_hash}",
             "flush_cache": True,
         }
         try:
@@ -197,9 +210,12 @@ def _read_config(model_dir: Path) -> Json:
 
 def _check_files(load: Load, model_dir: Path) -> None:
     """SGLang reads them only as it starts."""
-    for name, content in load.read_files().items():
+    carried = load.read_files()
+    # One that carries all that a server needs means, by leaving out a file, to have none.
+    is_whole = {"config.json", "tokenizer_config.json"} <= carried.keys()
+    for name in sorted({*carried, *(read_files(model_dir) if is_whole else ())}):
         own = model_dir / name
-        if not (own.is_file() and own.read_bytes() == content):
+        if not (own.is_file() and own.read_bytes() == carried.get(name)):
             raise BadConfig(
                 f"version {load.version} has another {name} than {model_dir}: stop SGLang,"
                 " replace that folder by `weightrelay export --folder`, and start it again"
