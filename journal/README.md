@@ -108,3 +108,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-f3-f6-races-in-tests](bug-f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
 - [bug-w5-engines-round](bug-w5-engines-round.md): W5, engines that rounded the weights
 - [bug-w6-sglang-old-config](bug-w6-sglang-old-config.md): W6, SGLang's old configuration under a new tag
+- [bug-h12-generation-config](bug-h12-generation-config.md): H12, the callback stopped a run over its generation settings

@@ -218,6 +218,17 @@ def test_an_fp16_model_is_not_rounded_to_bf16_unasked(launch: Launch, tmp_path: 
     assert {dtype for dtype, _, _ in served(local, callback)[2].values()} == {"float16"}
 
 
+def test_settings_that_transformers_would_not_save_stop_nothing(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local, model = launch(settings=QUICK), tiny_model()
+    model.generation_config.temperature = 0.9  # without do_sample
+    make_trainer(model, tmp_path, [PublishCallback(local.config_path)], max_steps=1).train()
+    local.wait_for_version(2)
+    with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+        assert transformers.GenerationConfig.from_pretrained(weights.folder).temperature == 0.9
+
+
 def test_another_model_needs_new_layout(launch: Launch, tmp_path: Path) -> None:
     local = launch(settings=QUICK)
     with weightrelay.Publisher(local.config_path) as publisher:

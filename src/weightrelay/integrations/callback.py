@@ -141,8 +141,13 @@ def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:
         part.dtype = str(dtype).removeprefix("torch.")
         if hasattr(part, "use_cache"):
             part.use_cache = True  # The Trainer turns it off.
+    vars(config).pop("transformers_weights", None)  # It names a file of the old checkpoint.
     with tempfile.TemporaryDirectory() as folder:
-        for saved in (config, getattr(model, "generation_config", None), tokenizer):
-            if saved is not None:
-                saved.save_pretrained(folder)
+        # Their `save_pretrained` refuses settings that load and train well.
+        config.to_json_file(Path(folder, "config.json"))
+        if (generation := getattr(model, "generation_config", None)) is not None:
+            (generation := copy.copy(generation)).compile_config = None  # It isn't JSON.
+            generation.to_json_file(Path(folder, "generation_config.json"))
+        if tokenizer is not None:
+            tokenizer.save_pretrained(folder)
         return read_files(folder)
