@@ -4,7 +4,11 @@ import importlib
 from typing import TYPE_CHECKING
 
 from weightrelay.errors import (
+    BadConfig,
+    BadLog,
+    BadWeights,
     Fenced,
+    NoSpace,
     PinRevoked,
     Stale,
     Unavailable,
@@ -18,7 +22,11 @@ if TYPE_CHECKING:
     from weightrelay.worker.attachment import Weights, attach
 
 __all__ = [
+    "BadConfig",
+    "BadLog",
+    "BadWeights",
     "Fenced",
+    "NoSpace",
     "PinRevoked",
     "Publisher",
     "Ranks",

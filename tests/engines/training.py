@@ -55,16 +55,19 @@ def shrunk(kind: str, auto: str = "AutoModelForCausalLM") -> Any:
 
 def with_lora(model: Any, **options: Any) -> Any:
     options = {"target_modules": "all-linear", "init_lora_weights": False, **options}
-    model = peft.get_peft_model(model, peft.LoraConfig(task_type="CAUSAL_LM", **options))
+    model = peft.get_peft_model(model, peft.LoraConfig(**{"task_type": "CAUSAL_LM"} | options))
     for factor in (it for name, it in model.named_parameters() if "lora_" in name):
         factor.data.mul_(256).round_().div_(256)  # Their products are then exact in any order.
     return model
 
 
 def to_shard() -> list[Any]:
-    """With fused experts, with LoRA, and with a head that the checkpoint renames by its class."""
+    """With fused experts, with LoRA, with a head that the checkpoint renames by its class, and
+    with tensors that it computes."""
     renamed = tiny_model("gpt_neox", tie_word_embeddings=False)
-    return [tiny_experts(), with_lora(tiny_model()), renamed]
+    computed = shrunk("step3p7", "AutoModelForImageTextToText")
+    computed = with_lora(computed, target_modules=r".*language_model.*o_proj", task_type=None)
+    return [tiny_experts(), with_lora(tiny_model()), renamed, computed]
 
 
 def tiny_tokenizer() -> Any:

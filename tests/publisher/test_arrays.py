@@ -7,6 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+import weightrelay
 from tests.publisher.reading import published
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Arrays
@@ -112,3 +113,8 @@ needs = importlib.metadata.requires("weightrelay")
 assert not [it for it in needs if "torch" in it and "extra" not in it]
 """
     subprocess.run([sys.executable, "-c", script], check=True)
+
+
+@pytest.mark.parametrize("name", ["BadConfig", "BadLog", "BadWeights", "NoSpace"])
+def test_the_errors_that_a_trainer_may_meet_are_in_the_package(name: str) -> None:
+    assert getattr(weightrelay, name) is getattr(weightrelay.errors, name)

@@ -5,6 +5,7 @@ undo that on tensors without values, and take the same views of the real ones.
 """
 
 import math
+from collections import Counter
 from typing import Any
 
 import torch
@@ -34,27 +35,41 @@ def as_saved(
     names = {blank.untyped_storage(): name for name, blank in blanks.items()}
     with _NoCopies():
         views = revert_weight_conversion(model, dict(blanks))
-    uncast = {name for name, view in views.items() if view.dtype == _MARK}
-    if any(view.untyped_storage() not in names for view in views.values()):
-        return revert_weight_conversion(model, state), uncast  # It computes some, so it must copy.
-
-    origins = {name: names[view.untyped_storage()] for name, view in views.items()}
-    saved = {}
+    origins = {name: names.get(view.untyped_storage()) for name, view in views.items()}
+    saved, viewed = {}, Counter[str]()
     for name, origin in origins.items():
-        view, fused = views[name], state[origin]
-        saved[name] = fused if view is blanks[origin] else _same_view(origin, fused, view)
-    return saved, uncast
+        if origin is not None:
+            view, fused = views[name], state[origin]
+            saved[name] = fused if view is blanks[origin] else _same_view(origin, fused, view)
+            viewed[origin] += view.numel()
+    if len(saved) < len(views):  # It computes the others, from whatever no view has used up.
+        rest = {n: _whole(n, it) for n, it in state.items() if viewed[n] < blanks[n].numel()}
+        computed = revert_weight_conversion(model, blanks | rest)
+        saved = {name: saved.get(name, computed[name]) for name in views}
+    return saved, {name for name, view in views.items() if view.dtype == _MARK}
+
+
+def _whole(name: str, value: Any) -> Any:
+    value = _unmerged(name, value)
+    return value.full_tensor() if is_sharded(value) else value
+
+
+def _unmerged(name: str, value: Any) -> Any:
+    if not torch.is_tensor(value):
+        raise BadWeights(f"can't both merge LoRA into {name!r} and convert it: merge it first")
+    return value.detach()
 
 
 def _blank(value: Any, dtype: Any) -> Any:
-    return torch.empty(getattr(value, "shape", ()), dtype=dtype or torch.float32, device="meta")
+    """What LoRA has merged on a shard has only this rank's rows."""
+    is_rows = isinstance(value, Rows)
+    shape = (value.total, *value.array.shape[1:]) if is_rows else getattr(value, "shape", ())
+    return torch.empty(shape, dtype=dtype or torch.float32, device="meta")
 
 
 def _same_view(name: str, fused: Any, view: Any) -> Any:
     """None if it lies on other ranks."""
-    if not torch.is_tensor(fused):
-        raise BadWeights(f"can't both merge LoRA into {name!r} and split it: merge it first")
-    local, offset = fused.detach(), view.storage_offset()
+    local, offset = _unmerged(name, fused), view.storage_offset()
     if is_sharded(local):
         row_size = math.prod(local.shape[1:])
         is_in_one_row = offset % row_size + reach_of(view) < row_size  # as one expert is
