@@ -190,7 +190,8 @@ class TestTied(LikeAFreshServer):
             wider = edited(version, lambda t: t.update({name: t[name].float() + 1e-6}))  # noqa: B023
             with pytest.raises(BadWeights, match=f"{name} would be rounded"):
                 driver.load(wider)
-        assert answer(driver, driver.load(version)) == fresh[version]
+        same_values = edited(version, lambda t: t.update({K_PROJ: t[K_PROJ].float()}))
+        assert answer(driver, driver.load(same_values)) == fresh[version]
 
     def test_it_computes_in_the_weights_dtype_whatever_the_configuration_says(
         self, driver: Driver, fresh: dict[Path, Answer]

@@ -66,7 +66,7 @@ def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]
 
 
 class _Rounding(TorchDispatchMode):  # type: ignore[misc]
-    """Sees which tensors are copied into a dtype that can't hold them.
+    """Sees which tensors are copied into a dtype that can't hold their values.
 
     A model keeps a few parameters wider than its own dtype. Only its loaders know which.
     """
@@ -85,9 +85,13 @@ class _Rounding(TorchDispatchMode):  # type: ignore[misc]
         if op in (torch.ops.aten.copy_.default, torch.ops.aten._to_copy.default):
             source = args[op is torch.ops.aten.copy_.default]
             if torch.is_tensor(source) and source.is_cpu and _rounds(result.dtype, source.dtype):
-                at = source.data_ptr()
-                self.found |= {name: result.dtype for name, it in self.watched.items() if at in it}
+                self._note(source, result.dtype)
         return result
+
+    def _note(self, source: Any, dtype: Any) -> None:
+        for name, addresses in self.watched.items():
+            if source.data_ptr() in addresses and not source.equal(source.to(dtype).to(source)):
+                self.found[name] = dtype
 
 
 def _rounds(dtype: Any, given: Any) -> bool:
