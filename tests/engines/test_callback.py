@@ -229,6 +229,18 @@ def test_settings_that_transformers_would_not_save_stop_nothing(
         assert transformers.GenerationConfig.from_pretrained(weights.folder).temperature == 0.9
 
 
+def test_the_configuration_ties_a_head_only_if_it_is_left_out(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local = launch(settings=QUICK)
+    for options in {}, {"modules_to_save": ["lm_head"]}, {"target_modules": ["lm_head"]}:
+        callback = PublishCallback(local.config_path, new_layout=True)
+        make_trainer(with_lora(tiny_model(), **options), tmp_path, [callback], max_steps=1).train()
+        assert ("lm_head.weight" in served(local, callback)[2]) == bool(options)
+        with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+            assert json.loads(weights.files["config.json"])["tie_word_embeddings"] != bool(options)
+
+
 def test_another_model_needs_new_layout(launch: Launch, tmp_path: Path) -> None:
     local = launch(settings=QUICK)
     with weightrelay.Publisher(local.config_path) as publisher:

@@ -132,6 +132,14 @@ def _default_dtype(model: Any) -> Any:
     return torch.bfloat16
 
 
+def _has_own_head(model: Any) -> bool:
+    """PEFT trains a tied head apart from its embedding, and leaves the configuration as it was."""
+    if (head := model.get_output_embeddings()) is None or not hasattr(head, "weight"):
+        return False
+    is_merged_into = hasattr(head, "lora_A") and not (head.merged or head.disable_adapters)
+    return is_merged_into or head.weight is not model.get_input_embeddings().weight
+
+
 def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:
     """As `save_pretrained` would write them, but for serving the published weights."""
     config = copy.deepcopy(model.config)
@@ -141,6 +149,8 @@ def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:
         part.dtype = str(dtype).removeprefix("torch.")
         if hasattr(part, "use_cache"):
             part.use_cache = True  # The Trainer turns it off.
+        if getattr(part, "tie_word_embeddings", False) and _has_own_head(model):
+            part.tie_word_embeddings = False
     vars(config).pop("transformers_weights", None)  # It names a file of the old checkpoint.
     with tempfile.TemporaryDirectory() as folder:
         # Their `save_pretrained` refuses settings that load and train well.
