@@ -12,7 +12,8 @@ server, which vLLM supports through `VLLM_WORKER_MULTIPROC_METHOD`. Ranks are st
 reads its binding only when it is loaded, and doesn't survive a fork. So two imports of 8 s replace three
 of 13. On other devices the choice is left to vLLM, since we can't test it there.
 
-**Test.** `test_a_start_imports_vllm_only_twice`, and `TestSwapsUnderLoad` as it was.
+**Test.** `test_a_start_imports_vllm_only_twice`, and `TestSwapsUnderLoad` as it was. Its three
+kills then took 23, 24 and 34 s to recover from, on 18 cores at a load of about 90.
 
 **Cost.** We repeat a dozen lines of vLLM's entry point, which a new release may change. A host's very
 first start still imports it once more, to inspect the architecture, which vLLM then keeps in its cache.
