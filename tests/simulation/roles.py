@@ -50,7 +50,6 @@ from weightrelay.protocol.announcements import (
     Refusal,
 )
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.signed_head import HeadAnswer, HeadQuery
@@ -85,8 +84,6 @@ class RealFleet(Fleet):
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
-        # Each byte that has rotted, and when its chunk had been pre-applied and hashed, if it had.
-        self._pre_applied_rot: dict[Buffer, list[tuple[int, float]]] = {}
         self._written_in: dict[tuple[Loop, int], int] = {}  # the last event, by a chunk's address
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
@@ -426,35 +423,29 @@ class RealFleet(Fleet):
 
     async def _work(self, name: str, worker: Worker) -> None:
         buffers, swap = worker._buffers, worker._buffers.swap
+        find_wrong_chunks, pass_began_s = worker._builder._find_wrong_chunks, 0.0
 
-        def watched_swap(manifest: Manifest) -> None:
-            buffer = buffers._standby
+        async def watched_pass(standby: Buffer, target: Manifest) -> list[int]:
+            nonlocal pass_began_s
+            pass_began_s = self.world.clock_s()
+            return await find_wrong_chunks(standby, target)
+
+        def watched_swap(manifest: Manifest, hashed_since_s: float) -> None:
+            swap(manifest, hashed_since_s)
+            buffer = buffers.active
             assert buffer is not None
-            fresh = self._fresh_rot(buffer)
-            swap(manifest)
-            assert buffers.active is buffer
-            # Only if the scrub that will find it is timed from that hashing, not from the swap.
-            forgiven = [at for at, hashed_s in fresh if buffer.scrubbed_at_s <= hashed_s]
             self._rotten.discard(buffer)
-            _flip(buffer, forgiven)
             self.ledger.activated(name, manifest, _tensors(buffer))
-            _flip(buffer, forgiven)
-            if forgiven:
-                self._rotten.add(buffer)
-                self.ledger.counts["activations of fresh rot"] += 1
+            is_timed = buffer.scrubbed_at_s <= pass_began_s
+            self.world.require(is_timed, f"2: {name} times its scrub from later than its hashing")
 
+        worker._builder._find_wrong_chunks = watched_pass  # type: ignore[method-assign]
         buffers.swap = watched_swap  # type: ignore[method-assign]
         self._workers[name] = worker
         self._spawn(worker.run())
         while True:
             await asyncio.sleep(self.rng.expovariate(5 / self.shape.lease_s))
             self._spawn(self._roll_out(name, worker))
-
-    def _fresh_rot(self, buffer: Buffer) -> list[tuple[int, float]]:
-        """A pre-applied chunk is not hashed again unless a scrub of it is due (guarantee 2)."""
-        since_s = self.world.clock_s() - self._cluster.settings.scrub_pause_s * DRIFT_MARGIN
-        rot = self._pre_applied_rot.pop(buffer, [])
-        return [(at, then_s) for at, then_s in rot if since_s < then_s == _hashed_at_s(buffer, at)]
 
     async def _roll_out(self, name: str, worker: Worker) -> None:
         head = self.ledger.true_head
@@ -520,21 +511,8 @@ class RealFleet(Fleet):
         elif worker and not worker._builder._is_needed():
             for buffer in (worker._buffers.active, worker._buffers._standby):
                 if buffer and self.rng.random() < 0.7:
-                    buffer.data[at := self.rng.randrange(len(buffer.data))] ^= 1
+                    buffer.data[self.rng.randrange(len(buffer.data))] ^= 1
                     self._rotten.add(buffer)
-                    self._pre_applied_rot.setdefault(buffer, []).append(
-                        (at, _hashed_at_s(buffer, at))
-                    )
-
-
-def _hashed_at_s(buffer: Buffer, offset: int) -> float:
-    chunk = next(c for c in buffer.layout.chunks if c.in_data.start <= offset < c.in_data.stop)
-    return buffer.hashed_at_s[chunk.index]
-
-
-def _flip(buffer: Buffer, offsets: list[int]) -> None:
-    for offset in offsets:
-        buffer.data[offset] ^= 1
 
 
 def _tensors(buffer: Buffer) -> dict[str, bytes]:

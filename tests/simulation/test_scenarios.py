@@ -24,6 +24,7 @@ from weightrelay.protocol.announcements import Series, Stalled
 from weightrelay.protocol.scheduler import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores, ask_head
 
 T = TypeVar("T")
@@ -385,3 +386,25 @@ def _replace_the_trainer_under_a_long_rollout(fleet: RealFleet) -> int:
 
 def test_a_failed_attempt_and_its_retry_never_write_one_chunk_at_once() -> None:
     assert play(_replace_the_trainer_under_a_long_rollout) == 2
+
+
+def _rot_just_before_the_swap(fleet: RealFleet, in_header: bool) -> list[bool]:
+    """The last write is over, and the commit is known. Returns whether each header was whole."""
+    world, name, headers = fleet.world, fleet.workers[0], list[bool]()
+    buffers, save = fleet._workers[name]._buffers, HighWaterMark.save
+
+    async def rot_meanwhile(mark: HighWaterMark, *arguments: Any) -> None:
+        await save(mark, *arguments)
+        if world.current.name == name and (standby := buffers._standby):
+            headers.append(buffers.active is not None and buffers.active.header_is_intact())
+            (standby._file if in_header else standby.data)[20] ^= 1
+
+    with patch.object(HighWaterMark, "save", rot_meanwhile):
+        version = buffers.version
+        world.require(world.run_until(lambda: buffers.version > version + 2, 60), "6: no swap")
+    return headers
+
+
+@pytest.mark.parametrize("in_header", [False, True])
+def test_what_rots_between_its_building_and_the_swap_is_never_activated(in_header: bool) -> None:
+    assert set(play(partial(_rot_just_before_the_swap, in_header=in_header))) == {True}

@@ -73,7 +73,7 @@ class Region:
                 self.starts.append(route.steps[0].manifest.version)
                 await send(span.start)
             async with standby.writing(span):
-                standby.note_hashes(span, list(map(target.chunk_hash, span)), 0.0)
+                standby.note_hashes(span, list(map(target.chunk_hash, span)))
 
         async def tick() -> None:
             await asyncio.sleep(0)

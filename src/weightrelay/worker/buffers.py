@@ -48,7 +48,6 @@ class Buffer:
         self.path = self.folder.with_suffix(".safetensors")
         self.header = encode_header(layout)
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
-        self.hashed_at_s = [-math.inf] * layout.chunk_count  # Its swap resets these.
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
@@ -68,10 +67,7 @@ class Buffer:
 
     def _take_over(self, old: "Buffer") -> None:
         weights = slice(self.layout.weights.chunk_count)  # The files' chunks come after these.
-        self.holds[weights], self.hashed_at_s[weights] = (
-            old.holds[weights],
-            old.hashed_at_s[weights],
-        )
+        self.holds[weights] = old.holds[weights]
         self._weights_file, old._weights_file = old._weights_file, None
         old._remove_folder()
 
@@ -129,18 +125,14 @@ class Buffer:
             self._being_written.difference_update(span)
             self._write_ends.announce()
 
-    def note_hashes(self, span: range, hashes: list[bytes | None], since_s: float) -> None:
-        """Its writer has hashed the span where it lies, all of it later than `since_s`."""
+    def note_hashes(self, span: range, hashes: list[bytes | None]) -> None:
+        """Its writer has hashed the span where it lies."""
         assert self._being_written.issuperset(span)
         self.holds[span.start : span.stop] = hashes
-        self.hashed_at_s[span.start : span.stop] = [since_s] * len(span)
 
     def has(self, manifest: Manifest, span: range) -> bool:
         held = b"".join(filter(None, self.holds[span.start : span.stop]))
         return held == manifest.span_hashes(span) and self.layout == manifest.layout
-
-    def has_fresh(self, manifest: Manifest, span: range, since_s: float) -> bool:
-        return self.has(manifest, span) and min(self.hashed_at_s[span.start : span.stop]) > since_s
 
     def held(self, key: ChunkKey) -> dict[bytes, memoryview]:
         chunk = self.layout.find(key)
@@ -240,7 +232,6 @@ class Buffers:
             assert not self._standby.pins
             self._standby.manifest = None
             if self._standby.layout == layout:
-                self._standby.write_header()
                 return self._standby
             if self._standby.layout.weights != layout.weights:
                 old, self._standby = self._standby, None
@@ -293,13 +284,12 @@ class Buffers:
             f" {math.ceil(_footprint_bytes(layout) / 1e6):,} MB, or set shm_dir"
         )
 
-    def swap(self, manifest: Manifest) -> None:
-        """The standby buffer has been hashed, all of it, and holds this version."""
+    def swap(self, manifest: Manifest, hashed_since_s: float) -> None:
+        """The standby buffer has just been hashed, all of it, and holds this version."""
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
-        self._standby.manifest = manifest
-        self._standby.scrubbed_at_s = min(self._standby.hashed_at_s, default=now_s())
-        self._standby.hashed_at_s = [-math.inf] * manifest.layout.chunk_count
+        self._standby.write_header()  # No hash covers it, and it may have rotted too.
+        self._standby.manifest, self._standby.scrubbed_at_s = manifest, hashed_since_s
         self.active, self._standby = self._standby, self.active
         self.damaged = False
         if self._pin_timer:

@@ -2,7 +2,8 @@
 
 Most of that is done before the commit. A pending version's pieces are decoded as they come, and
 each chunk's hash is noted. That is only a guess at the next version: the swap waits for a manifest
-that the log names, and whatever doesn't match its hashes is built again.
+that the log names, and whatever doesn't match its hashes is built again. Last of all the
+whole buffer is hashed once more, since memory may have changed under the hashes that were noted.
 """
 
 import asyncio
@@ -11,8 +12,8 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 
-from weightrelay.codec.chunk import Decoding
-from weightrelay.codec.piece import Piece, join_slices, plan_spans
+from weightrelay.codec.chunk import Decoding, hash_chunks
+from weightrelay.codec.piece import Piece, join_slices, plan_delta_pieces, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, WeightRelayError, WrongBase
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
@@ -36,7 +37,7 @@ from weightrelay.worker.swarm import Swarm
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
-_BUILD_S_PER_BYTE = 0.2e-9  # What a large model is allowed, on top of `scrub_pause_s`.
+_MOST_PASSES = 3  # of hashing before one swap. Memory that fails them all is reported as trouble.
 
 
 class Builder:
@@ -48,7 +49,6 @@ class Builder:
         high_water: HighWaterMark,
         buffers: Buffers,
     ) -> None:
-        self._scrub_pause_s = settings.scrub_pause_s
         self._swarm = swarm
         self._watcher = watcher
         self._high_water = high_water
@@ -128,12 +128,11 @@ class Builder:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
 
         def apply(span: range) -> None:
-            began_s = now_s()
             chains: Iterator[list[Decoding]] = (
                 [(piece.chunk(c.index), active.view(c), standby.view(c), c.tensor.dtype)]
                 for c in standby.chunks(span)
             )
-            standby.note_hashes(span, list(make_chunks(chains)), began_s)
+            standby.note_hashes(span, list(make_chunks(chains)))
 
         is_small = standby.layout.span_bytes(piece.span) <= _ONE_THREAD_BYTES
         within = slice(piece.span.start, piece.span.stop)
@@ -158,13 +157,11 @@ class Builder:
         ahead = sum(standby.has(target, span) for span in target.spans)
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
             await self._pre_apply_the_rest(route, standby)
-            # Every chunk is hashed where it will be served, changed or not. These hashes are the
-            # manifest's, and `named_manifest` has matched that with the log's.
-            await self._build_all_but_fresh(standby, route, target)
+            await self._build_the_rest(standby, route, target)
         await self._high_water.save()
-        await self._build_all_but_fresh(standby, route, target)  # The disk may have taken long.
+        hashed_since_s = await self._verify(standby, route, target)  # Nothing is awaited after it.
         swapped_s, former_version = now_s(), self._buffers.version
-        self._buffers.swap(target)
+        self._buffers.swap(target, hashed_since_s)
         self.swap_pause_s = now_s() - swapped_s
         self._watcher.timeline.mark(target.version, "build")
         if not former_version and target.version > 1:  # A new worker counts as connected from here.
@@ -189,12 +186,40 @@ class Builder:
             return awaited.head
         return state.head
 
-    async def _build_all_but_fresh(self, standby: Buffer, route: Route, target: Manifest) -> None:
-        """Nothing scrubs the standby buffer, so what was made long ago is hashed again."""
-        due_s = now_s() - self._scrub_pause_s - _BUILD_S_PER_BYTE * target.layout.size_bytes
-        spans = [span for span in target.spans if not standby.has_fresh(target, span, due_s)]
+    async def _build_the_rest(self, standby: Buffer, route: Route, target: Manifest) -> None:
+        spans = [span for span in target.spans if not standby.has(target, span)]
         build = partial(self._build, standby, route, target)
         await map_bounded(spans, build, width=min(len(spans), _WIDTH))
+
+    async def _verify(self, standby: Buffer, route: Route, target: Manifest) -> float:
+        """Returns when a pass began that only read, and found all of the buffer to be the target.
+        `named_manifest` has matched the target's hashes with the log's."""
+        for _ in range(_MOST_PASSES):
+            began_s = now_s()
+            if not (wrong := await self._find_wrong_chunks(standby, target)):
+                return began_s
+            logger.warning(
+                "%d chunks changed in memory before the swap: building them again",
+                len(wrong),
+                extra={"version": target.version},
+            )
+            metrics.BAD_CHUNKS.labels("build").inc(len(wrong))
+            for index in wrong:
+                standby.holds[index] = None
+            await self._build_the_rest(standby, route, target)
+        raise Corrupt(f"version {target.version} keeps changing in memory: check this host's RAM")
+
+    async def _find_wrong_chunks(self, standby: Buffer, target: Manifest) -> list[int]:
+        wrong: list[int] = []
+
+        async def check(run: range) -> None:
+            views = map(standby.view, standby.chunks(run))
+            hashes = await in_thread(self._pool, hash_chunks, views)
+            wrong.extend(i for i, it in zip(run, hashes, strict=True) if it != target.chunk_hash(i))
+
+        runs = plan_delta_pieces(target.layout)  # A span is too little work to wake a thread for.
+        await map_bounded(runs, check, width=min(len(runs), _THREADS))
+        return wrong
 
     async def _pre_apply_the_rest(self, route: Route, standby: Buffer) -> None:
         """One delta is taken piece by piece, as its pending version was. By spans, few pieces would
@@ -216,12 +241,8 @@ class Builder:
     async def _build(self, standby: Buffer, route: Route, target: Manifest, span: range) -> None:
         async with standby.writing(span) as held:
             slots = list(map(partial(self._slot, standby), standby.chunks(span), held))
-            began_s = now_s()
             repaired = await self._rebuilder.fill(route, target, slots)
-            # Repairing can take long, and comes after the other chunks were hashed.
-            standby.note_hashes(
-                span, list(map(target.chunk_hash, span)), began_s if repaired else now_s()
-            )
+            standby.note_hashes(span, list(map(target.chunk_hash, span)))
         if repaired:
             metrics.BAD_CHUNKS.labels("build").inc(len(repaired))
         # Their base may have rotted, and rollouts are reading it.
