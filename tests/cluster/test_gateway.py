@@ -83,6 +83,16 @@ class Lab:
         finally:
             (self.folder / name).unlink()
 
+    def pinned_version(self) -> int:
+        with weightrelay.attach(self.local.config_path, WORKER).pin() as weights:
+            return weights.version
+
+    def build(self) -> int:
+        """Publishes a version, and waits until the buffers have it."""
+        version = self.publish()
+        wait_until(lambda: self.status()["buffer_version"] == version, f"version {version}")
+        return version
+
     def rot(self) -> None:
         with weightrelay.attach(self.local.config_path, WORKER).pin() as weights:
             path = weights.path
@@ -304,6 +314,43 @@ def test_an_unfit_version_that_comes_during_a_drain_does_not_displace_a_fit_one(
                 wait_until(lambda at=version: lab.status()["buffer_version"] == at)  # type: ignore[misc]
         wait_until(lambda: "skipping version 3" in str(lab.status()["delay"]))
         assert lab.assert_sound([lab.ask()]) == 2
+
+
+def test_a_version_that_the_engine_may_yet_skip_is_given_to_no_reader(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
+        (lab.folder / "unfit-2").touch()
+        with lab.fault("hang-check-2"):
+            lab.build()
+            with pytest.raises(weightrelay.Stale, match="still checking version 2"):
+                lab.pinned_version()
+        with pytest.raises(weightrelay.Stale, match="skipping version 2"):
+            lab.pinned_version()
+        assert lab.assert_sound([lab.ask()]) == 1
+        assert lab.build() == lab.pinned_version() == lab.assert_sound([lab.ask()])
+
+
+@pytest.mark.parametrize("is_fit", [True, False])
+def test_the_engine_serves_nothing_older_than_a_reader_has_had(
+    tmp_path_factory: pytest.TempPathFactory, is_fit: bool
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL, wait_s=60)) as lab:
+        if not is_fit:
+            (lab.folder / "unfit-3").touch()
+        with lab.fault("hang-check-3"):
+            with lab.fault("hang-load"):
+                lab.publish()
+                lab.wait_for_engine("loading", 2)
+                assert lab.build() == lab.pinned_version() == 3
+            wait_until(lambda: lab.status()["version"] == 2)
+            with pytest.raises(openai.APITimeoutError):
+                lab.client.completions.create(model="policy", prompt="", timeout=1)
+        if is_fit:
+            assert lab.assert_sound([lab.ask()]) == 3
+        else:
+            lab.wait_for_refusal("a reader has had a newer version")
+            assert lab.advance() == lab.assert_sound([lab.ask()])
 
 
 def test_a_long_load_keeps_its_buffer_and_then_skips_versions(

@@ -15,7 +15,7 @@ FRAIL = "tests.faults.engine:FrailEngine"
 class FrailEngine(StandinEngine):
     """`fail-load` and `hang-load` do so half way. `restart` makes it forget its weights, once, and
     `freeze` stops its answers. `unfit-N` makes version N one that it knows it can't load. It says
-    what it does in `loading` and `running`."""
+    what it does in `loading` and `running`. `hang-check-N` keeps it from telling."""
 
     maps_buffer = False
 
@@ -26,6 +26,7 @@ class FrailEngine(StandinEngine):
         self._count(0)
 
     async def check(self, load: Load) -> None:
+        await self._while(f"hang-check-{load.version}")
         if (self._folder / f"unfit-{load.version}").exists():
             raise BadWeights("it lacks a tensor")
 

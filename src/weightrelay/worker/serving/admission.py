@@ -1,7 +1,7 @@
 """The one door through which every rollout comes, over HTTP or from a process on the host."""
 
 import contextlib
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 from weightrelay.errors import Stale
 from weightrelay.protocol.freshness import Verdict, judge
@@ -30,6 +30,9 @@ class Admission:
         self._buffers = buffers
         self._builder = builder
         self.is_closed = False
+        # An engine lags the buffers, and must not serve less than a pin has had. See `Loader`.
+        self.newest_pinned = 0
+        self.wait_for_engine: Callable[[float], Awaitable[bool]] | None = None
 
     def close(self) -> None:
         """For good: the worker is stopping."""
@@ -38,7 +41,10 @@ class Admission:
 
     async def admit(self) -> Pin:
         with counted():
-            await self.confirm(now_s())
+            await self.confirm(arrived_at_s := now_s())
+            while self.wait_for_engine and await self.wait_for_engine(arrived_at_s):
+                await self.confirm(arrived_at_s)
+        self.newest_pinned = self._buffers.version
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
 
     async def confirm(self, arrived_at_s: float, version: int | None = None) -> None:

@@ -4,6 +4,9 @@ A swap goes: check the version (`preflight`), close the door, let running reques
 rest, load, open the door. So no turn spans two loads, and a turn's tag is that of its load.
 Whenever the engine may hold anything else than a whole verified version, there is no load, and the
 loop tries until there is one.
+
+A pin has the buffers' version, which may be ahead of the engine's. So that no client sees a step
+back, a request waits for the newest version that a pin has had.
 """
 
 import asyncio
@@ -85,6 +88,7 @@ class Loader:
         self.last: Load | None = None  # the latest that succeeded
         self.swap_pause_s = 0.0
         buffers.on_condemned = self._note_rot
+        admission.wait_for_engine = self._delay_pin
 
     @property
     def version(self) -> int:
@@ -97,7 +101,7 @@ class Loader:
         await self._admission.check_ready(self.version)
 
     async def admit(self, min_version: int) -> Turn:
-        arrived_at_s = now_s()
+        arrived_at_s, min_version = now_s(), max(min_version, self._admission.newest_pinned)
         self.check(arrived_at_s)
         while True:
             patience_s = arrived_at_s + self._settings.wait_s - now_s()
@@ -140,6 +144,26 @@ class Loader:
         if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
             raise Stale(f"the engine has been changing its weights for {closed_s:.0f} s")
         self._admission.check(arrived_at_s, self.version)
+        coming = self._preflight.approved or self.last
+        if self._preflight.refusal and coming and coming.version < self._admission.newest_pinned:
+            raise Stale(f"a reader has had a newer version: {self._preflight.refusal}")
+
+    async def _delay_pin(self, arrived_at_s: float) -> bool:
+        """One pin on a version that the engine skips would stop all its requests until the next.
+        So a pin waits for the engine's check. Returns whether it had to."""
+
+        def is_checking() -> bool:
+            return self._preflight.is_pending and not (self._trouble or self._admission.is_closed)
+
+        if not is_checking():
+            if self._preflight.refusal:
+                raise Stale(self._preflight.refusal)
+            return False
+        assert self._watcher.read is not None
+        patience_s = arrived_at_s + self._watcher.read.lease_s - now_s()  # as long as readers wait
+        if not await self._changes.until(lambda: not is_checking(), patience_s):
+            raise Stale(f"the engine is still checking version {self._buffers.version}")
+        return True
 
     def _offers(self, min_version: int) -> bool:
         return self._closed_at_s is None and self.version >= min_version
