@@ -4,6 +4,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from safetensors import safe_open
@@ -166,6 +167,23 @@ def test_an_active_buffer_that_rots_is_withdrawn_and_repaired(
         flip_byte(weights.path, offset)
         wait_until(lambda: weights.revoked)
     trainer.assert_served(1)
+
+
+def test_a_reader_keeps_nothing_of_a_rotten_header(launch: Launch) -> None:
+    local = launch(settings=Settings(cutoff_s=3.0, scrub_pause_s=3600))
+    reader = weightrelay.attach(local.config_path, WORKER)
+    tensors = {"b": np.full(4096, 1, np.uint8), "c": np.full(4096, 2, np.uint8)}
+    with weightrelay.Publisher(local.config_path) as publisher:
+        local.wait_for_version(publisher.publish(tensors).number)
+    buffers = local.cluster.shm_dir(WORKER).glob("*.safetensors")
+    [active] = (path for path in buffers if path.read_bytes()[-1])
+    in_name = active.read_bytes().index(b'"b"') + 1
+    flip_byte(active, in_name)  # It is still a valid header, whose tensors are in another order.
+    with pytest.raises(weightrelay.Stale, match="header"), reader.pin():
+        pass
+    flip_byte(active, in_name)
+    with reader.pin() as weights:
+        assert {name: it[0] for name, it in weights.tensors.items()} == {"b": 1, "c": 2}
 
 
 def test_rot_in_a_replaced_buffer_revokes_its_pins(launch: Launch, train: Train) -> None:

@@ -22,10 +22,11 @@ import msgspec
 import numpy.typing as npt
 
 from weightrelay.config import Cluster, load_cluster
-from weightrelay.errors import BadConfig, Corrupt, PinRevoked, Stale
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.errors import Corrupt, PinRevoked, Stale
 from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.weights.header import decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
 from weightrelay.worker.mapping import MappedFile
@@ -81,11 +82,11 @@ class _MappedBuffers:
             self._start_thread()
 
     @contextlib.contextmanager
-    def tensors(self, path: Path, link: socket.socket) -> Iterator[Tensors]:
+    def tensors(self, path: Path, header_hash: bytes, link: socket.socket) -> Iterator[Tensors]:
         """They stay mapped while the pin on `link` holds."""
         with self._lock:
             if (buffer := self._buffers.get(path)) is None:
-                buffer = _map_buffer(path)
+                buffer = _map_buffer(path, header_hash)
                 if not self._buffers:
                     self._start_thread()
                 self._buffers[path] = buffer
@@ -136,9 +137,15 @@ class Attachment:
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
-                tensors = stack.enter_context(_mapped_buffers.tensors(file, link))
+                tensors = stack.enter_context(
+                    _mapped_buffers.tensors(file, grant.header_hash, link)
+                )
                 weights = Weights(grant, file, tensors, link)
-            except (OSError, UnicodeError, msgspec.DecodeError, BadConfig, Corrupt) as error:
+            except Corrupt as error:
+                raise Stale(
+                    f"{self._name} has yet to repair its buffer, or is an older release ({error})"
+                ) from None
+            except (OSError, UnicodeError, msgspec.DecodeError) as error:
                 raise Stale(
                     f"{self._name} is not answering on this host: start it ({error})"
                 ) from None
@@ -154,11 +161,21 @@ def attach(config: str | Path, worker_name: str | None = None) -> Attachment:
     return Attachment(load_cluster(config), worker_name or default_name())
 
 
-def _map_buffer(path: Path) -> _MappedBuffer:
-    with TensorFiles(path) as opened:
-        layout = opened.layout
+def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
+    """What is made of the header is kept for good, so no repair could undo a mistake in it."""
     file = MappedFile.open(path)
-    data, starts = file.view[len(file.view) - layout.size_bytes :], layout.starts_bytes
+    try:
+        encoded = bytes(file.view[: header_size_bytes(file.view)])
+        if hash_chunk(encoded) != header_hash:
+            raise Corrupt("its header does not have the hash that was granted")
+        header = decode_header(encoded)
+        if header.file_bytes != len(file.view):
+            raise Corrupt("its size has changed")
+    except Corrupt:
+        file.release()
+        raise
+    data, layout = file.view[len(encoded) :], header.layout
+    starts = layout.starts_bytes
     tensors = {t.name: as_array(t, data[starts[t.name] :][: t.size_bytes]) for t in layout.tensors}
     return _MappedBuffer(file, MappingProxyType(tensors))
 

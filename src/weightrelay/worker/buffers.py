@@ -26,6 +26,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
+from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
 from weightrelay.worker.mapping import MappedFile
@@ -47,6 +48,7 @@ class Buffer:
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
         self.header = encode_header(layout)
+        self.header_hash = hash_chunk(self.header)
         self.holds: list[bytes | None] = [None] * layout.chunk_count  # the hash of each chunk
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.

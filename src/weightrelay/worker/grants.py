@@ -24,6 +24,7 @@ class Grant(msgspec.Struct, frozen=True):
     file: Annotated[str, msgspec.Meta(pattern=r"^([0-9a-f]+\.safetensors)?\Z")] = ""
     refusal: str | None = None
     labels: dict[str, str] = {}
+    header_hash: bytes = b""  # of that file's header, which a reader parses only once
 
 
 @contextlib.contextmanager

@@ -34,7 +34,8 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
 
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-    grant = Grant(pin.version, pin.hash, pin.buffer.path.name, labels=pin.manifest.labels)
+    buffer, labels = pin.buffer, pin.manifest.labels
+    grant = Grant(pin.version, pin.hash, buffer.path.name, None, labels, buffer.header_hash)
     _tell(writer, msgspec.json.encode(grant) + b"\n")
     # Told from inside the revocation, so the reader can know before the first byte is written.
     pin.on_revoked = lambda: _tell(writer, REVOKED)
