@@ -13,7 +13,7 @@ import pytest
 
 import weightrelay
 from tests.cluster.kit import Trainer, flip_byte, http, openai_options
-from tests.faults.engine import FRAIL
+from tests.faults.engine import FRAIL, FRAIL_MAPPING
 from tests.faults.reference import text_of
 from tests.waiting import wait_until
 from weightrelay import segments
@@ -385,6 +385,36 @@ def test_rot_in_the_engines_buffer_voids_its_rollouts_and_is_repaired(
         lab.local.wait_for_version(1)
         assert lab.assert_sound([lab.ask(max_tokens=500)]) == 1
         assert lab.local.log_path(WORKER).read_text().count("the engine has version 1") == 2
+
+
+def test_rot_that_is_found_during_a_load_is_repaired(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL_MAPPING)) as lab:
+        with lab.fault("hang-load"):
+            lab.publish()
+            lab.wait_for_engine("loading", 2)
+            lab.build()
+            lab.rot()
+            lab.wait_for_refusal("version 3 was damaged")
+        lab.local.wait_for_version(3)
+        assert lab.assert_sound([lab.ask(max_tokens=500)]) == 3
+
+
+def test_rot_is_repaired_although_an_older_version_waits_for_the_engine(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL), drain_s=60) as lab:
+        with lab.fault("hang-check-3"), lab.ask(stream=True, **ENDLESS):
+            for _ in range(2):
+                lab.build()
+            buffers = lab.local.cluster.shm_dir(WORKER).glob("*.safetensors")
+            bits = lab.trainer.history[3].tobytes()
+            [active] = (path for path in buffers if path.read_bytes().endswith(bits))
+            flip_byte(active, active.stat().st_size - 9)
+            wait_until(lambda: "rotted" in lab.local.log_path(WORKER).read_text())
+        lab.local.wait_for_version(3)
+        assert lab.assert_sound([lab.ask(max_tokens=500)]) == 3
 
 
 def test_clients_that_hang_up_or_never_read_hold_nothing(

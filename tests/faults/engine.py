@@ -10,6 +10,7 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.standin_engine import StandinEngine
 
 FRAIL = "tests.faults.engine:FrailEngine"
+FRAIL_MAPPING = "tests.faults.engine:FrailMappingEngine"
 
 
 class FrailEngine(StandinEngine):
@@ -75,3 +76,9 @@ class FrailEngine(StandinEngine):
     def _say(self, name: str, number: int) -> None:
         with contextlib.suppress(OSError):  # The disk may be full.
             (self._folder / name).write_text(str(number))
+
+
+class FrailMappingEngine(FrailEngine):
+    """It keeps its buffer pinned, as one does that takes no copy."""
+
+    maps_buffer = True

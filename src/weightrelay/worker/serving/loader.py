@@ -268,8 +268,12 @@ class Loader:
         self._changes.announce()
         # Those who waited take their turns, even if a newer version is here.
         await asyncio.sleep(0)
-        is_over = self._changes.until(lambda: self._preflight.approved or self._trouble)
-        await first_of(is_over, self._watch(held.load))
+
+        def is_over() -> object:
+            blocks_repair = self._buffers.damaged and held.pin in self._buffers.standby_pins
+            return self._preflight.approved or self._trouble or blocks_repair
+
+        await first_of(self._changes.until(is_over), self._watch(held.load))
         self._closed_at_s = began_s = self._closed_at_s or now_s()
         await self._changes.until(lambda: not held.turns or self._trouble, self._drain_s)
         _cut(held)

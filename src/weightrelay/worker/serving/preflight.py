@@ -40,8 +40,13 @@ class Preflight:
 
     async def check_next(self) -> None:
         """Waits for a new version, and approves or refuses it."""
-        await self._buffers.changes.until(lambda: self.is_pending and not self._buffers.damaged)
+        buffers = self._buffers
+        await buffers.changes.until(lambda: self.approved if buffers.damaged else self.is_pending)
         assert self._serving is not None
+        if buffers.damaged and self.approved:  # The repair may need its buffer.
+            self.approved.release()
+            self.approved, self._checked_version = None, self._serving.version
+            return
         pin = self._pin_active()
         try:
             await self._check(pin, self._serving)
