@@ -115,3 +115,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w4-pin-then-gateway](bug-w4-pin-then-gateway.md): W4, a client of both `attach` and the gateway saw the version go back
 - [bug-w14-rotten-header](bug-w14-rotten-header.md): W14, a reader kept a rotten header's tensors after the repair
 - [bug-h6-rot-during-load](bug-h6-rot-during-load.md): H6, rot during an engine's load deadlocked the worker
+- [bug-w7-hole-at-a-swap](bug-w7-hole-at-a-swap.md): W7, with a stop string a swap cut a hole in a rollout's text

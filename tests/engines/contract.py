@@ -24,6 +24,7 @@ from weightrelay.errors import Rejected, Unavailable, WeightRelayError
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.engine import CheckingEngine, Engine, Json, Load, Request, Route
+from weightrelay.worker.serving.replies import Tally
 
 MODEL = "policy"
 TOKENS = 8
@@ -103,6 +104,10 @@ class Driver:
 
 def choices(chunks: list[Json], index: int = 0) -> list[Json]:
     return [choice for chunk in chunks for choice in chunk["choices"] if choice["index"] == index]
+
+
+def text_of(chunks: list[Json]) -> str:
+    return "".join(choice["text"] for choice in choices(chunks))
 
 
 def ids(chunks: list[Json], index: int = 0) -> list[int]:
@@ -200,6 +205,21 @@ class Contract:
 
         driver.run(stop_and_load())
         driver.assert_serves(load, second)
+
+    def test_a_cut_loses_no_text_that_might_have_begun_a_stop_string(self, driver: Driver) -> None:
+        """Wherever it is cut, the reply is what it would be with no stop string."""
+        load = driver.load(driver.subject.versions[0])
+        whole = driver.ask(load)
+        texts = {0: ""}  # by the number of tokens
+        for count in range(1, len(ids(whole)) + 1):
+            texts[count] = text_of(driver.ask(load, max_tokens=count)).rstrip("\ufffd")
+        request = driver.request(load, stop=[text_of(whole) + "never"])
+        tally, sent = Tally(request, choice_count=1), []
+        for chunk in driver.run(driver.collect(request)):
+            tally.note(chunk)
+            sent.append(chunk)
+            assert text_of([*sent, tally.ending()]).rstrip("\ufffd") == texts[len(ids(sent))]
+        assert text_of(sent) == text_of(whole) != ""
 
     def test_a_bad_request_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
         version = driver.subject.versions[0]

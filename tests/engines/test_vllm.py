@@ -20,7 +20,8 @@ from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, id
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.worker.engine import Json, Load, Setup
+from weightrelay.worker.engine import Json, Load, Route, Setup
+from weightrelay.worker.serving.replies import as_reply, encode, join
 
 K_PROJ = "model.layers.1.self_attn.k_proj.weight"
 EMBEDDING = "model.embed_tokens.weight"
@@ -98,6 +99,40 @@ class TestContract(Contract):
         return subject_in(
             tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager")
         )
+
+    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
+    def test_a_reply_stops_where_vllms_own_does(self, driver: Driver, route: Route) -> None:
+        """With `prompt_logprobs` it isn't streamed, and so vLLM trims it."""
+
+        def reply(**options: object) -> tuple[str, object]:
+            whole: Json = {}
+            for chunk in driver.ask(load, route, **asked | options):
+                join(whole, chunk)
+            [choice] = json.loads(encode(as_reply(whole)))["choices"]
+            return choice.get("message", choice)[field], choice.get("token_ids")
+
+        load, field = (
+            driver.load(driver.subject.versions[0]),
+            "text" if route == "completions" else "content",
+        )
+        asked: Json = {"max_tokens": 30, "temperature": 2, "seed": 1}
+        asked |= {"allowed_token_ids": list(range(32, 58))}  # capital letters
+        if route != "completions":
+            asked["messages"] = [{"role": "user", "content": "hi"}]
+        text, tokens = reply()
+        assert isinstance(tokens, list)
+        ends = {"ignore_eos": False, "allowed_token_ids": [32, models.EOS], "min_tokens": 3}
+        cases: list[Json] = [
+            {"stop": ["never", text[10:14]]},
+            {"stop": text[10:14], "return_token_ids": False},
+            {"stop": text[10:14], "include_stop_str_in_output": True},
+            {"stop": text[-3:] + "never"},
+            {"stop": "never", "stop_token_ids": [tokens[9]], "return_token_ids": False},
+            {"stop": "never", **ends},
+            {"stop": "never", "skip_special_tokens": False, **ends},
+        ]
+        for case in cases:
+            assert reply(**case) == reply(**case, prompt_logprobs=0), case
 
 
 class LikeAFreshServer:

@@ -1,7 +1,9 @@
+import asyncio
 import json
 from typing import Any
 
-from weightrelay.worker.engine import Json, Request
+from weightrelay.integrations.vllm.stops import StopTrimmer
+from weightrelay.worker.engine import WITHHELD, Json, Request
 from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
 
 
@@ -55,6 +57,33 @@ def test_only_open_choices_are_marked_unfinished() -> None:
     reply = joined(first, tally.ending())
     assert [choice["finish_reason"] for choice in reply["choices"]] == ["abort", "stop", "abort"]
     assert reply["id"] == "a"
+
+
+def test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string() -> None:
+    async def detokenize(_: list[int]) -> str:
+        raise AssertionError("no token stops it")
+
+    body = {"model": "m", "stream": True, "stop": ["</a>"]}
+    stops, tally = StopTrimmer(body, detokenize), Tally(Request("", "chat/completions", body), 3)
+    chunks = [
+        chat(
+            {"index": 0, "delta": {"reasoning": "think"}}, {"index": 1, "delta": {"content": "b</"}}
+        ),
+        chat(
+            {"index": 0, "delta": {"content": "answer</"}},
+            {"index": 2, "delta": {"reasoning": "hm"}},
+        ),
+        chat(
+            {"index": 1, "delta": {"content": "a>"}, "finish_reason": "stop", "stop_reason": "</a>"}
+        ),
+    ]
+    for chunk in chunks:
+        tally.note(asyncio.run(stops.trim(chunk)))
+    assert "<" not in json.dumps([[it["delta"] for it in chunk["choices"]] for chunk in chunks])
+    assert WITHHELD not in json.dumps(chunks)
+    messages = [choice["message"] for choice in joined(*chunks, tally.ending())["choices"]]
+    said = [(message.get("reasoning"), message["content"]) for message in messages]
+    assert said == [("think", "answer</"), (None, "b"), ("hm", "")]
 
 
 def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:

@@ -23,6 +23,8 @@ T = TypeVar("T")
 Json = dict[str, Any]
 Route = Literal["completions", "chat/completions"]  # under /v1/
 
+WITHHELD = "withheld"  # a key of a streamed choice: see `Engine.generate`
+
 
 @dataclass(frozen=True, slots=True)
 class Load:
@@ -70,6 +72,9 @@ class Engine(Protocol):
 
         Each choice ends with a `finish_reason`. A last chunk has `usage`. Choices have `token_ids`,
         and the first chunk `prompt_token_ids`, if the body says `return_token_ids`, as in vLLM.
+        Text may lag its tokens, since it could begin a stop string. The choice must then give all
+        that is lagging, as `WITHHELD: {"text": ...}` or under its delta's field. The worker keeps
+        that from the client, unless the request is cut there.
 
         To stop it, the worker cancels and closes the generator, which must free the engine, and
         promptly. Raises Rejected for a request that is the client's fault, and Unavailable for

@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from typing import NamedTuple
 
 from weightrelay.integrations.transformers.options import Asked, Chat
-from weightrelay.worker.engine import Json
+from weightrelay.worker.engine import WITHHELD, Json
 
 _LEAD_TOKENS = 5  # Some tokenizers spell a token by what comes before it.
 _PARTIAL = "\ufffd"  # The rest of this character is in a later token.
@@ -143,6 +143,8 @@ class Choice:
             choice["delta"] = ({"role": "assistant"} if is_first else {}) | {"content": text}
         else:
             choice["text"] = text
+        if self._held:
+            choice[WITHHELD] = {"content" if isinstance(asked, Chat) else "text": self._held}
         if asked.return_token_ids:
             choice["token_ids"] = self.ids[-1:]
             if is_first:

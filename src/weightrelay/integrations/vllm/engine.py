@@ -5,6 +5,7 @@ is killed at once: so no load finishes late, or reads a buffer that the worker h
 """
 
 from collections.abc import AsyncGenerator
+from functools import partial
 
 import msgspec
 
@@ -17,8 +18,9 @@ from weightrelay.integrations.streams import (
     streamed,
 )
 from weightrelay.integrations.vllm.fitness import Model
-from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
+from weightrelay.integrations.vllm.gate import DETOKENIZE, LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
+from weightrelay.integrations.vllm.stops import StopTrimmer
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
@@ -67,12 +69,13 @@ class VllmEngine:
             raise Unavailable("vLLM is not running")
         body, headers = _streamed_if_possible(request.body), {TOKEN_HEADER: request.token}
         route = f"/v1/{request.route}"
-        async with posting(_NAME, self._server.session, route, body, headers) as reply:
+        stops = StopTrimmer(body, partial(_detokenize, self._server))
+        async with posting(_NAME, self._server.session, route, stops.body, headers) as reply:
             if not body["stream"]:
                 yield msgspec.json.decode(await reply.read())
                 return
             async for chunk in read_chunks(_NAME, reply):
-                yield chunk
+                yield await stops.trim(chunk)
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
@@ -96,6 +99,11 @@ class VllmEngine:
             server = self._server = Server(self._setup, self._options, *wanted)
         await server.started()
         return server
+
+
+async def _detokenize(server: Server, tokens: list[int]) -> str:
+    async with posting(_NAME, server.session, DETOKENIZE, {"tokens": tokens}) as reply:
+        return str(msgspec.json.decode(await reply.read())["prompt"])
 
 
 def _streamed_if_possible(body: Json) -> Json:

@@ -15,6 +15,7 @@ from typing import Any
 
 LOAD = "/weightrelay/load"
 HELD = "/weightrelay/held"
+DETOKENIZE = "/detokenize"  # vLLM's own
 TOKEN_HEADER = "x-weightrelay-load"
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
@@ -38,7 +39,7 @@ class Gate:
         self._pinged_at_s = 0.0
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or scope["path"] == "/metrics":
+        if scope["type"] == "lifespan" or scope["path"] in ("/metrics", DETOKENIZE):
             await self._app(scope, receive, send)
         elif scope["path"] in _GENERATING:
             await self._generate(scope, receive, send)

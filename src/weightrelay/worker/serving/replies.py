@@ -10,7 +10,7 @@ import time
 
 import msgspec
 
-from weightrelay.worker.engine import Json, Request
+from weightrelay.worker.engine import WITHHELD, Json, Request
 
 UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
 
@@ -36,6 +36,7 @@ class Tally:
         self._model = request.body["model"]
         self._open = set(range(choice_count))
         self._first: Json | None = None
+        self._withheld: dict[int, Json] = {}  # by choice
 
     @property
     def has_begun(self) -> bool:
@@ -46,26 +47,31 @@ class Tally:
         return not self._open
 
     def note(self, chunk: Json) -> None:
+        """Takes out of the chunk what is not for the client yet."""
         for choice in chunk["choices"]:
+            self._withheld[choice["index"]] = choice.pop(WITHHELD, {})
             if choice.get("finish_reason"):
                 self._open.discard(choice["index"])
         self._first = self._first or chunk
 
     def ending(self) -> Json:
-        """A chunk that marks every open choice unfinished."""
+        """A chunk that marks every open choice unfinished, and gives the rest of its text."""
         first = self._first or {
             "id": f"{'chatcmpl' if self._is_chat else 'cmpl'}-{secrets.token_hex(8)}",
             "object": "chat.completion.chunk" if self._is_chat else "text_completion",
             "created": int(time.time()),
             "model": self._model,
         }
-        nothing = {"delta": {"content": ""}} if self._is_chat else {"text": ""}
         return {key: first.get(key) for key in _ENVELOPE} | {
             "choices": [
-                {"index": index, **nothing, "finish_reason": UNFINISHED}
+                {"index": index, **self._rest(index), "finish_reason": UNFINISHED}
                 for index in sorted(self._open)
             ]
         }
+
+    def _rest(self, index: int) -> Json:
+        rest = self._withheld.get(index, {})
+        return {"delta": {"content": ""} | rest} if self._is_chat else {"text": ""} | rest
 
 
 def join(whole: Json, part: Json) -> None:

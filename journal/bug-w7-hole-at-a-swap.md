@@ -1,0 +1,15 @@
+# W7: a swap cut a hole in a rollout's text
+
+**How it showed.** With `stop=["</answer>"]`, vLLM sampled 1,500 letters across a swap, and the text had 1,492. Found by the review of the worker.
+
+**Cause.** vLLM sends each token's id at once, and holds back the stop string's length less one from the text. A cut lost those characters, and
+`segments` went on from the ids. The transformers engine lost a partial match likewise.
+
+**Fix.** An engine whose text lags now says in each chunk what it withholds. The gateway keeps that from the client, and puts it in the chunk that ends a
+cut choice, also when the engine has died. vLLM is asked to hold nothing back, and `vllm/stops.py` does the holding and trimming in its place.
+
+**Tests.** `test_a_cut_loses_no_text_that_might_have_begun_a_stop_string`, in the contract of every engine;
+`test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string`; and `test_a_reply_stops_where_vllms_own_does`.
+
+**Cost.** Only for requests to vLLM with a stop string, and not measured. vLLM sends their token ids whether or not the client wants them, and one that a
+visible token ends takes two calls to `/detokenize`. vLLM's parsers of tool calls now see the stop string, so one that ends a call's arguments stays in them.
