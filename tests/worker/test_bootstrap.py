@@ -12,12 +12,12 @@ from weightrelay.errors import Missing
 from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
-from weightrelay.runtime.retries import forever
+from weightrelay.runtime.retries import forever, retry
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
-from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
+from weightrelay.weights.layout import CHUNK_BYTES, FILE_PREFIX, Layout, Tensor
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
 
@@ -43,7 +43,8 @@ class Region:
 
     def commit(self, layout: Layout = LAYOUT) -> None:
         base, version = self.manifests[-1].entry if self.manifests else None, self.version + 1
-        hashes, pieces = bytes([version]) * HASH_BYTES * SPANS, [PieceInfo(0, SPANS, 1, b"")]
+        count = layout.chunk_count
+        hashes, pieces = bytes([version]) * HASH_BYTES * count, [PieceInfo(0, count, 1, b"")]
         made = Manifest.make(Attempt(version, 1, 1), base, layout, hashes, pieces, {})
         self.manifests.append(made)
         kept = (Keyframe(it.entry, 1, True) for it in self.manifests[:: self._keyframe_every][-2:])
@@ -80,7 +81,7 @@ class Region:
             self.changes.announce()
 
         async def fill() -> Manifest:
-            return await first_of(bootstrap.fill(), forever("tick", tick))
+            return await first_of(retry(bootstrap.fill, 30), forever("tick", tick))
 
         region = cast(Any, self)
         bootstrap = Bootstrap(region, region, Buffers(folder, Settings()), build, width)
@@ -155,3 +156,19 @@ def test_a_snapshot_of_a_base_with_another_layout_is_no_start(tmp_path: Path) ->
     region.peers_hold = lambda version: version == 2
     region.join(tmp_path, lambda _: asyncio.sleep(0), width=3)
     assert set(region.starts) == {1}
+
+
+def test_a_small_file_that_keeps_changing_size_costs_no_span_of_the_weights(tmp_path: Path) -> None:
+    region = Region(keyframe_every=100)
+    region.peers_hold = lambda _: True
+    done = Counter[int]()
+
+    async def send(span: int) -> None:
+        if done.total() >= 3 * region.version:  # A step is as long as three spans take.
+            file = Tensor(f"{FILE_PREFIX}state.json", DTYPES["U8"], (region.version,))
+            region.commit(Layout([*LAYOUT.tensors, file]))
+            await asyncio.Event().wait()
+        done[span] += 1
+
+    assert region.join(tmp_path, send, width=1) == region.version > 3
+    assert [done[span] for span in range(SPANS)] == [1] * SPANS

@@ -36,7 +36,7 @@ class Bootstrap:
         self._buffers = buffers
         self._build = build
         self._width = width
-        self._standby: Buffer | None = None
+        self._spans: list[range] = []  # of the layout that is being filled
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
@@ -45,7 +45,7 @@ class Bootstrap:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
         target = await self._head()
         standby = await self._buffers.claim_standby(target.layout)
-        self._keep_usable_spans(standby)
+        self._keep_usable_spans(standby, target)
         lacking = [number for number in range(len(target.spans)) if number not in self._built]
         unclaimed = Unclaimed(lacking, start=secrets.randbits(32) % max(len(target.spans), 1))
         is_full = False
@@ -68,7 +68,7 @@ class Bootstrap:
         return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
 
     def forget(self) -> None:
-        self._standby, self._built = None, {}
+        self._built = {}
 
     @property
     def _state(self) -> LogState:
@@ -79,17 +79,25 @@ class Bootstrap:
         assert self._state.head is not None
         head = await named_manifest(self._swarm, self._state.head)
         if standby and head.layout != standby.layout:
-            raise Unavailable("the layout has changed, so the buffer is to be filled anew")
+            raise Unavailable("the layout has changed, so the filling goes on in a new buffer")
         return head
 
-    def _keep_usable_spans(self, standby: Buffer) -> None:
-        built = self._built if standby is self._standby else {}
-        self._standby = standby
-        self._built = {
-            number: manifest
-            for number, manifest in built.items()
+    def _keep_usable_spans(self, standby: Buffer, target: Manifest) -> None:
+        """A small file of another size makes a new layout, whose spans may be cut elsewhere. Its
+        buffer still has the weights, and losing them at each step would keep the worker out."""
+        held = {
+            index: manifest
+            for number, manifest in self._built.items()
             if manifest.version >= self._state.floor
-            and standby.has(manifest, manifest.spans[number])
+            and manifest.layout.weights == target.layout.weights
+            for index in self._spans[number]
+            if index < len(standby.holds) and standby.holds[index] == manifest.chunk_hash(index)
+        }
+        self._spans = target.spans
+        self._built = {
+            number: min((held[index] for index in span), key=lambda manifest: manifest.version)
+            for number, span in enumerate(target.spans)
+            if all(index in held for index in span)
         }
 
     # Taking a span.
