@@ -4,9 +4,11 @@ import asyncio
 import mmap
 import multiprocessing
 import os
+import signal
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import numpy as np
@@ -118,6 +120,75 @@ def test_the_layout_changes_beside_an_idle_reader(start: Start, engine: str | No
         host.publish(add_tensor=add_tensor)
         host.assert_serves_the_head()
     assert not any(weights.path.exists() for weights in kept)
+
+
+READER = """
+import os, signal, sys, weightrelay
+try:
+    with weightrelay.attach(*sys.argv[1:3]).pin() as weights:
+        if sys.argv[3] == "True":
+            os.kill(os.getpid(), signal.SIGSTOP)
+            weights.tensors["w"].sum()
+except weightrelay.PinRevoked:
+    sys.exit(3)
+os.kill(os.getpid(), signal.SIGSTOP)
+"""
+
+
+@contextmanager
+def paused_reader(host: Host, *, in_a_pin: bool) -> Iterator[subprocess.Popen[bytes]]:
+    host.read_both_buffers()
+    command = [sys.executable, "-c", READER, str(host.local.config_path), WORKER, str(in_a_pin)]
+    with subprocess.Popen(command) as reader:
+        try:
+            state = os.waitid(os.P_PID, reader.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+            assert state and state.si_code == os.CLD_STOPPED
+            yield reader
+        finally:
+            reader.kill()
+
+
+@pytest.mark.parametrize("change", ["stop", "kill", "layout"])
+def test_an_idle_reader_that_is_paused_keeps_no_dead_buffer(start: Start, change: str) -> None:
+    host = start()
+    with paused_reader(host, in_a_pin=False):
+        if change == "layout":
+            for _ in range(2):
+                host.publish(add_tensor=True)
+                host.assert_serves_the_head()
+        else:
+            getattr(host.local, change)(WORKER)
+            host.local.start(WORKER)
+            host.assert_serves_the_head()
+
+
+def restart_beside_a_reader_that_is_paused_in_a_pin(host: Host) -> bool:
+    """Returns whether the worker served meanwhile. The reader then reads on, and is told."""
+
+    def is_decided() -> bool:
+        status = host.local.status(WORKER)
+        return status["state"] == "serving" or "a deleted buffer" in status["reason"]
+
+    with paused_reader(host, in_a_pin=True) as reader:
+        host.local.kill(WORKER)
+        host.local.start(WORKER)
+        wait_until(is_decided)
+        has_served = host.local.status(WORKER)["version"] == host.head
+        reader.send_signal(signal.SIGCONT)
+        assert reader.wait() == 3
+    host.assert_serves_the_head()
+    return bool(has_served)
+
+
+def test_a_reader_that_is_paused_in_a_pin_survives_its_workers_restart(start: Start) -> None:
+    restart_beside_a_reader_that_is_paused_in_a_pin(start())
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="H8: a hole under a pin could kill its reader"
+)
+def test_a_worker_restarts_beside_a_reader_that_is_paused_in_a_pin(start: Start) -> None:
+    assert restart_beside_a_reader_that_is_paused_in_a_pin(start())
 
 
 def test_neither_a_revoked_pin_nor_a_forked_child_keeps_a_dead_buffer(start: Start) -> None:

@@ -29,11 +29,9 @@ from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
-from weightrelay.worker.mapping import MappedFile
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 
 Tensors = Mapping[str, npt.NDArray[Any]]
-
-_LOOK_FOR_DELETED_S = 0.5
 
 
 class Weights:
@@ -103,7 +101,7 @@ class _MappedBuffers:
     def _unmap_deleted(self) -> None:
         is_needed = True
         while is_needed:
-            time.sleep(_LOOK_FOR_DELETED_S)
+            time.sleep(LOOK_FOR_DELETED_S)
             deleted = [path for path in list(self._buffers) if not os.access(path, os.F_OK)]
             with self._lock:
                 # A worker revokes its pins before it deletes a file, but someone else might not.
@@ -137,6 +135,7 @@ class Attachment:
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
+                stack.enter_context(reading(file))
                 tensors = stack.enter_context(
                     _mapped_buffers.tensors(file, grant.header_hash, link)
                 )

@@ -29,7 +29,7 @@ from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
-from weightrelay.worker.mapping import MappedFile
+from weightrelay.worker.mapping import MappedFile, delete_mapped, pins_file
 
 _LOOK_FOR_ROOM_S = 0.1
 
@@ -77,6 +77,7 @@ class Buffer:
         self._weights_file = self._weights_file or MappedFile.create(
             self.path, len(self.header) + self.layout.weights.size_bytes
         )
+        pins_file(self.path).touch(0o640)
         self.folder.mkdir(0o750)
         (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
         for name, file in self.layout.files.items():
@@ -85,9 +86,9 @@ class Buffer:
 
     def remove(self) -> None:
         self._remove_folder()
-        self.path.unlink(missing_ok=True)
         if self._weights_file:
             self._weights_file.release()
+        delete_mapped([self.path])
 
     def _remove_folder(self) -> None:
         # First, so that whoever reads without a pin finds afterwards that what it read is void.

@@ -7,17 +7,30 @@ belong to a range of addresses, and the file is mapped over that range and later
 
 Every call that takes time in proportion to the size releases the GIL, and works in small slices,
 because another thread that maps memory has to wait for the slice in progress.
+
+A reader that is paused can't unmap anything, so `delete_mapped` frees the memory under it. It must
+never do that to a reader that may go on reading: a hole reads as zeros, or, once shared memory is
+full again, kills the process. Two locks tell it who is there, even after the worker has crashed.
+One is on the file, and lasts as long as a reader's mapping. The other is held by `reading`.
 """
 
+import contextlib
 import ctypes
 import errno
+import fcntl
 import mmap
 import os
+import time
+from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import BinaryIO
 
 from weightrelay.runtime.threads import core_count
 
+LOOK_FOR_DELETED_S = 0.5  # how often a reader looks for files to unmap
+_UNMAP_S = 3 * LOOK_FOR_DELETED_S
+_PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
 _MAX_THREADS = 8  # More only contend for the kernel's locks on the file.
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
@@ -27,6 +40,7 @@ _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
 _libc.mmap.restype = ctypes.c_void_p
 _libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
+_libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
 
 class MappedFile:
@@ -45,6 +59,7 @@ class MappedFile:
     def open(cls, path: Path) -> "MappedFile":
         """Maps an existing file for reading."""
         with path.open("rb") as file:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # The mapping keeps it.
             return cls(file.fileno(), writable=False)
 
     @classmethod
@@ -85,6 +100,50 @@ class MappedFile:
             return
         with ThreadPoolExecutor(min(_MAX_THREADS, core_count())) as pool:
             list(pool.map(_write_zeros, slices))
+
+
+def pins_file(path: Path) -> Path:
+    """An empty file to lock. An open descriptor of the mapped one would keep its memory."""
+    return path.with_suffix(".pins")
+
+
+@contextlib.contextmanager
+def reading(path: Path) -> Iterator[None]:
+    """Meanwhile the file keeps its memory, also if it is deleted."""
+    with pins_file(path).open("rb") as pins:
+        fcntl.flock(pins, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        try:
+            pins_file(path).stat()  # If it has gone, the lock may have come too late.
+            yield
+        finally:
+            fcntl.flock(pins, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+
+
+def delete_mapped(paths: Iterable[Path]) -> None:
+    """Readers get a moment to unmap these files. Then the memory is taken from idle ones."""
+    with contextlib.ExitStack() as stack:
+        opened: list[tuple[BinaryIO, BinaryIO]] = []
+        for path in paths:
+            with contextlib.suppress(OSError):
+                file: BinaryIO = stack.enter_context(path.open("r+b"))
+                opened.append((file, stack.enter_context(pins_file(path).open("rb"))))
+            pins_file(path).unlink(missing_ok=True)
+            path.unlink(missing_ok=True)
+        deadline_s = time.monotonic() + _UNMAP_S
+        for file, pins in opened:
+            while (is_mapped := _is_locked(file)) and time.monotonic() < deadline_s:
+                time.sleep(0.02)
+            if is_mapped and not _is_locked(pins):
+                _libc.fallocate(file.fileno(), _PUNCH_HOLE, 0, os.fstat(file.fileno()).st_size)
+
+
+def _is_locked(file: BinaryIO) -> bool:
+    """If not, it is now the caller's."""
+    try:
+        fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return True
+    return False
 
 
 def _write_zeros(view: memoryview) -> None:

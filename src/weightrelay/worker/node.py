@@ -34,6 +34,7 @@ from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.mapping import delete_mapped
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
@@ -78,10 +79,13 @@ def _own_shared_memory(folder: Path) -> Iterator[None]:
         try:
             yield
         finally:
+            with contextlib.suppress(OSError):
+                _empty(folder)
             shutil.rmtree(folder, ignore_errors=True)
 
 
 def _empty(folder: Path) -> None:
+    delete_mapped([path for path in folder.glob("*.safetensors") if path.is_file()])
     for leftover in folder.iterdir():
         if leftover.is_dir() and not leftover.is_symlink():
             shutil.rmtree(leftover)
