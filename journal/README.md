@@ -118,3 +118,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w7-hole-at-a-swap](bug-w7-hole-at-a-swap.md): W7, with a stop string a swap cut a hole in a rollout's text
 - [bug-h7-file-changes-size](bug-h7-file-changes-size.md): H7, a worker never joined while a small file kept changing size
 - [bug-h8-paused-reader](bug-h8-paused-reader.md): H8, a paused reader kept a restarted worker from serving
+- [bug-h3-workers-disk](bug-h3-workers-disk.md): H3, a hung disk kept a worker from every swap

@@ -1,4 +1,5 @@
-"""A node looks at `cluster.toml` and its keys every second. Here such a read never returns."""
+"""A node looks at `cluster.toml` and its keys every second, and a worker saves a file before each
+swap. Here such a call never returns."""
 
 import os
 import signal
@@ -10,6 +11,7 @@ import pytest
 from tests.cluster.kit import Train, exit_code
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.config import Settings
 
 RELAY = "us-relay-1"
 
@@ -34,3 +36,13 @@ def test_a_read_that_hangs_holds_up_nothing_else(launch: Launch, train: Train, n
         assert times_open(pid, path) == 1
         os.kill(pid, signal.SIGTERM)
         assert exit_code(local, RELAY) == 0
+
+
+def test_a_worker_whose_disk_hangs_swaps_and_stops(launch: Launch, train: Train) -> None:
+    local, worker = launch(settings=Settings(cutoff_s=3.0)), "us-worker-1"
+    trainer = train(local, size_bytes=500_000)
+    os.mkfifo(local.data_dir(worker) / "seen.partial")  # Opening it to write never returns.
+    for _ in range(2):
+        trainer.assert_served(trainer.publish().number)
+    os.kill(local.pid(worker), signal.SIGTERM)
+    assert exit_code(local, worker) == 0

@@ -60,6 +60,7 @@ from weightrelay.publisher.restore import restore
 from weightrelay.publisher.tensors import Arrays
 from weightrelay.relay.node import Relay
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.high_water_mark import HighWaterMark
@@ -160,6 +161,7 @@ class RealFleet(Fleet):
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
             "weightrelay.storage.disk.write_file": write_unless_full,
+            "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),
             "weightrelay.storage.rebuild.decode_chunks": self._decode_alone,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,

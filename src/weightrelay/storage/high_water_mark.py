@@ -15,7 +15,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.log import LogState, check_follows, gone_backwards
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import Trouble
-from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.threads import DaemonThread, in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.runtime.writing import replace_file
 
@@ -29,6 +29,7 @@ class HighWaterMark:
         self._path = folder / "seen"
         self._trouble = Trouble("save the log's state")
         self._saving = asyncio.Lock()
+        self._writer = DaemonThread()  # A write that hangs must not keep the node from stopping.
         self.changes = Notifier()
         loaded = self._load()
         self.seen = loaded or LogState(cluster_name)
@@ -91,7 +92,7 @@ class HighWaterMark:
             if (state := self.seen) is self._saved:
                 return
             try:
-                await in_thread(None, self._write, state)
+                await self._writer.call(self._write, state)
             except OSError as error:
                 self._trouble.note(error)
                 raise Unavailable(f"can't save the log's state: {error}") from None

@@ -22,7 +22,7 @@ from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
-from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
+from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.high_water_mark import HighWaterMark
@@ -37,6 +37,7 @@ from weightrelay.worker.swarm import Swarm
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
+_SAVE_S = 1.0  # for which a swap waits for the disk
 _MOST_PASSES = 3  # of hashing before one swap. Memory that fails them all is reported as trouble.
 
 
@@ -52,6 +53,7 @@ class Builder:
         self._swarm = swarm
         self._watcher = watcher
         self._high_water = high_water
+        self._saves = SingleFlight[None, None]()
         self._buffers = buffers
         self._pool = ThreadPoolExecutor(_THREADS)
         self._rebuilder = Rebuilder(swarm, self._pool)
@@ -158,7 +160,7 @@ class Builder:
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
             await self._pre_apply_the_rest(route, standby)
             await self._build_the_rest(standby, route, target)
-        await self._high_water.save()
+        await self._save_mark()
         hashed_since_s = await self._verify(standby, route, target)  # Nothing is awaited after it.
         swapped_s, former_version = now_s(), self._buffers.version
         self._buffers.swap(target, hashed_since_s)
@@ -190,6 +192,13 @@ class Builder:
         spans = [span for span in target.spans if not standby.has(target, span)]
         build = partial(self._build, standby, route, target)
         await map_bounded(spans, build, width=min(len(spans), _WIDTH))
+
+    async def _save_mark(self) -> None:
+        """No promise rests on a worker's disk, so one that hangs counts as one that has failed."""
+        saving = self._saves.start(None, self._high_water.save)
+        await asyncio.wait([saving], timeout=_SAVE_S)
+        if not saving.done():
+            logger.warning("swapping without saving the log's state: the disk does not answer")
 
     async def _verify(self, standby: Buffer, route: Route, target: Manifest) -> float:
         """Returns when a pass began that only read, and found all of the buffer to be the target.
