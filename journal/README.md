@@ -119,3 +119,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h7-file-changes-size](bug-h7-file-changes-size.md): H7, a worker never joined while a small file kept changing size
 - [bug-h8-paused-reader](bug-h8-paused-reader.md): H8, a paused reader kept a restarted worker from serving
 - [bug-h3-workers-disk](bug-h3-workers-disk.md): H3, a hung disk kept a worker from every swap
+- [bug-l8-false-mark](bug-l8-false-mark.md): L8, a false mark in the bucket chose what was restored
+- [bug-l9-restore-deletes-older-chain](bug-l9-restore-deletes-older-chain.md): L9, `restore` deleted the older chain
+- [bug-l4-empty-witness](bug-l4-empty-witness.md): L4, `restore` took an empty store for a witness
+- [bug-l15-bucket-and-restore](bug-l15-bucket-and-restore.md): L15, four gaps with a bucket
+- [bug-h1-restore-fails](bug-h1-restore-fails.md): H1, `restore` failed beside a full or slow store, and a worker waited for ever after it

@@ -1,12 +1,16 @@
 """A running cluster whose versions are kept in a bucket, on a real S3 server."""
 
+import asyncio
 import json
 import shutil
 from collections.abc import Iterator
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 import weightrelay
 from tests.cluster.kit import Trainer, cli, metric, rollout
@@ -16,11 +20,16 @@ from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
-from weightrelay.errors import BadLog
+from weightrelay.errors import BadLog, Fenced, NoSpace
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.publisher.restore import restore
+from weightrelay.publisher.session import Session
 from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
 from weightrelay.storage.disk import key_of
+from weightrelay.storage.stores import Stores
 
 STORES = ("store-1", "store-2", "store-3")
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
@@ -41,6 +50,27 @@ class Lab:
         attempts = BucketBlobStore(self.bucket).attempts()
         [attempt] = (each for each in attempts if each.version == version)
         return f"attempts/{key_of(PieceName(attempt, index))}"
+
+    def mark(self) -> LogState:
+        mark = BucketHighWaterMarks(self.bucket).newest()
+        assert mark
+        return mark
+
+    def fail_a_publish(self) -> tuple[Entry, dict[str, bytes]]:
+        """It is whole in the bucket, and then fenced off. Returns a copy of its objects too."""
+        entries, objects = [], {}
+
+        async def copy_and_fail(_: Session, __: LogState, manifest: Manifest, *___: object) -> None:
+            entries.append(manifest.entry)
+            folder = f"attempts/{manifest.attempt}"
+            for leaf in self.bucket.sizes_in(folder):
+                objects[f"{folder}/{leaf}"] = self.bucket.get(f"{folder}/{leaf}")
+            raise Fenced("just before the commit")
+
+        with patch.object(Session, "finish", copy_and_fail), pytest.raises(Fenced):
+            self.trainer.publish()
+        self.trainer.restart()
+        return entries[0], objects
 
     def lose(self, *names: str) -> None:
         for name in names:
@@ -187,6 +217,75 @@ def test_a_restore_follows_an_earlier_one_whose_only_mark_is_damaged(lab: Lab) -
     lab.wait_for_stores("reason", "gone backwards")
     assert not cli("restore", "--config", lab.local.config_path).returncode
     wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 5, "the worker")
+
+
+def test_a_restore_follows_an_earlier_one_whose_marks_are_gone(lab: Lab) -> None:
+    lab.trainer.publish(3)
+    assert not cli("restore", "--config", lab.local.config_path).returncode
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
+    first = lab.mark()
+    lab.lose(*STORES, *MEMBERS)
+    keys = [f"seen/{name}" for name in lab.bucket.sizes_in("seen")]
+    lab.bucket.delete([key for key in keys if not key.startswith(f"seen/{0:019}")])
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    assert not cli("restore", "--config", lab.local.config_path).returncode
+    assert lab.mark().epoch > first.epoch
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 5, "the worker")
+
+
+def test_a_false_epoch_that_one_restore_has_taken_does_not_block_the_next(lab: Lab) -> None:
+    lab.trainer.publish(2)
+    lab.bucket.put(f"seen/{2**32 + 2:019}-{0:019}-{0:019}", b"rot")
+    # A restore that is cut short raises the epoch, and not the version.
+    with patch.object(Stores, "put", side_effect=NoSpace("full")), pytest.raises(NoSpace):
+        asyncio.run(restore(lab.local.cluster))
+    for _ in range(2):
+        restored = cli("restore", "--config", lab.local.config_path)
+        assert restored.returncode == 0, restored.stderr
+
+
+def test_a_false_mark_cannot_choose_what_is_restored(lab: Lab) -> None:
+    lab.trainer.publish()
+    failed, objects = lab.fail_a_publish()
+    head = lab.trainer.publish()
+    assert head.number == failed.version
+    true = lab.mark()
+    BucketHighWaterMarks(lab.bucket).add(replace(true, revision=true.revision + 100, head=failed))
+    lab.wait_for_stores("reason", "gone backwards")
+    for key, data in objects.items():
+        lab.bucket.put(key, data)
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["3", head.hash], restored.stderr
+
+
+def test_a_restore_builds_on_nothing_that_a_store_may_be_about_to_delete(lab: Lab) -> None:
+    head = lab.trainer.publish()
+    failed, objects = lab.fail_a_publish()
+    wait_until(lambda: lab.mark().fence > failed.attempt.fence, "the new fence's mark")
+    lab.lose(*STORES, *MEMBERS)
+    for key, data in objects.items():  # as if a store had frozen just before its DELETE
+        lab.bucket.put(key, data)
+    lab.start(*MEMBERS, *STORES)
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["3", head.hash], restored.stderr
+
+
+def test_a_version_is_not_published_on_the_buckets_word_alone(lab: Lab) -> None:
+    """The bucket may be one machine."""
+    lab.wait_for_stores("version", lab.trainer.publish().number)
+    folders = [next(lab.local.data_dir(name).glob("attempts/1-*")) for name in STORES[1:]]
+    for folder in folders:
+        while not folder.is_symlink():  # The store may be quick to make it again.
+            shutil.rmtree(folder, ignore_errors=True)
+            with suppress(FileExistsError):
+                folder.symlink_to("nowhere")
+    with pytest.raises(weightrelay.Unavailable, match="too few stores"):
+        lab.trainer.publish()
+    for folder in folders:
+        folder.unlink()
+    assert lab.trainer.publish().number == 2
 
 
 def test_without_the_bucket_nothing_is_published_and_workers_serve_on(lab: Lab) -> None:

@@ -93,7 +93,7 @@ class Ledger:
         if new.compacting and new.compacting != old.compacting:
             self._compaction_began_s = self._world.now_s
         if restored:
-            self._check_restore(new)
+            self._check_restore(old, new)
         elif new.head != old.head:
             self._check_commit(old, new)
         elif new.keyframes != old.keyframes:
@@ -151,7 +151,7 @@ class Ledger:
         made_s, steps = self._manifests[new.head.attempt][1], self.chain()
         self._check_copies(steps[self._keyframe_recorded_s > made_s :], made_s)
 
-    def _check_restore(self, new: LogState) -> None:
+    def _check_restore(self, old: LogState, new: LogState) -> None:
         assert new.head is not None
         self.counts["restores"] += 1
         manifest, made_s = self._manifests[new.head.attempt]
@@ -160,6 +160,10 @@ class Ledger:
         self._require(
             base and (base.version > published or base == self._committed.get(published)),
             "1: a restore lost a published version",
+        )
+        self._require(
+            new.floor <= old.floor or new.floor > old.version,  # or it is the trainer's keyframe
+            "1: a restore released versions that were kept",
         )
         self._committed[new.version] = new.head
         self._check_copies(self.chain(), made_s)

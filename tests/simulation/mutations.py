@@ -52,7 +52,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a log that went backwards is accepted", "protocol", "protocol/log.py",
      "if seen.is_after(state) or state.version < seen.version or forked or unfenced:", "if False:"),
     ("a restore keeps the epoch", "protocol", "protocol/log.py",
-     "max(state.epoch, seen_epoch) + 1,", "max(state.epoch, seen_epoch),"),
+     "epoch=fence,", "epoch=max(state.epoch, seen_epoch),"),
     ("an attempt that may still commit is deleted", "protocol", "protocol/retention.py",
      "attempt.fence < state.fence", "attempt.fence <= state.fence"),
     ("the floor is deleted", "protocol", "protocol/retention.py",

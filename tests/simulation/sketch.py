@@ -480,7 +480,12 @@ class Operator(Node):
         labels = {**old.labels, "restored_from": str(old.version)}
         manifest = _manifest(attempt, old.entry, old.layout, old.chunk_hashes, 10, labels)
         await self.upload(manifest, keyframe)
-        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, keyframe))
+        oldest = log.last_seen(disk.seen for disk in disks).keyframes[:1]
+        kept = (
+            *(k for k in oldest if keyframe.compacted and k.version < keyframe.version),
+            keyframe,
+        )
+        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, kept))
         self.fleet.kill(self.name)
         await self.sleep(0)
 

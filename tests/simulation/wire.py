@@ -87,8 +87,12 @@ def serve(service: Service) -> Server:
         await service.check_ready()
         return web.Response()
 
+    async def healthz(_: web.Request) -> web.Response:
+        return web.Response()
+
     groups: Iterable[Iterable[web.RouteDef]] = service.routes().values()
-    routes = [web.get("/readyz", readyz), *(route for group in groups for route in group)]
+    routes = [web.get("/readyz", readyz), web.get("/healthz", healthz)]
+    routes += [route for group in groups for route in group]
     patterns = [re.sub(r"\{(\w+)[^/]*\}", r"(?P<\1>[^/]+)", route.path) for route in routes]
 
     async def handle(request: Request) -> Reply:

@@ -1,4 +1,7 @@
 import asyncio
+from typing import Annotated
+
+import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
@@ -6,9 +9,15 @@ from weightrelay.config import load_cluster
 from weightrelay.publisher.restore import restore
 
 
-def run(config: Config) -> None:
+def run(
+    config: Config,
+    accept_loss: Annotated[
+        bool,
+        typer.Option("--accept-loss", help="Go on even if published versions may have been lost."),
+    ] = False,
+) -> None:
     """Rebuild the version log from the stores, after etcd has lost it or gone back in time."""
     with showing_progress():
-        manifest = asyncio.run(restore(load_cluster(config)))
+        manifest = asyncio.run(restore(load_cluster(config), accept_loss=accept_loss))
     source = manifest.labels["restored_from"]
     print(f"restored version {source} as version {manifest.version} {manifest.hash}")

@@ -36,8 +36,13 @@ _LARGE_BODY_BYTES = 1 << 20
 class Client:
     """A process's connections. While it is open, its members and its keys follow their files."""
 
-    def __init__(self, cluster: Cluster, keys: Keyring, node: Node | None = None) -> None:
-        """`node` is the one that this process runs, if any."""
+    def __init__(
+        self, cluster: Cluster, keys: Keyring, node: Node | None = None, *, needs_ready: bool = True
+    ) -> None:
+        """`node` is the one that this process runs, if any.
+
+        Without `needs_ready`, a long request is waited for as long as its node is running.
+        """
         self.keys = keys
         self.cluster = cluster  # with the members of the moment
         self.member_changes = Notifier()
@@ -47,7 +52,8 @@ class Client:
         self._control_pool = _ConnectionPool(make_control_socket)
         self._pools = [self._pool, self._control_pool]
         self._channel_session = _new_session(make_socket, middlewares=[_refuse_redirects])
-        self._liveness = Liveness(self._roles, partial(self.request, method="GET", path="/readyz"))
+        probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
+        self._liveness = Liveness(self._roles, probe)
         self._idle_connections: dict[str, list[BlockingConnection]] = {}
         self._lingering: list[asyncio.Future[bytearray]] = []
         self._is_closed = False

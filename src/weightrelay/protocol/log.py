@@ -142,29 +142,41 @@ def supersede_compaction(state: LogState) -> LogState:
 def begin_restore(
     state: LogState, token: int, seen_epoch: int, seen_fence: int, lease_s: float
 ) -> LogState:
+    """The epoch is the new fence, so every later version's name tells how high epochs have been."""
     if state.fence_holder == token:
         return state
-    epoch, fence = max(state.epoch, seen_epoch) + 1, max(state.fence, seen_fence) + 1
+    fence = max(state.epoch, seen_epoch, state.fence, seen_fence) + 1
     return _changed(
-        state, epoch=epoch, fence=fence, fence_holder=token, restoring=True, lease_s=lease_s
+        state, epoch=fence, fence=fence, fence_holder=token, restoring=True, lease_s=lease_s
+    )
+
+
+def last_seen(seen: Iterable[LogState]) -> LogState:
+    """By its head first: a log that has gone back makes up its revisions with new fences."""
+    return max(
+        seen,
+        key=lambda it: (it.head.attempt if it.head else Attempt(0, 0, 0), it.epoch, it.revision),
     )
 
 
 def best_to_restore(attempts: Iterable[Attempt], seen: Iterable[LogState]) -> list[Attempt]:
-    """Newest first. Of rivals for a number, the one that a store saw committed comes first.
+    """Newest first, without the rivals for a number under which a store saw another committed.
 
-    The other may have the higher fence, if its publisher took that in a log that had gone back.
+    A rival may have the higher fence, if its publisher took that in a log that had gone back.
     """
     heads = {state.head.attempt for state in seen if state.head}
-    return sorted(attempts, key=lambda it: (it.version, it in heads, it), reverse=True)
+    taken = {head.version for head in heads}
+    return sorted((it for it in attempts if it in heads or it.version not in taken), reverse=True)
 
 
-def finish_restore(state: LogState, token: int, entry: Entry, keyframe: Keyframe) -> LogState:
+def finish_restore(
+    state: LogState, token: int, entry: Entry, keyframes: tuple[Keyframe, ...]
+) -> LogState:
     if state.head == entry:
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
-    return _changed(state, head=entry, keyframes=(keyframe,), compacting=None, restoring=False)
+    return _changed(state, head=entry, keyframes=keyframes, compacting=None, restoring=False)
 
 
 def check_cluster(state: LogState, cluster: str) -> None:

@@ -1,35 +1,51 @@
-"""Rebuilds a lost log from what the stores hold, without ever reusing a version's number."""
+"""Rebuilds a lost log from what the stores hold, without ever reusing a version's number.
+
+It carries on from the last state of the log that the stores saw: it keeps what that state kept, and
+builds on nothing that was garbage by it, which some store may be deleting. If the stores can't show
+that state, or its head is not whole, published versions may be at stake, and it refuses.
+"""
 
 import asyncio
+import contextlib
 import secrets
 from contextlib import AsyncExitStack
+from dataclasses import dataclass, field
 from typing import NamedTuple
 
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
-from weightrelay.config import Cluster
+from weightrelay.config import Cluster, StoreNode, addresses_of
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
+from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import DRIFT_MARGIN
 from weightrelay.protocol.log import (
     Keyframe,
+    LogState,
     begin_restore,
     best_to_restore,
     check_cluster,
     finish_restore,
+    last_seen,
 )
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Replicate
+from weightrelay.protocol.retention import is_garbage, is_superseded
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
+from weightrelay.runtime.tasks import cancel
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.storage.etcd import Log
+from weightrelay.storage.remote import Remote
 from weightrelay.storage.stores import Stores
 
 _LONGEST_LEAP = 1 << 32
+# Skipped when the stores can't tell which numbers were used: two months of the quickest commits.
+_BLIND_LEAP = 1_000_000
+_SLOW_STORE_S = 20.0  # how long a store is waited for if the others are enough
 
 
 class _Numbers(NamedTuple):
@@ -38,18 +54,86 @@ class _Numbers(NamedTuple):
     epoch: int
 
 
-async def restore(cluster: Cluster) -> Manifest:
+class _Choice(NamedTuple):
+    manifest: Manifest
+    keyframes: tuple[Keyframe, ...]  # for the log
+
+
+@dataclass
+class _Survey:
+    """What the stores said, when they were all asked once."""
+
+    cluster: Cluster
+    seen: list[LogState]  # also what they said before
+    inventories: dict[StoreNode, Inventory] = field(default_factory=dict)
+    silences: dict[StoreNode, str] = field(default_factory=dict)
+
+    def add(self, store: StoreNode, inventory: Inventory) -> None:
+        check_cluster(inventory.seen, self.cluster.cluster)
+        self.seen.append(inventory.seen)
+        if inventory.signed_mark and inventory.signed_mark.cluster == self.cluster.cluster:
+            self.seen.append(inventory.signed_mark)
+        self.inventories[store] = inventory
+        del self.silences[store]
+
+    @property
+    def last(self) -> LogState:
+        return last_seen(self.seen)
+
+    @property
+    def emptied(self) -> list[StoreNode]:
+        return [store for store, inventory in self.inventories.items() if not inventory.caught_up]
+
+    @property
+    def has_witness(self) -> bool:
+        """Two machines saw each published commit, so one may be silent or empty, but no more."""
+        return len({store.failure_domain for store in [*self.silences, *self.emptied]}) <= 1
+
+    @property
+    def is_blind(self) -> bool:
+        """Whether versions may have been published that nothing here tells of."""
+        return not (self.has_witness or self.cluster.bucket)
+
+    def refusal(self, accept_loss: bool) -> WeightRelayError | None:
+        if len({store.failure_domain for store in self.silences}) > 1:
+            return Unavailable(
+                "too few stores: start all but one, each with its disk if it has that, or else"
+                f" empty ({'; '.join(self.silences.values())})"
+            )
+        if accept_loss and self.silences:
+            return Unavailable(
+                "--accept-loss needs every store, as a silent one may hold what would be lost:"
+                f" start it, empty if its disk is gone ({'; '.join(self.silences.values())})"
+            )
+        if self.is_blind and not accept_loss:
+            return Unavailable(
+                f"too few stores remember the log, as {' and '.join(s.name for s in self.emptied)}"
+                f" started empty, so versions after {self.last.version} may have been published:"
+                f" {self.way_on('any such version')}"
+            )
+        return None
+
+    def way_on(self, at_stake: str) -> str:
+        silent = " and ".join(store.name for store in self.silences) or "every store"
+        return (
+            f"start {silent} with its own disk. If that is gone, start it empty and say"
+            f" --accept-loss, which gives up {at_stake}"
+        )
+
+
+async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
     """Commits the newest whole version again, and returns its new manifest."""
     timeout_s, token = cluster.settings.publish_timeout_s, secrets.randbits(63)
-    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
+    # No store is ready while it has no log.
+    client = Client(cluster, Keyring(cluster, Role.TRAINER), needs_ready=False)
+    async with client, AsyncExitStack() as stack:
         log, stores = Log(cluster, client), Stores(cluster, client)
         stack.push_async_callback(stores.close)
-        inventories = await _inventories(cluster, client)
-        newest, _ = await _newest_whole(stores.supply, inventories)
-        _, fence, epoch = _highest(inventories, newest)  # If either fails, nothing has changed.
+        survey, choice = await _plan(client, stores, [], accept_loss)
+        _, fence, epoch = _highest(survey, choice.manifest)  # If either fails, nothing has changed.
         lease_s = max(
             cluster.settings.lease_s,
-            *(max(each.seen.lease_s, each.seen.former_lease_s) for each in inventories),
+            *(max(each.lease_s, each.former_lease_s) for each in survey.seen),
         )
         state = await retry(
             lambda: log.change(lambda state: begin_restore(state, token, epoch, fence, lease_s)),
@@ -59,47 +143,82 @@ async def restore(cluster: Cluster) -> Manifest:
         progress.begin(f"waiting {lease_s:g} s for reads of the old log to expire")
         await asyncio.sleep(lease_s * DRIFT_MARGIN)
 
-        inventories = await _inventories(cluster, client)
-        newest, keyframe = await _newest_whole(stores.supply, inventories)
-        version = max(state.version, _highest(inventories, newest).version)
+        survey, (newest, keyframes) = await _plan(client, stores, survey.seen, accept_loss)
+        version = max(state.version, _highest(survey, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         manifest = await _upload_again(stores, newest, attempt, client.keys.sign)
-        await stores.replicate(Replicate(attempt, keyframe))
+        await stores.replicate(Replicate(attempt, keyframes[-1]))
         entry = manifest.entry
         await retry(
-            lambda: log.change(lambda state: finish_restore(state, token, entry, keyframe)),
+            lambda: log.change(lambda state: finish_restore(state, token, entry, keyframes)),
             timeout_s,
         )
         await stores.confirm(entry, timeout_s)
         return manifest
 
 
-async def _inventories(cluster: Cluster, client: Client) -> list[Inventory]:
-    """Every version is on two machines, so one may be missing, but no more."""
-    inventories, silent = [], {}
-    for store in cluster.stores:
+async def _plan(
+    client: Client, stores: Stores, seen: list[LogState], accept_loss: bool
+) -> tuple[_Survey, _Choice]:
+    survey = await _survey(client, seen, accept_loss)
+    choice, last = await _newest_whole(client, survey), survey.last
+    if last.head and (choice is None or choice.manifest.version < last.version):
+        # Stores don't repair themselves without a log, and each may have what another lacks.
+        with contextlib.suppress(WeightRelayError):
+            await stores.replicate(Replicate(last.head.attempt, last.keyframes[-1]))
+        survey = await _survey(client, survey.seen, accept_loss)
+        choice, last = await _newest_whole(client, survey), survey.last
+    if choice is None:
+        silent = "".join(f"start {store.name} with its disk, or else " for store in survey.silences)
+        raise Missing(
+            f"the stores hold no whole version: {silent}start a new cluster, under a new name"
+        )
+    if (version := choice.manifest.version) < last.version and not accept_loss:
+        raise Missing(
+            f"version {last.version} was committed, but the newest that the stores hold whole is"
+            f" {version}: {survey.way_on(f'every version after {version}')}"
+        )
+    return survey, choice
+
+
+async def _survey(client: Client, seen: list[LogState], accept_loss: bool) -> _Survey:
+    stores = client.cluster.stores
+    silences = {store: f"{store.address}: no answer in time" for store in stores}
+    survey = _Survey(client.cluster, list(seen), silences=silences)
+
+    async def ask(store: StoreNode) -> None:
         try:
-            reply = await client.request(store.address, "GET", "/inventory", timeout_s=20)
+            reply = await client.transfer(store.address, "GET", "/inventory")
             inventory = messages.decode(reply, Inventory)
-            inventories.append(inventory)
             if inventory.store not in ("", store.name):
                 raise Unavailable(f"{store.name}'s address is that of {inventory.store}")
         except WeightRelayError as error:
-            silent[store.failure_domain] = str(error)
-    if len(silent) > 1:
-        raise Unavailable(f"too few stores: start all but one ({'; '.join(silent.values())})")
-    for inventory in inventories:
-        check_cluster(inventory.seen, cluster.cluster)
-    return inventories
+            survey.silences[store] = str(error)
+        else:
+            survey.add(store, inventory)
+
+    asks = [asyncio.ensure_future(ask(store)) for store in stores]
+    try:
+        _, pending = await asyncio.wait(asks, timeout=_SLOW_STORE_S)
+        while pending and survey.refusal(accept_loss):
+            _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+        for each in asks:
+            if each.done():
+                each.result()
+    finally:
+        await cancel(asks)
+    if refusal := survey.refusal(accept_loss):
+        raise refusal
+    return survey
 
 
-def _highest(inventories: list[Inventory], newest: Manifest) -> _Numbers:
-    """That any store knows of. Nobody has signed them, and false ones could use up all numbers."""
-    attempts = [attempt for each in inventories for attempt in each.attempts]
+def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
+    """That may have been used. Most are unsigned, and false ones could use up all numbers."""
+    inventories = survey.inventories.values()
     known = [
-        *(_Numbers(each.seen.version, each.seen.fence, each.seen.epoch) for each in inventories),
+        *(_Numbers(each.version, each.fence, each.epoch) for each in survey.seen),
         *(_Numbers(each.marked_version, 0, each.marked_epoch) for each in inventories),
-        *(_Numbers(attempt.version, attempt.fence, 0) for attempt in attempts),
+        *(_Numbers(it.version, it.fence, 0) for each in inventories for it in each.attempts),
     ]
     highest = _Numbers(*map(max, zip(*known, strict=True)))
     if max(highest) > max(newest.version, newest.attempt.fence) + _LONGEST_LEAP:
@@ -107,23 +226,52 @@ def _highest(inventories: list[Inventory], newest: Manifest) -> _Numbers:
             f"the stores tell of a version, fence or epoch of {max(highest)}, which no cluster"
             " reaches: delete what bears that number, in the bucket or on a store's disk"
         )
-    return highest
+    return _Numbers(*(number + _BLIND_LEAP for number in highest)) if survey.is_blind else highest
 
 
-async def _newest_whole(supply: Supply, inventories: list[Inventory]) -> tuple[Manifest, Keyframe]:
-    whole = {attempt for inventory in inventories for attempt in inventory.whole}
-    keyframes = {k.entry.attempt: k for inventory in inventories for k in inventory.keyframes}
-    seen = [inventory.seen for inventory in inventories]
-    for candidate in best_to_restore(whole | keyframes.keys(), seen):
-        newest = manifest = await supply.manifest(candidate)
-        while manifest.attempt not in keyframes:
-            base = manifest.base
-            if base is None or not (base.attempt in whole or base.attempt in keyframes):
-                break
-            manifest = await named_manifest(supply, base)
-        else:
-            return newest, keyframes[manifest.attempt]
-    raise Missing("the stores hold no whole version: start a new cluster, under a new name")
+async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
+    inventories, last = survey.inventories.values(), survey.last
+    supply = Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
+    whole = {it for each in inventories for it in each.whole if not is_garbage(it, last, None)}
+    keyframes = {
+        attempt: keyframe
+        for each in inventories
+        for keyframe in each.keyframes
+        if not is_garbage(attempt := keyframe.entry.attempt, last, None)
+        and not is_superseded(attempt, last)
+    }
+    unpublished = None
+    for candidate in best_to_restore(whole | keyframes.keys(), survey.seen):
+        manifest = await supply.manifest(candidate)
+        if kept := await _keyframes_to_keep(supply, manifest, whole, keyframes, last):
+            if not (survey.has_witness and kept[0].version > last.version):
+                return _Choice(manifest, kept)
+            # Its publish never returned, and to commit a keyframe would release every version.
+            unpublished = unpublished or _Choice(manifest, kept)
+    return unpublished
+
+
+async def _keyframes_to_keep(
+    supply: Supply,
+    manifest: Manifest,
+    whole: set[Attempt],
+    keyframes: dict[Attempt, Keyframe],
+    last: LogState,
+) -> tuple[Keyframe, ...]:
+    """Those that the log had, if they still lead to this version, or else the oldest that does.
+
+    A newer one may be on one store alone, since no other has room for it.
+    """
+    oldest: tuple[Keyframe, ...] = ()
+    while True:
+        if keyframe := keyframes.get(manifest.attempt):
+            if last.keyframes and keyframe.entry == last.keyframes[-1].entry:
+                return last.keyframes
+            oldest = (keyframe,)
+        base = manifest.base if manifest.attempt in whole else None
+        if base is None or not (base.attempt in whole or base.attempt in keyframes):
+            return oldest
+        manifest = await named_manifest(supply, base)
 
 
 async def _upload_again(

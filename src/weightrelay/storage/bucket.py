@@ -180,11 +180,13 @@ class BucketBlobStore(BlobStore):
 class BucketHighWaterMarks:
     """How far the log has been seen to go. Each state has its own object, so none undoes another.
 
-    They can only make a store refuse a log, and `restore` skip numbers, so they need no signature.
+    Any mark can make a store refuse a log, and `restore` skip numbers. Only one that a store has
+    signed may tell `restore` what was committed.
     """
 
-    def __init__(self, bucket: Bucket) -> None:
+    def __init__(self, bucket: Bucket, sign: envelope.Sign = envelope.unsigned) -> None:
         self._bucket = bucket
+        self._sign = sign
         # By their names, as of the last `newest`. It is all that a damaged mark still tells.
         self.highest_version = self.highest_epoch = 0
 
@@ -213,8 +215,18 @@ class BucketHighWaterMarks:
             return LogState(self._bucket.cluster_name, int(name[1]), int(name[2]))
         return None
 
+    def newest_signed(self, verify: envelope.Verify) -> LogState | None:
+        for key in self._keys():
+            with contextlib.suppress(Missing, Corrupt):
+                opened = envelope.unseal(self._bucket.get(key), key)
+                verify(opened.body_hash, opened.signature)
+                mark = messages.decode(bytes(opened.body), LogState)
+                if key == _mark_key(mark):  # Otherwise it is a copy, which hides newer ones.
+                    return mark
+        return None
+
     def add(self, state: LogState) -> None:
-        self._bucket.put(_mark_key(state), messages.seal(state))
+        self._bucket.put(_mark_key(state), envelope.seal([messages.encode(state)], self._sign))
 
     def prune(self) -> None:
         self._bucket.delete(self._keys()[_MARKS_KEPT:])

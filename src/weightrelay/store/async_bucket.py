@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar
 
+from weightrelay.codec.envelope import Sign
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
@@ -23,9 +24,9 @@ _PROBE_PAUSE_S = 1.0  # So a fault that the probe doesn't meet is shown too, and
 
 
 class AsyncBucket:
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, sign: Sign) -> None:
         self._bucket = bucket = Bucket(cluster)
-        self.blobs, self.marks = BucketBlobStore(bucket), BucketHighWaterMarks(bucket)
+        self.blobs, self.marks = BucketBlobStore(bucket), BucketHighWaterMarks(bucket, sign)
         self.pool = ThreadPoolExecutor(2 * BUCKET_WIDTH, "bucket")
         self.writing = _AdaptiveByteSemaphore(bucket.timeout_s)
         self.reading = _AdaptiveByteSemaphore(bucket.timeout_s)

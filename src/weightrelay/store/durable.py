@@ -1,8 +1,8 @@
 """What a store's word for a version rests on: its own disk, or the bucket that all stores share.
 
-With a bucket a store has both durable stores, and its disk is a cache. Pieces still come to that
-from the trainer and go from it to the relays, so only the commit waits for the bucket. See
-docs/bucket.md.
+With a bucket a store has both durable stores, and vouches for a version once it is in both, as the
+bucket may be one machine. Pieces still come to the disk from the trainer and go from it to the
+relays, so only the commit waits for the bucket. See docs/bucket.md.
 """
 
 import asyncio
@@ -112,10 +112,14 @@ class DurableBucket(DurableStore):
         mark = await self._bucket.ask(self._bucket.marks.newest, self._high_water.seen)
         return mark or LogState(self._high_water.seen.cluster)
 
-    async def with_marks(self, inventory: Inventory) -> Inventory:
-        seen, marks = inventory.seen.or_later(await self.read_mark()), self._bucket.marks
-        version, epoch = marks.highest_version, marks.highest_epoch
-        return replace(inventory, seen=seen, marked_version=version, marked_epoch=epoch)
+    async def with_marks(self, inventory: Inventory, keys: Keyring) -> Inventory:
+        mark, marks = await self.read_mark(), self._bucket.marks
+        return replace(
+            inventory,
+            marked_version=max(mark.version, marks.highest_version),
+            marked_epoch=max(mark.epoch, marks.highest_epoch),
+            signed_mark=await self._bucket.ask(marks.newest_signed, keys.verify_store),
+        )
 
     async def read_log(self) -> LogState:
         mark = await self.read_mark()

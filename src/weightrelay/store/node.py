@@ -13,7 +13,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
-from weightrelay.errors import NoSpace, WeightRelayError
+from weightrelay.errors import BadLog, NoSpace, WeightRelayError
 from weightrelay.net.access import Routes
 from weightrelay.net.bodies import read_body, send_blocks
 from weightrelay.net.client import Client
@@ -84,7 +84,9 @@ class Store:
             Stores(cluster, client),
             self._tethers,
         )
-        self._async_bucket = bucket = AsyncBucket(cluster) if cluster.bucket else None
+        self._async_bucket = bucket = (
+            AsyncBucket(cluster, self._keys.sign) if cluster.bucket else None
+        )
         self._scheduler = Scheduler()
         self._fetcher = Fetcher(
             client,
@@ -116,7 +118,8 @@ class Store:
             client.keys.sign,
             self._settings.lease_s,
         )
-        self._replicator = Replicator(cluster, client, cache, log, reader, durable)
+        durables = [self._disk, self._bucket] if self._bucket else [self._disk]
+        self._replicator = Replicator(cluster, client, cache, log, reader, durables)
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
@@ -283,7 +286,7 @@ class Store:
         await take_stock(self._disk, self._keys, inventory)
         if self._bucket:
             await take_stock(self._bucket, self._keys, inventory)
-            inventory = await self._bucket.with_marks(inventory)
+            inventory = await self._bucket.with_marks(inventory, self._keys)
         return web.Response(body=messages.encode(inventory))
 
     async def _put_piece(self, request: web.Request) -> web.Response:
@@ -301,7 +304,8 @@ class Store:
         try:
             await in_thread(None, self._cache.blobs.put, item, data)
         except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
-            await self._collect_now()
+            with contextlib.suppress(BadLog):  # A restore must hear only that this store is full.
+                await self._collect_now()
             await in_thread(None, self._cache.blobs.put, item, data)
 
     async def _collect_now(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Sequence
 
 from weightrelay.codec.piece import Item, PieceName, attempt_of
 from weightrelay.config import Cluster
@@ -40,42 +41,47 @@ class Replicator:
         cache: PieceCache,
         log: Log,
         reader: Reader,
-        durable: DurableStore,
+        durables: Sequence[DurableStore],
     ) -> None:
-        """`durable` is the one that a version must be in, for this store to count."""
+        """A version must be in all of `durables` for this store to count. The last is the bucket,
+        if there is one."""
         self._settings = cluster.settings
         self._stores = Stores(cluster, client)
         self._cache = cache
         self._blobs = cache.blobs
         self._log = log
         self._reader = reader
-        self._replicating = SingleFlight[Replicate, None]()
-        self._durable = durable
+        self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
+        self._durables = durables
 
     async def replicate(self, wish: Replicate) -> Progress:
-        """No missing pieces means that the version and its chain are in the durable store.
+        """No missing pieces means that the version and its chain are in the durable stores.
 
         It answers within a moment all the same, so that the asker can see whether it is gaining.
         """
         route = await self._route_to_replicate(wish)
-        if missing := await self._durable.missing(route.steps):
-            filling = self._replicating.start(wish, lambda: self._durable.fill(missing))
+        return Progress(sum([await self._hold(each, wish, route) for each in self._durables]))
+
+    async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
+        """Returns how many items are still missing."""
+        if missing := await durable.missing(route.steps):
+            filling = self._replicating.start((durable, wish), lambda: durable.fill(missing))
             await asyncio.wait([filling], timeout=_REPLICATE_HOLD_S)
             if filling.done():
                 filling.result()
             lacking = set(map(attempt_of, missing))
             steps = [step for step in route.steps if step.manifest.attempt in lacking]
-            missing = await self._durable.missing(steps)
+            missing = await durable.missing(steps)
         if not missing:
-            await self._durable.sync(route.steps)
-        return Progress(len(missing))
+            await durable.sync(route.steps)
+        return len(missing)
 
     async def _route_to_replicate(self, wish: Replicate) -> Route:
         target = await self._cache.manifest(wish.attempt)
         if wish.keyframe:
             return await find_route(self._cache, wish.keyframe, target)
         # Read for a keyframe too: that refuses a log that has gone back, and marks the bucket.
-        state = await self._durable.read_log()
+        state = await self._durables[-1].read_log()
         if target.base is None:
             return Route(None, (Step(target),))
         if not state.keyframes:

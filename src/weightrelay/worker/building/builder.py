@@ -15,7 +15,7 @@ from functools import partial
 from weightrelay.codec.chunk import Decoding, hash_chunks
 from weightrelay.codec.piece import Piece, join_slices, plan_delta_pieces, plan_spans
 from weightrelay.config import Settings
-from weightrelay.errors import Corrupt, WeightRelayError, WrongBase
+from weightrelay.errors import Corrupt, Unavailable, WeightRelayError, WrongBase
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -69,7 +69,7 @@ class Builder:
         if was_pinned:
             self._watcher.timeline.mark(self._watcher.version, "drain")
         try:
-            await self._activate(awaited)
+            await first_of(self._activate(awaited), self._fail_on_restore(self._watcher.state))
             self.trouble = None
         except WeightRelayError as error:
             self.trouble = str(error)
@@ -173,6 +173,14 @@ class Builder:
         self._bootstrap.forget()
         built_s = self._watcher.timeline.since_s(target.version, "receive")
         _log_swap(target, route, now_s() - began_s, built_s, ahead, start)
+
+    async def _fail_on_restore(self, before: LogState | None) -> None:
+        """A restore may drop the version that is being built, whose pieces then never come."""
+        watcher = self._watcher
+        await watcher.changes.until(
+            lambda: before and watcher.state and watcher.state.epoch != before.epoch
+        )
+        raise Unavailable("the log has been restored")
 
     def _choose_target(self, state: LogState, awaited: LogState | None) -> Entry:
         """When deltas queue for the link, the next is committed before this one's manifest arrives.

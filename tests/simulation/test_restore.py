@@ -1,0 +1,299 @@
+"""`restore` beside stores that are empty, behind, full, slow or gone.
+
+The ledger fails any restore that loses a published version, or uses a number again.
+"""
+
+import asyncio
+import dataclasses
+import math
+from collections.abc import Callable
+from functools import partial
+from typing import Any
+from unittest.mock import patch
+
+import pytest
+
+from tests.simulation.fleet import OPERATOR, STORES, TRAINERS
+from tests.simulation.roles import RealFleet
+from tests.simulation.test_scenarios import play
+from weightrelay.codec.piece import Item, is_compacted
+from weightrelay.config import Cluster
+from weightrelay.errors import NoSpace, WeightRelayError
+from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.previous import Options
+from weightrelay.publisher.restore import restore
+from weightrelay.publisher.session import Session
+from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.stores import Stores
+from weightrelay.store.durable import take_stock
+from weightrelay.store.node import Store
+from weightrelay.store.replicator import Replicator
+from weightrelay.worker.buffers import Buffers
+
+FIRST, SECOND, THIRD = STORES
+
+
+def _stop_training(fleet: RealFleet) -> None:
+    fleet.publishing = False
+    fleet.world.run(20)
+    fleet.kill(TRAINERS[0])
+
+
+def _train_until(fleet: RealFleet, is_done: Callable[[], object], keyframe: bool = False) -> None:
+    """Publishes at least one version, and then stops."""
+    publish = Leader.publish
+
+    async def as_told(leader: Leader, weights: Any, options: Options) -> object:
+        try:
+            return await publish(leader, weights, dataclasses.replace(options, keyframe=keyframe))
+        finally:
+            fleet.publishing = not is_done()
+
+    with patch.object(Leader, "publish", as_told):
+        fleet.publishing = True
+        fleet.start(TRAINERS[0])
+        assert fleet.world.run_until(lambda: not fleet.publishing, 600)
+    _stop_training(fleet)
+
+
+def _restore(fleet: RealFleet, *, accept_loss: bool = False, midway: Any = None) -> str:
+    """The version whose weights were restored, or the refusal."""
+    said: list[str] = []
+
+    async def once(cluster: Cluster) -> None:
+        try:
+            manifest = await restore(cluster, **({"accept_loss": True} if accept_loss else {}))
+            said.append(manifest.labels["restored_from"])
+        except WeightRelayError as error:
+            said.append(str(error))
+
+    with patch("tests.simulation.roles.restore", once):
+        fleet.start(OPERATOR)
+        if midway:
+            assert fleet.world.run_until(
+                lambda: fleet.state_in(fleet.log_history[-1]).restoring, 60
+            )
+            midway()
+        assert fleet.world.run_until(lambda: bool(said), 200)
+    return said[0]
+
+
+def _empty(fleet: RealFleet, store: str) -> None:
+    fleet.kill(store)
+    fleet.replace_disk(store, None)
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+    fleet.start(store)
+
+
+def _give_up_after(fleet: RealFleet, version: int) -> None:
+    """More has been lost than promise 1 covers."""
+    returned_s = fleet.ledger.returned_s
+    fleet.ledger.returned_s = {v: at_s for v, at_s in returned_s.items() if v <= version}
+
+
+def _all_come_back(fleet: RealFleet) -> bool:
+    def serve() -> bool:
+        return all(fleet.ledger.active[worker] == fleet.ledger.head for worker in fleet.workers)
+
+    return fleet.world.run_until(serve, 90)
+
+
+def _lose_the_log_with_one_store_behind_and_one_empty(fleet: RealFleet) -> tuple[int, int]:
+    """Returns the third store's head, and the true one, which only the second store has."""
+    _stop_training(fleet)
+    behind = fleet.ledger.head
+    fleet.kill(THIRD)
+    _train_until(fleet, lambda: fleet.ledger.head >= behind + 2)
+    head = fleet.ledger.head
+    fleet.lose_log({})
+    _empty(fleet, FIRST)
+    fleet.start(THIRD)
+    fleet.world.run(2)
+    return behind, head
+
+
+def _lose_the_only_holder(is_midway: bool, fleet: RealFleet) -> None:
+    _, head = _lose_the_log_with_one_store_behind_and_one_empty(fleet)
+    if not is_midway:
+        fleet.kill(SECOND)
+    said = _restore(fleet, midway=partial(fleet.kill, SECOND) if is_midway else None)
+    assert f"start {SECOND} with its own disk" in said
+    assert "needs every store" in _restore(fleet, accept_loss=True)
+    fleet.start(SECOND)
+    fleet.world.run(2)
+    assert _restore(fleet) == str(head)
+    assert _all_come_back(fleet)
+
+
+@pytest.mark.parametrize("is_midway", [False, True])
+def test_an_empty_store_is_no_witness_for_a_restore(is_midway: bool) -> None:
+    play(partial(_lose_the_only_holder, is_midway))
+
+
+def _lose_two_disks(fleet: RealFleet) -> None:
+    behind, _ = _lose_the_log_with_one_store_behind_and_one_empty(fleet)
+    _empty(fleet, SECOND)
+    fleet.world.run(2)
+    assert "say --accept-loss" in _restore(fleet)
+    _give_up_after(fleet, behind)
+    assert _restore(fleet, accept_loss=True) == str(behind)
+    assert _all_come_back(fleet)
+    restored = fleet.ledger.head
+    _train_until(fleet, lambda: fleet.ledger.head > restored)
+    assert _all_come_back(fleet)
+
+
+def test_a_restore_that_accepts_the_loss_of_two_disks_reuses_no_number() -> None:
+    play(_lose_two_disks)
+
+
+def _drop_pieces(fleet: RealFleet, name: str, version: int, which: slice = slice(None)) -> None:
+    fleet.kill(name)
+    for piece in sorted(fleet._folder(name).glob(f"attempts/{version}-*/[pk]*"))[which]:
+        piece.unlink()
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+    fleet.start(name)
+
+
+def _lose_the_head_while_a_worker_makes_room_for_it(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    before, slow, claim = fleet.ledger.head, fleet.workers[0], Buffers.claim_standby
+    has_room: list[bool] = []
+
+    async def slowly(buffers: Buffers, *args: Any) -> object:
+        while fleet.world.current.name == slow and not has_room:
+            await asyncio.sleep(1)
+        return await claim(buffers, *args)
+
+    with (
+        patch.object(Buffers, "claim_standby", slowly),
+        patch.object(Stores, "announce"),  # so that no piece comes before it is asked for
+    ):
+        _train_until(fleet, lambda: True)
+        head = fleet.ledger.head
+        for name in (*STORES, *fleet.relays, *fleet.workers[1:]):
+            _drop_pieces(fleet, name, head)
+        fleet.world.run(2)
+        assert f"gives up every version after {before}" in _restore(fleet)
+        _give_up_after(fleet, before)
+        assert _restore(fleet, accept_loss=True) == str(before)
+        fleet.world.run(10)
+        has_room.append(True)
+        assert _all_come_back(fleet)
+
+
+def test_a_head_is_dropped_only_on_request_and_no_worker_then_waits_for_it() -> None:
+    play(_lose_the_head_while_a_worker_makes_room_for_it)
+
+
+def _spread_the_head(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    _train_until(fleet, lambda: True, keyframe=True)
+    head = fleet.ledger.head
+    fleet.lose_log({})
+    fleet.kill(THIRD)
+    _drop_pieces(fleet, FIRST, head, slice(0, 1))
+    _drop_pieces(fleet, SECOND, head, slice(1, 2))
+    fleet.world.run(5)
+    assert _restore(fleet) == str(head)
+
+
+def test_a_head_that_two_stores_hold_only_between_them_is_restored() -> None:
+    play(_spread_the_head)
+
+
+def _restore_two_keyframes(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    _train_until(fleet, lambda: len(fleet.ledger.state.keyframes) == 2)
+    state = fleet.ledger.state
+    fleet.lose_log({})
+    assert _restore(fleet) == str(state.version)
+    assert fleet.ledger.state.keyframes == state.keyframes
+
+
+def test_a_restore_keeps_the_older_chain() -> None:
+    play(_restore_two_keyframes)
+
+
+def _restore_beside_an_uncommitted_keyframe(fleet: RealFleet) -> None:
+    async def die(*_: object) -> None:
+        fleet.publishing = False
+        await asyncio.sleep(math.inf)
+
+    _stop_training(fleet)
+    state = fleet.ledger.state
+    with patch.object(Session, "finish", die):
+        _train_until(fleet, lambda: True, keyframe=True)
+    fleet.lose_log({})
+    assert _restore(fleet) == str(state.version)
+    assert fleet.ledger.state.floor == state.floor
+
+
+def test_a_restore_does_not_give_up_every_version_for_a_keyframe_that_was_never_committed() -> None:
+    play(_restore_beside_an_uncommitted_keyframe)
+
+
+def _restore_beside_a_keyframe_that_one_store_holds(fleet: RealFleet) -> None:
+    write = DiskBlobStore._write
+
+    def with_room_on_one(blobs: DiskBlobStore, item: Item, *args: Any) -> None:
+        if is_compacted(item) and fleet.world.current.name in (SECOND, THIRD):
+            raise NoSpace("full")
+        write(blobs, item, *args)
+
+    _stop_training(fleet)
+    _train_until(fleet, lambda: True, keyframe=True)
+    with patch.object(DiskBlobStore, "_write", with_room_on_one):
+        _train_until(fleet, lambda: fleet.ledger.state.compacting)
+        assert list(fleet._folder(FIRST).glob("attempts/*/k*"))
+        head = fleet.ledger.head
+        fleet.lose_log({})
+        assert _restore(fleet) == str(head)
+
+
+def test_a_restore_does_not_insist_on_a_keyframe_that_only_one_store_has_room_for() -> None:
+    play(_restore_beside_a_keyframe_that_one_store_holds)
+
+
+def _restore_beside_a_full_store(fleet: RealFleet) -> None:
+    keep = Store._keep
+
+    async def unless_full_slowly(store: Store, *args: Any) -> None:
+        await asyncio.sleep(0 if fleet.world.current.name in fleet.full else 0.5)
+        await keep(store, *args)
+
+    _stop_training(fleet)
+    head = fleet.ledger.head
+    fleet.full.append(THIRD)
+    fleet.lose_log({})
+    with patch.object(Store, "_keep", unless_full_slowly):
+        assert _restore(fleet) == str(head)
+
+
+def test_a_restore_goes_on_without_a_full_store() -> None:
+    play(_restore_beside_a_full_store)
+
+
+def _restore_beside_slow_stores(fleet: RealFleet) -> None:
+    replicate = Replicator.replicate
+
+    async def list_slowly(*args: Any) -> None:
+        await asyncio.sleep(1000 if fleet.world.current.name == THIRD else 25)
+        await take_stock(*args)
+
+    async def replicate_slowly(*args: Any) -> object:
+        await asyncio.sleep(5)
+        return await replicate(*args)
+
+    _stop_training(fleet)
+    head = fleet.ledger.head
+    fleet.lose_log({})
+    with (
+        patch("weightrelay.store.node.take_stock", list_slowly),
+        patch.object(Replicator, "replicate", replicate_slowly),
+    ):
+        assert _restore(fleet) == str(head)
+
+
+def test_a_restore_waits_for_two_slow_stores_and_not_for_a_hung_third() -> None:
+    play(_restore_beside_slow_stores)
