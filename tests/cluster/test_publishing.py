@@ -302,6 +302,27 @@ def test_a_lost_log_is_refused_until_restored_above_every_number(
     trainer.assert_served(5)
 
 
+def test_after_the_loss_of_two_machines_a_restore_goes_on_when_told_to(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=QUICK)
+    trainer, command = train(local), ("restore", "--config", local.config_path)
+    trainer.assert_served(trainer.publish(2).number)
+    wait_until(lambda: local.status("store-3")["version"] == 2)
+    for name in (lost := [*ETCD, "store-1", "store-2"]):
+        local.wipe(name)
+    for name in lost:
+        local.start(name, wait=False)
+    wait_until(lambda: all(local.probe(name).listens() for name in lost))
+
+    assert_one_clear_line(cli(*command), "say --accept-loss")
+    assert "restored version 2 as version 1000003" in cli(*command, "--accept-loss").stdout
+    assert served_by(local, "us-worker-1", 1_000_003) == (1_000_003, trainer.history[2].tobytes())
+    trainer.restart()
+    trainer.assert_served(trainer.publish().number)
+    assert cli("wait", "--config", local.config_path, "--timeout", 100).returncode == 0
+
+
 def test_a_trainer_frozen_in_mid_upload_does_not_keep_the_next_one_out(
     launch: Launch, train: Train
 ) -> None:
