@@ -282,7 +282,7 @@ class TestFailures:
         """One after the other, which is nearly all the time that a start takes."""
         driver.load(version := driver.subject.versions[0])
         log = (version.parent / "data/vllm/server.log").read_text()
-        imports, starts = re.findall(r"\| +vllm\.envs\n", log), log.count("non-default args")
+        imports, starts = re.findall(r"\| +vllm\.envs\n", log), log.count("startup complete")
         assert 0 < len(imports) <= 2 * starts
 
     def test_it_listens_on_no_port_and_keeps_no_buffer_mapped(self, driver: Driver) -> None:
