@@ -48,7 +48,7 @@ def test_a_store_that_is_listed_twice_counts_once(
                 stores.put(head.attempt, manifest.encoded),
                 stores.replicate(Replicate(head.attempt)),
                 stores.quorum_read(2.0),
-                stores.agree_on_log(2.0),
+                stores.confirm(head, 2.0),
                 return_exceptions=True,
             )
             assert ["too few stores" in str(each) for each in outcomes] == [True] * 4

@@ -2,6 +2,7 @@
 
 import random
 from abc import ABC, abstractmethod
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Any
@@ -55,7 +56,7 @@ class Fleet(ABC):
         for names in (self.relays, self.workers):
             sites |= {name: f"region-{i % shape.regions}" for i, name in enumerate(names)}
         self.network = Network(world, sites)
-        self.ledger = Ledger(world, self.copies)
+        self.ledger = Ledger(world, self.copies, lambda: list(map(self.seen_by, STORES)))
         self.processes = {name: Process(name, self.rng) for name in sites}
         for process in self.processes.values():
             process.alive = False
@@ -68,11 +69,13 @@ class Fleet(ABC):
         self.log_history: list[dict[str, tuple[Any, int]]] = [{}]
         self.log_era = 0  # Requests that were under way when the log was lost never land.
         self.log_edits = 0  # how often an old record was put back into members that ran on
+        self.starts = Counter[str]()  # of each process
         self._signed_s: dict[bytes, float] = {}
 
     def start(self, name: str) -> None:
         if not self.processes[name].alive:
             process = self.processes[name] = Process(name, self.rng)
+            self.starts[name] += 1
             if name.startswith("worker"):
                 self.ledger.started(name)
             self.world.after(0, process, self.boot, name)
@@ -114,7 +117,7 @@ class Fleet(ABC):
     def lose_log(self, backup: dict[str, tuple[Any, int]]) -> None:
         self.log_history.append(backup)
         self.log_era += 1
-        self.ledger.log_lost(self.state_in(backup), self.shape.lease_s)
+        self.ledger.log_lost(self.state_in(backup))
 
     def _offer_everyone_a_rollout(self) -> None:
         current = self.world.current

@@ -18,6 +18,9 @@ _STATE_KEY = base64.b64encode(b"/weightrelay/sim/state").decode()
 async def answer(fleet: Fleet, request: Request) -> Reply:
     if request.socket:  # A lie may name any node as a peer.
         return Reply(404)
+    if request.path == "/metrics":
+        started = fleet.starts[fleet.world.current.name]
+        return Reply(200, f"process_start_time_seconds {started}\n".encode())
     arguments, is_write = json.loads(request.body), request.path.endswith("txn")
     member, agreed = fleet.world.current, asyncio.get_running_loop().create_future()
 

@@ -18,10 +18,13 @@ _SLOWEST_CLOCK = 0.99
 
 
 class Ledger:
-    def __init__(self, world: World, copies: Callable[[Step], int]) -> None:
+    def __init__(
+        self, world: World, copies: Callable[[Step], int], marks: Callable[[], list[LogState]]
+    ) -> None:
         self._world = world
         self._require = world.require
         self._copies = copies
+        self._marks = marks  # on the stores' disks
         self._manifests: dict[Attempt, tuple[Manifest, float]] = {}  # with when each was made
         self._committed: dict[int, Entry] = {}
         self._refused: set[str] = set()
@@ -33,10 +36,11 @@ class Ledger:
         self.bits: dict[str, object] = {}  # what the trainer passed, by its label "draw"
         self.state = LogState("sim")  # While the log is lost, the last that it held before.
         self.head = 0  # in the log as it is now, lost or not
-        # What workers answer to: the newest version committed, whatever the log says now, less the
-        # one that a store may have missed if the log was lost just after it (guarantee 5).
+        # What workers answer to: the newest version committed, whatever the log says now, unless
+        # the log lost it before two stores had saved it.
         self.true_head = 0
-        self._committed_s = -math.inf
+        self._committed_s: dict[int, float] = {}
+        self._in_use: set[Entry] = set()  # returned by `publish`, or activated
         self._erased: set[Entry] = set()  # commits that went with a lost log
         self.log_is_lost = False
         self.disk_harmed_s = -math.inf
@@ -101,15 +105,23 @@ class Ledger:
             self._keyframe_recorded_s = self._world.now_s
             self._check_copies(self.chain()[:1], self._compaction_began_s)
 
-    def log_lost(self, backup: LogState, lease_s: float) -> None:
+    def log_lost(self, backup: LogState) -> None:
         self.log_is_lost, self.head = True, backup.version
         self._erased.update(e for version, e in self._committed.items() if version > self.head)
-        if self._world.now_s - self._committed_s < lease_s / _MAX_BEHIND / _SLOWEST_CLOCK:
-            self.true_head = max(self.head, self.true_head - 1)
+        saved_twice = sorted(mark.version for mark in self._marks())[-2]
+        self.true_head = max(self.head, saved_twice, *(entry.version for entry in self._in_use))
 
     def _advance(self, version: int) -> None:
-        if version > self.true_head:
-            self.true_head, self._committed_s = version, self._world.now_s
+        self.true_head = max(self.true_head, version)
+        self._committed_s.setdefault(version, self._world.now_s)
+
+    def _use(self, entry: Entry | None, what: str) -> None:
+        """From now on its number must never go to other weights, whatever the log loses."""
+        if entry and entry not in self._in_use:
+            self._in_use.add(entry)
+            due = 1 if self.disk_harmed_s >= self._committed_s[entry.version] else 2
+            count = sum(mark.version >= entry.version for mark in self._marks())
+            self._require(count >= due, f"1: {what} a version that {count} stores had saved")
 
     def returned(self, draw: str, version: int, weights_hash: str) -> None:
         entry = self._committed.get(version)
@@ -117,6 +129,7 @@ class Ledger:
             entry and entry.hash == weights_hash and self._draw(entry) == draw,
             f"1: publish returned version {version}, which the log never named",
         )
+        self._use(entry, "publish returned")
         self.returned_s[version] = self._world.now_s
 
     def refused(self, draw: str) -> None:
@@ -130,7 +143,8 @@ class Ledger:
         ]
         # A log that has lost a commit can't tell its publisher that it landed.
         self._require(
-            self._erased.issuperset(landed), "1: publish failed, yet its version was committed"
+            (self._erased - self._in_use).issuperset(landed),
+            "1: publish failed, yet its version was committed",
         )
 
     def deleted(self, store: str, attempt: Attempt) -> None:
@@ -181,11 +195,6 @@ class Ledger:
         self._head_at_start[worker] = self.true_head
         self._proven_s[worker] = -math.inf
 
-    def forgot(self, worker: str) -> None:
-        """Its disk is old or empty, so a commit that its store missed is forgotten too."""
-        if worker in self.active:
-            self.active[worker] = min(self.active[worker], self.true_head)
-
     def believes(self, worker: str, version: int, head: int) -> None:
         """A worker counts from this. If it is too low, only luck keeps the worker fresh."""
         self._require(version >= head, f"5: {worker} takes the head for {version}, not {head}")
@@ -200,6 +209,7 @@ class Ledger:
             self._committed.get(version) == manifest.entry,
             f"2: {worker} activated {manifest.attempt}, which was never committed",
         )
+        self._use(manifest.entry, f"{worker} activated")
         self.check_bits(worker, version, bits)
         oldest = max(self.active.get(worker, 0), min(self._head_at_start[worker], self.true_head))
         self._require(version >= oldest, f"3: {worker} went back from {oldest} to {version}")

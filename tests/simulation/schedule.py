@@ -154,7 +154,6 @@ class Schedule:
             fleet.kill(name)
             fleet.replace_disk(name, copy)
             self._note_harm(name)
-            self._ledger.forgot(name)
             fleet.start(name)
 
         return replace

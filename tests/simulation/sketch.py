@@ -179,22 +179,29 @@ class Member(Node):
 class Store(Node):
     def loops(self) -> list[Callable[[], Awaitable[object]]]:
         self._peers = [store for store in STORES if store != self.name]
-        self._gaps = freshness.GapDetector(self.lease_s)
         return [self._keep]
 
     async def read_log(self) -> LogState:
-        before, asked_at_s = self.disk.seen, self.world.clock_s()
-        state = self.remember((await self.ask_log(Member.read))[0], before)
-        self._gaps.note(state, asked_at_s, self.world.clock_s())
-        return state
+        before = self.disk.seen
+        return self.remember((await self.ask_log(Member.read))[0], before)
+
+    async def confirm(self, entry: Entry) -> None:
+        if (await self.read_log()).head != entry and (
+            await self.ask_log(lambda member: member.committed(entry.version)) != entry
+        ):
+            raise log.lost_commit(entry)
+
+    async def mark(self) -> LogState:
+        return self.disk.seen
 
     async def head(self, root: bytes) -> SignedHead:
-        state = await self.read_log()
-        if (gaps := self._gaps.open_gaps) is not None:
-            state, second = await self.on_two_stores(Store.read_log)
-            if state != second:
+        """It signs only a confirmed head, and only with a second store."""
+        mark = await self.any_of(self._peers, lambda peer: self.call(peer, Store.mark))
+        log.check_follows(state := await self.read_log(), mark)
+        if state.head != mark.head:
+            second = await self.any_of(self._peers, lambda peer: self.call(peer, Store.read_log))
+            if state.head != second.head:
                 raise Unavailable("the log changed")
-            self._gaps.close(gaps)
         return signed_head.sign_head(state, root, partial(self.fleet.sign, "store"))
 
     async def give(self, attempt: Attempt, *kinds: bool) -> Manifest:
@@ -435,7 +442,7 @@ class Trainer(Node):
         await self.sleep(ready_s - self.world.clock_s())
         await self._commit(token, manifest, draw)
         self._changed_at_s, self._fence_is_spent = self.world.clock_s(), False
-        await self.on_two_stores(Store.read_log)
+        await self.on_two_stores(lambda store: store.confirm(manifest.entry))
         self.ledger.returned(draw, manifest.version, manifest.hash)
 
     async def _take_fence(self) -> None:

@@ -182,7 +182,6 @@ def _versions_lost_by_a_worker_whose_store_blinked(fleet: RealFleet) -> int:
     for name in (TRAINERS[0], *STORES[1:], *fleet.relays, worker):
         fleet.kill(name)
     fleet.lose_log(backup)
-    ledger.forgot(worker)
     fleet.network.troubles.clear()
     for name in (*fleet.relays, worker):
         fleet.replace_disk(name, None)
@@ -192,8 +191,8 @@ def _versions_lost_by_a_worker_whose_store_blinked(fleet: RealFleet) -> int:
     return served - (fleet.would_admit(worker) or served)
 
 
-def test_a_store_that_missed_one_commit_of_a_lost_log_costs_at_most_one_version() -> None:
-    assert play(_versions_lost_by_a_worker_whose_store_blinked) <= 1
+def test_a_store_that_missed_one_commit_of_a_lost_log_costs_no_version() -> None:
+    assert play(_versions_lost_by_a_worker_whose_store_blinked) == 0
 
 
 def _restore_beside_a_rival_of_the_head(fleet: RealFleet) -> int:

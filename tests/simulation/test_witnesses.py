@@ -1,12 +1,15 @@
 """Which stores count as having seen a commit, when the log goes back over it."""
 
+import asyncio
 import errno
 from typing import Any
 from unittest.mock import patch
 
-from tests.simulation.fleet import OPERATOR, STORES, TRAINERS
+from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
+from tests.simulation.wire import Reply, Request
+from tests.simulation.world import Trouble
 from weightrelay.storage.high_water_mark import HighWaterMark
 
 
@@ -106,3 +109,101 @@ def _replace_two_stores(fleet: RealFleet) -> list[bool]:
 
 def test_two_empty_stores_do_not_wait_for_each_other() -> None:
     assert play(_replace_two_stores) == [False, True, True]
+
+
+def _end_the_pins(fleet: RealFleet) -> None:
+    """So that nothing delays a swap. It returns while the next version waits for its turn."""
+    fleet._roll_out = lambda *_: asyncio.sleep(0)  # type: ignore[method-assign]
+    for _ in range(5):
+        assert _publishes_within(fleet, 30)
+    fleet.world.run(2)
+
+
+def _admitted(fleet: RealFleet) -> list[int | None]:
+    versions = []
+    for worker in fleet.workers:
+        fleet.world.current = fleet.processes[worker]
+        versions.append(fleet.would_admit(worker))
+    return versions
+
+
+def _commit_beside_the_last_store(fleet: RealFleet) -> list[list[int | None]]:
+    """How far behind the head each worker admits: at first, and when a second store is back."""
+    _end_the_pins(fleet)
+    world, ledger, behind = fleet.world, fleet.ledger, []
+    head, fleet.publishing = ledger.head + 1, False
+    for store in STORES[1:]:
+        fleet.kill(store)
+    assert world.run_until(lambda: ledger.head == head, 10)
+    for name in (TRAINERS[0], *fleet.relays, fleet.workers[1]):
+        fleet.kill(name)
+    for names in ((*fleet.relays, fleet.workers[1]), STORES[1:2]):
+        for name in names:
+            fleet.start(name)
+        world.run(30)
+        behind.append([version and head - version for version in _admitted(fleet)])
+    return behind
+
+
+def test_workers_serve_on_and_activate_nothing_that_only_one_store_has_saved() -> None:
+    """The worker that has restarted can't know that it had not served it, so it waits."""
+    assert play(_commit_beside_the_last_store) == [[1, None], [0, 0]]
+
+
+def _part_the_relays_store_from_the_others(fleet: RealFleet) -> float:
+    _end_the_pins(fleet)
+    world, ledger, troubles = fleet.world, fleet.ledger, fleet.network.troubles
+    alone, others = frozenset(STORES[:1]), frozenset(STORES[1:])
+    troubles.append(Trouble(frozenset(fleet.relays), others))
+    world.run(10)  # Both relays now ask the one store first.
+    troubles[:] = [Trouble(alone, others), Trouble(others | {TRAINERS[0]}, alone)]
+    assert _publishes_within(fleet, 30)
+    head, began_s = ledger.head, world.now_s
+    world.run_until(lambda: min(ledger.active.values()) >= head, 60)
+    return world.now_s - began_s
+
+
+def test_a_store_that_cannot_have_the_head_confirmed_holds_up_no_worker() -> None:
+    assert play(_part_the_relays_store_from_the_others) < 15
+
+
+def _publish_while_one_member_alone_has_applied_it(fleet: RealFleet) -> tuple[bool, bool]:
+    """It could come back on an old disk, and elect a member that lagged against the third."""
+    fleet.world.run(2)
+    servers = dict(fleet._wire.servers)
+
+    async def lag(request: Request) -> Reply:
+        return Reply(503)
+
+    fleet._wire.servers |= dict.fromkeys(MEMBERS[1:], lag)
+    meanwhile = _publishes_within(fleet, 60)
+    fleet._wire.servers[MEMBERS[1]] = servers[MEMBERS[1]]
+    return meanwhile, _publishes_within(fleet, 60)
+
+
+def test_a_commit_is_confirmed_only_once_most_members_have_applied_it() -> None:
+    assert play(_publish_while_one_member_alone_has_applied_it) == (False, True)
+
+
+def _roll_back_behind_a_proxy(fleet: RealFleet) -> list[int | None]:
+    """The members start again, and no connection to them breaks."""
+    world, sleepers = fleet.world, [STORES[0], *fleet.relays, *fleet.workers]
+    world.run(2)
+    backup = fleet.log_history[-1]
+    for name in sleepers:
+        fleet.processes[name].freezes += 1
+    assert _publishes_within(fleet, 30)
+    for name in (TRAINERS[0], *STORES[1:]):
+        fleet.kill(name)
+    edits = fleet.log_edits
+    fleet.lose_log(backup, survivors=len(MEMBERS))
+    fleet.log_edits = edits
+    fleet.starts.update(MEMBERS)
+    for name in sleepers:
+        world.thaw(fleet.processes[name])
+    world.run(30)
+    return _admitted(fleet)
+
+
+def test_a_proxy_cannot_hide_from_the_last_store_that_etcd_started_again() -> None:
+    assert play(_roll_back_behind_a_proxy) == [None, None]

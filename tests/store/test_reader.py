@@ -7,6 +7,7 @@ from typing import Any
 
 from weightrelay.config import Settings
 from weightrelay.protocol.log import LogState
+from weightrelay.protocol.messages import Mark
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.reader import Reader
 
@@ -20,11 +21,11 @@ def test_a_slow_read_of_a_log_that_went_back_is_not_vouched_for(tmp_path: Path) 
         answers.put_nowait(answer := asyncio.Future[LogState]())
         return await answer
 
-    async def agree_on_log(_: float) -> LogState:
-        return new
+    async def second_mark(**_: str) -> Mark:
+        return Mark("other", old, caught_up=True)
 
     async def overtake() -> LogState:
-        others: Any = SimpleNamespace(read=read, agree_on_log=agree_on_log)
+        others: Any = SimpleNamespace(read=read, second_mark=second_mark)
         reader = Reader(
             "store", Settings(), others, HighWaterMark("test", tmp_path), others, others
         )

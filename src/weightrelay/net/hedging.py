@@ -1,12 +1,14 @@
 """Hedged requests: asking one of several nodes that can all answer, and another if it is slow."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
 
 T = TypeVar("T")
@@ -23,6 +25,7 @@ class Sources:
         self._pick = pick
         self._picked_from = client.cluster
         self._order = rotated(pick(client.cluster), first)
+        self._passed_over_at_s = -math.inf
 
     @property
     def addresses(self) -> list[str]:
@@ -36,6 +39,11 @@ class Sources:
     def prefer(self, address: str) -> None:
         if address in self.addresses:
             self._order = rotated(self._order, self._order.index(address))
+
+    def pass_over(self, *, every_s: float) -> None:
+        """The first answers, but another may know more. Those may be silent, so this is rare."""
+        if now_s() - self._passed_over_at_s >= every_s:
+            self._order, self._passed_over_at_s = rotated(self.addresses, 1), now_s()
 
     async def hedged(
         self, ask: Callable[[str], Awaitable[T]], *, hedge_s: float | None, turn: int | None = None

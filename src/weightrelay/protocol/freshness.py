@@ -5,7 +5,6 @@ for a read, at most `1 + floor(age / interval)` versions can have been committed
 doesn't show. Only durations on one machine's clock are used, never the time of day.
 """
 
-import math
 from dataclasses import dataclass
 from enum import Enum
 
@@ -51,31 +50,6 @@ def judge(read: Read, active: int, arrived_at_s: float, now_s: float) -> Verdict
     if behind + unseen <= MAX_BEHIND or read.asked_at_s > arrived_at_s:
         return Verdict.ADMIT
     return Verdict.ASK
-
-
-class GapDetector:
-    """Whether a store has read the log so often that no fence and commit fit between two reads."""
-
-    def __init__(self, lease_s: float) -> None:
-        self._lease_s = lease_s
-        self._last = Read(0, -math.inf, lease_s)
-        self._gaps_seen = self._gaps_closed = 0
-        self.gap_began_s = -math.inf  # when the first of the open gaps began
-
-    def note(self, state: LogState, asked_at_s: float, answered_at_s: float) -> None:
-        if answered_at_s - self._last.asked_at_s >= self._last.lease_s / MAX_BEHIND:
-            if self.open_gaps is None:
-                self.gap_began_s = self._last.asked_at_s
-            self._gaps_seen += 1
-        self._last = self._last.merged(Read.of(state, asked_at_s, self._lease_s))
-
-    @property
-    def open_gaps(self) -> int | None:
-        """Pass it to `close` once nothing can have been missed. A gap meanwhile stays open."""
-        return self._gaps_seen if self._gaps_seen > self._gaps_closed else None
-
-    def close(self, gaps: int) -> None:
-        self._gaps_closed = max(self._gaps_closed, gaps)
 
 
 def earliest_commit_s(last_change_s: float, state: LogState) -> float:

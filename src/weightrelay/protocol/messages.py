@@ -47,6 +47,7 @@ class Mark(msgspec.Struct, frozen=True, array_like=True):
     store: str
     seen: LogState
     caught_up: bool
+    is_confirmed: bool = False  # It knows that two stores have saved the head of `seen`.
 
 
 def encode(message: object) -> bytes:

@@ -8,6 +8,9 @@ question. The relay can withhold the answer, but can neither forge it nor reuse 
 A read for the public nonce is a *commit notification*. It shows that a version was committed, which
 is all that a swap needs, and says nothing of when. So it can be passed on at once, but keeps nobody
 fresh.
+
+A store also signs whether it knows the head to be *confirmed* (`store/witness.py`). One that isn't
+could still be lost unnoticed, so a worker counts how far behind it that leaves it, and no more.
 """
 
 from collections.abc import Sequence
@@ -47,6 +50,7 @@ class SignedHead(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     signature: bytes
     ages_s: Ages = {}  # of the last few versions: unsigned, and only for reports
     store: str = ""  # its name, for an asker that counts stores
+    is_confirmed: bool = True
 
 
 class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):
@@ -81,9 +85,9 @@ def unvouched(nonce: bytes) -> bytes:
     return blake3(b"\2" + nonce).digest()
 
 
-def sign_head(state: LogState, root: bytes, sign: Sign) -> SignedHead:
-    encoded = messages.encode(state)
-    return SignedHead(encoded, root, sign(_statement(encoded, root)))
+def sign_head(state: LogState, root: bytes, sign: Sign, *, is_confirmed: bool = True) -> SignedHead:
+    head = SignedHead(messages.encode(state), root, b"", is_confirmed=is_confirmed)
+    return msgspec.structs.replace(head, signature=sign(_statement(head)))
 
 
 def state_tag(state: bytes) -> str:
@@ -97,7 +101,7 @@ def state_tag(state: bytes) -> str:
 def open_head(head: SignedHead, root: bytes, verify: Verify) -> LogState:
     if head.root != root:
         raise Corrupt("the head was read for another question: it may be a replay")
-    verify(_statement(head.state, root), head.signature)
+    verify(_statement(head), head.signature)
     return messages.decode(head.state, LogState)
 
 
@@ -109,8 +113,9 @@ def open_answer(answer: HeadAnswer, nonce: bytes, verify: Verify) -> LogState:
     return open_head(answer.head, digest, verify)
 
 
-def _statement(state: bytes, root: bytes) -> bytes:
-    return b"weightrelay head\0" + root + state
+def _statement(head: SignedHead) -> bytes:
+    kind = b"weightrelay head\0" if head.is_confirmed else b"weightrelay unconfirmed head\0"
+    return kind + head.root + head.state
 
 
 def _leaf(nonce: bytes) -> bytes:

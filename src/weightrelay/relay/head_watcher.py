@@ -176,7 +176,11 @@ class HeadWatcher:
         for version, age_s in notification.head.ages_s.items():
             at_s = now_s() - age_s - self.round_trip_s / 2  # A slow reply makes it seem later.
             self.committed_at_s[version] = min(at_s, self.committed_at_s.get(version, at_s))
-        if not self.state.is_after(state):  # Notifications overtake reads.
+        if not notification.head.is_confirmed:
+            self._stores.pass_over(every_s=self._timeout_s)
+            if self._notification is None:  # It has just started, and has nothing else to go by.
+                self.state = self.state.or_later(state)
+        elif not self.state.is_after(state):  # Notifications overtake reads.
             has_moved = state.version > self.state.version
             self.state, self._notification = state, notification
             if has_moved:

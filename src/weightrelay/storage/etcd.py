@@ -7,7 +7,8 @@ the members, which is safe for writes too: each is a compare-and-swap, so only o
 import asyncio
 import base64
 import json
-from collections.abc import Awaitable, Callable
+import re
+from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import NamedTuple, TypeVar
 
@@ -20,6 +21,7 @@ from weightrelay.net.hedging import Sources
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
 from weightrelay.protocol.manifest import Entry, Natural
 from weightrelay.protocol.reports import NO_MAJORITY
+from weightrelay.runtime.tasks import cancel
 
 T = TypeVar("T")
 
@@ -50,8 +52,9 @@ class Sighting(NamedTuple):
 
     member: str
     state: LogState
-    # Each change writes the record once, so this moves only if it is deleted or put back by hand.
-    lineage: tuple[str, int]
+    created: str | None  # the revision at which the record was, if there is one
+    # Each change writes the record once, so this moves only if it is put back by hand.
+    extra_writes: int
 
 
 class Log:
@@ -75,6 +78,15 @@ class Log:
         """What was committed under this number, if it is recent."""
         pairs = await self._get(_history_key(version))
         return _decode(pairs[0].value, Entry) if pairs else None
+
+    async def read_from_most(self) -> list[LogState]:
+        """Linearizable, and each from a member that has applied what it gives."""
+
+        def ask(address: str) -> Awaitable[Sighting]:
+            post = partial(self._members.client.ask, address, "POST", timeout_s=_TIMEOUT_S)
+            return sight(self._name, post, linearizable=True)
+
+        return await from_most(map(ask, self._members.addresses))
 
     async def troubles(self, timeout_s: float) -> dict[str, str | None]:
         """For each member, why it can't give a linearizable read."""
@@ -140,14 +152,44 @@ class Log:
         return _key(self._name, key)
 
 
+async def from_most(asks: Iterable[Awaitable[Sighting]]) -> list[LogState]:
+    """Given a question to each member, the answers of a majority."""
+    reads, trouble = list(map(asyncio.ensure_future, asks)), "two addresses are of one member"
+    states: dict[str, LogState] = {}  # by member
+    try:
+        for read in asyncio.as_completed(reads):
+            try:
+                sighting = await read
+                states[sighting.member] = sighting.state
+            except Unavailable as error:
+                trouble = str(error)
+            if len(states) > len(reads) // 2:
+                return list(states.values())
+    finally:
+        await cancel(reads)
+    raise Unavailable(f"too few of etcd's members ({trouble})")
+
+
 async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sighting:
     query = {"key": _key(cluster_name, "state"), "serializable": not linearizable}
     match await _call(post, "range", query, _Range):
         case _Range({"member_id": member}, [pair]):
             state = _decode(pair.value, LogState)
-            lineage = pair.create_revision, pair.version - state.revision
-            return Sighting(member, state, lineage)
-    raise Unavailable("the log is empty")
+            return Sighting(member, state, pair.create_revision, pair.version - state.revision)
+        case _Range({"member_id": member}, []):
+            return Sighting(member, LogState(cluster_name), None, 0)
+    raise Unavailable("that is not an answer of etcd's")
+
+
+async def process_of(post: Post) -> bytes:
+    """Tells one run of a member from the next. It is a time of day, but is only ever compared."""
+    try:
+        found = re.search(rb"^process_start_time_seconds (\S+)", await post("/metrics", b""), re.M)
+    except WeightRelayError as error:
+        raise Unavailable(str(error)) from None
+    if found is None:
+        raise Unavailable("the member doesn't say when it started")
+    return bytes(found[1])
 
 
 async def _call(post: Post, verb: str, arguments: object, kind: type[T]) -> T:

@@ -50,6 +50,7 @@ from weightrelay.storage.remote import Remote
 COPIES = 2
 _READ_TIMEOUT_S = 4.0
 _MARK_TIMEOUT_S = 2.0
+_MARK_HEDGE_S = 0.1
 _LAST_WORD_S = 1.0
 # Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
 _STRAGGLING_BYTES = 32 << 20
@@ -62,6 +63,7 @@ class Stores:
         self._timeout_s = cluster.settings.publish_timeout_s
         self._stragglers: deque[tuple[asyncio.Future[Any], int]] = deque()
         self._sources = Sources(client, lambda now: addresses_of(now.stores))
+        self._seconds = Sources(client, lambda now: addresses_of(now.stores))
         self._recording: asyncio.Future[None] | None = None
         self.supply = Remote(self._sources)
 
@@ -111,7 +113,17 @@ class Stores:
 
     async def quorum_read(self, timeout_s: float) -> LogState:
         """Has two machines read the log. They remember it, and refuse one that has gone back."""
-        return reduce(LogState.or_later, await self._read_on_two(timeout_s))
+        states: list[LogState] = []
+
+        async def read(address: str) -> str:
+            nonce = secrets.token_bytes(NONCE_BYTES)
+            head, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
+            check_cluster(state, self._client.cluster.cluster)
+            states.append(state)
+            return head.store
+
+        await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
+        return reduce(LogState.or_later, states)
 
     async def confirm(self, entry: Entry, timeout_s: float) -> list[LogState]:
         """Returns once two machines have saved states of the log that include this commit."""
@@ -143,6 +155,22 @@ class Stores:
         await gather_or_cancel(*(ask(it) for it in self._client.cluster.stores if it.name != but))
         return marks
 
+    async def second_mark(self, *, but: str) -> Mark:
+        """Of any store that has caught up, but the one of that name."""
+
+        async def ask(address: str) -> Mark:
+            if any(it.address == address and it.name == but for it in self._client.cluster.stores):
+                raise Unavailable("too few stores")
+            try:
+                mark = await self._ask_mark(address)
+            except WeightRelayError as error:  # Not even BadLog says anything of this log.
+                raise Unavailable(str(error)) from None
+            if mark.store == but or not mark.caught_up:
+                raise Unavailable(f"{address}: it can give no second opinion")
+            return mark
+
+        return await self._seconds.hedged(ask, hedge_s=_MARK_HEDGE_S)
+
     async def _ask_mark(self, address: str) -> Mark:
         return self._open_mark(
             await self._client.ask(address, "GET", "/mark", timeout_s=_MARK_TIMEOUT_S)
@@ -152,30 +180,6 @@ class Stores:
         mark = messages.decode(reply, Mark)
         check_cluster(mark.seen, self._client.cluster.cluster)
         return mark
-
-    async def agree_on_log(self, timeout_s: float) -> LogState:
-        """A state that two machines have each accepted."""
-
-        async def read() -> LogState:
-            first, *others = await self._read_on_two(timeout_s)
-            if any(other != first for other in others):
-                raise Unavailable("the log changed between two stores' reads")
-            return first
-
-        return await retry(read, timeout_s)
-
-    async def _read_on_two(self, timeout_s: float) -> list[LogState]:
-        states: list[LogState] = []
-
-        async def read(address: str) -> str:
-            nonce = secrets.token_bytes(NONCE_BYTES)
-            head, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
-            check_cluster(state, self._client.cluster.cluster)
-            states.append(state)
-            return head.store
-
-        await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
-        return list(states)
 
     async def read_head(self, *, remember: bool = False) -> LogState:
         """A read of the log for those who have no credentials for etcd."""

@@ -1,8 +1,9 @@
 """Shows that the log can't have gone back since a given moment, however long nobody has read it.
 
-Every commit is on a majority of etcd's members, and a member forgets one only by starting again
-from an old disk. A connection doesn't outlive its process. So if a majority still answer on
-connections from before that moment, one of them holds each commit made since.
+A commit is confirmed only once a majority of etcd's members have applied it, and a member forgets
+what it has applied only by starting again from an old disk. A connection doesn't outlive its
+process. So if a majority still answer on connections from before that moment, one of them holds
+each commit confirmed since. A proxy's connection does outlive it, so each names its process too.
 
 One member is not enough, even the leader in its old term: while it was frozen, the others may have
 gone on without it and then been rolled back.
@@ -10,9 +11,10 @@ gone on without it and then been rolled back.
 
 import asyncio
 import contextlib
+import itertools
 import math
 import socket
-from functools import cache, partial, reduce
+from functools import cache, partial
 
 from aiohappyeyeballs import AddrInfoType
 
@@ -23,10 +25,12 @@ from weightrelay.net.transport import make_socket
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel, first_of, gather_or_cancel, mark_seen
-from weightrelay.storage.etcd import Sighting, sight
+from weightrelay.runtime.tasks import first_of, gather_or_cancel, mark_seen
+from weightrelay.storage.etcd import Sighting, from_most, process_of, sight
 
 _ASK_EVERY_S = 1.0
+_TIE_EVERY_S = 0.25
+_NAME_PROCESS_EVERY = 10  # of those questions, since the member answers with all its metrics
 
 
 class Tethers:
@@ -48,52 +52,44 @@ class Tethers:
         while members == self._client.cluster.etcd:
             await asyncio.sleep(_ASK_EVERY_S)
 
-    async def read(self, since_s: float, timeout_s: float) -> LogState:
-        """Linearizable, and includes all that has been committed after `since_s`."""
-        reads = [
-            asyncio.ensure_future(retry(partial(tether.read, since_s), timeout_s))
-            for tether in self._tethers
-        ]
-        states: dict[str, LogState] = {}  # by member, since two addresses may be of one
-        try:
-            for read in asyncio.as_completed(reads):
-                with contextlib.suppress(Unavailable):
-                    sighting = await read
-                    states[sighting.member] = sighting.state
-                if len(states) > len(reads) // 2:
-                    return reduce(LogState.or_later, states.values())
-        finally:
-            await cancel(reads)
-        raise Unavailable("too few of etcd's members are known to have run without a break")
+    async def read(self, since_s: float, timeout_s: float) -> list[LogState]:
+        """Linearizable. One of them includes each commit that was confirmed after `since_s`."""
+        return await from_most(retry(partial(it.read, since_s), timeout_s) for it in self._tethers)
 
 
 class _Tether:
     """One connection to one member. No request on it is ever given up, as that would close it."""
 
     def __init__(self, cluster_name: str, client: Client, address: str) -> None:
-        self._sight = partial(sight, cluster_name, client.apart(address, self._make_socket))
+        self._cluster_name = cluster_name
+        self._post = client.apart(address, self._make_socket)
         self._asking: asyncio.Task[Sighting] | None = None
-        self._lineage: object = None
+        self._last: Sighting | None = None
+        self._process = b""
         self._tied_at_s = math.inf
 
     async def keep(self) -> None:
-        while True:
+        for count in itertools.count():
             with contextlib.suppress(WeightRelayError):
-                await self._ask(linearizable=False)
-            await asyncio.sleep(_ASK_EVERY_S)
+                await self._ask(linearizable=False, names_process=count % _NAME_PROCESS_EVERY == 0)
+            await asyncio.sleep(_ASK_EVERY_S if self._last else _TIE_EVERY_S)
 
     async def read(self, since_s: float) -> Sighting:
         if self._tied_at_s < since_s:
-            sighting = await self._ask(linearizable=True)
+            sighting = await self._ask(linearizable=True, names_process=True)
             if self._tied_at_s < since_s:
                 return sighting
-        raise Unavailable("the member may have started again")
+        raise Unavailable("a member may have started again, and no second store answers")
 
-    async def _ask(self, *, linearizable: bool) -> Sighting:
+    async def _ask(self, *, linearizable: bool, names_process: bool) -> Sighting:
         async def ask() -> Sighting:
-            sighting = await self._sight(linearizable=linearizable)
-            if sighting.lineage != self._lineage:
-                self._lineage, self._tied_at_s = sighting.lineage, now_s()
+            sighting = await sight(self._cluster_name, self._post, linearizable=linearizable)
+            process = self._process
+            if names_process or self._last is None:
+                process = await process_of(self._post)
+            if process != self._process or not _continues(sighting, self._last):
+                self._tied_at_s = now_s()
+            self._last, self._process = sighting, process
             return sighting
 
         while self._asking and not self._asking.done():
@@ -103,5 +99,14 @@ class _Tether:
         return await asyncio.shield(self._asking)
 
     def _make_socket(self, address: AddrInfoType) -> socket.socket:
-        self._lineage, self._tied_at_s = None, math.inf
+        self._last, self._tied_at_s = None, math.inf
         return make_socket(address)
+
+
+def _continues(sighting: Sighting, last: Sighting | None) -> bool:
+    """Whether it is of the same member, and the record has been neither deleted nor put back."""
+    return (
+        last is not None
+        and (sighting.member, sighting.extra_writes) == (last.member, last.extra_writes)
+        and last.created in (None, sighting.created)
+    )

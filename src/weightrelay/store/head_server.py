@@ -15,6 +15,7 @@ from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
     Batch,
+    SignedHead,
     sign_head,
     state_tag,
     unvouched,
@@ -56,16 +57,16 @@ class HeadServer:
         # under a root that no worker would accept.
         if "remember" in request.query:
             await self._reader.catch_up()
-            state, root, name = await self._reader.read(), unvouched(root), self._name
+            head = sign_head(await self._reader.read(), unvouched(root), self._sign)
+            head = replace(head, store=self._name)
         else:
-            state, name = await self._reader.vouch(), ""
-        head = sign_head(state, root, self._sign)
+            head = await self._vouch(root)
         ages_s = self._reader.ages_s(1 + MAX_BEHIND)
         if request.query.get("known") == state_tag(head.state):
             # Recent ages are sent again, in case the first reply was held up on the link.
             ages_s = {v: age_s for v, age_s in ages_s.items() if age_s < self._lease_s}
             head = replace(head, state=b"")
-        head = replace(head, ages_s=ages_s, store=name)
+        head = replace(head, ages_s=ages_s)
         return web.Response(body=messages.encode(head))
 
     async def post_confirm(self, request: web.Request) -> web.Response:
@@ -73,17 +74,19 @@ class HeadServer:
         return web.Response(body=messages.encode(Mark(self._name, state, caught_up=True)))
 
     async def get_mark(self, _: web.Request) -> web.Response:
-        mark = Mark(self._name, self._high_water.seen, self._high_water.caught_up)
+        seen, caught_up = self._high_water.seen, self._high_water.caught_up
+        mark = Mark(self._name, seen, caught_up, self._reader.is_confirmed(seen))
         return web.Response(body=messages.encode(mark))
 
     async def get_notification(self, request: web.Request) -> web.Response:
-        """Answers as soon as the head is beyond the asker's, or with nothing after a while."""
+        """Answers as soon as a confirmed head is beyond the asker's, or else with nothing."""
         known, high_water = int(request.match_info["version"]), self._high_water
         if not await high_water.changes.until(
-            lambda: high_water.seen.version > known, _NOTIFICATION_HOLD_S
+            lambda: high_water.seen.version > known and self._reader.is_confirmed(high_water.seen),
+            _NOTIFICATION_HOLD_S,
         ):
             return web.Response()
-        head = sign_head(await self._reader.vouch(), Batch([PUBLIC_NONCE]).root, self._sign)
+        head = await self._vouch(Batch([PUBLIC_NONCE]).root)
         head = replace(head, ages_s=self._reader.ages_s(1 + MAX_BEHIND))
         return web.Response(body=messages.encode(head))
 
@@ -93,3 +96,8 @@ class HeadServer:
         seen, reader = self._high_water.seen, self._reader
         head = seen.version, seen.head.hash if seen.head else None, seen.floor
         return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))
+
+    async def _vouch(self, root: bytes) -> SignedHead:
+        state = await self._reader.vouch()
+        is_confirmed = await self._reader.is_confirmed_soon(state)
+        return sign_head(state, root, self._sign, is_confirmed=is_confirmed)

@@ -135,6 +135,7 @@ class Store:
         disk, replicator = self._disk, self._replicator
         await gather_or_cancel(
             forever("read the log", self._reader.poll),
+            forever("have the head confirmed", self._reader.confirm_the_head),
             self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
             forever("check deadlines", self._fetcher.tick),
             forever("announce to stores", self._for_stores.send_announcements),
@@ -247,7 +248,9 @@ class Store:
         return packed(self._history.asked_for(request))
 
     async def _put_publication(self, request: web.Request) -> web.Response:
-        self._history.put(messages.decode(await request.read(), Publication))
+        publication = messages.decode(await request.read(), Publication)
+        self._reader.note_confirmed(publication.version, publication.hash)
+        self._history.put(publication)
         return web.Response(text=self._name)
 
     async def _get_piece(self, request: web.Request) -> web.StreamResponse:

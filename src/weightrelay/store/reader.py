@@ -1,9 +1,9 @@
-"""A store's reads of the log, and when its word for one is enough.
+"""A store's reads of the log, and when workers may rely on one.
 
-A store that reads without a break sees every fence and all but one commit, so it would notice a log
-that went back. After a break it might not. It then catches up before it answers alone: a second
-store must accept the same state, and one of any two has seen every published version. Failing that,
-etcd's members must show that they have run throughout (`storage/tethers.py`).
+etcd can lose commits, and a store may have missed them, however briefly it looked away. But one of
+any two stores has seen each confirmed commit (`store/witness.py`). So every read that is signed for
+workers is checked against a second store's mark. With no second store, etcd's members must show
+that they have run ever since the last such check (`storage/tethers.py`).
 """
 
 import asyncio
@@ -11,11 +11,12 @@ import math
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
-from weightrelay.protocol.freshness import GapDetector, read_period_s
+from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import SingleFlight, first_of
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
@@ -24,7 +25,9 @@ from weightrelay.storage.tethers import Tethers
 
 _READY_S = 5.0
 _SECOND_TIMEOUT_S = 2.0
-_SECOND_HEAD_START_S = 0.1  # A second store's word is better: it assumes nothing of etcd.
+_SECOND_HEAD_START_S = 0.15  # A second store's word is better: it assumes nothing of etcd.
+_CONFIRM_TIMEOUT_S = 4.0
+_CONFIRMING_S = 0.5  # For so long after a commit, a read waits for it to be confirmed.
 
 
 class Reader:
@@ -43,8 +46,11 @@ class Reader:
         self._stores = stores
         self._tethers = tethers
         self._period_s = min(1.0, read_period_s(settings.lease_s))
-        self._gaps = GapDetector(settings.lease_s)
-        self._repairing = SingleFlight[int, LogState]()
+        self._checked_at_s = -math.inf  # Its mark includes all that was confirmed before then.
+        self._asking_etcd = SingleFlight[int, list[LogState]]()
+        self._etcd_turn = asyncio.Lock()
+        self._etcd_round = 0
+        self._confirmed = Recent[int, str](OPEN_VERSIONS)  # each version's hash
         self._catching_up = SingleFlight[None, None]()
         self._lack = "the other stores have not been asked yet"
         self._read_at_s = -math.inf
@@ -65,18 +71,44 @@ class Reader:
             await self._catching_up.join(None, self._catch_up)
 
     async def vouch(self) -> LogState:
-        """A read that workers may rely on. It doesn't wait for the disk."""
-        await self.catch_up()
+        """Includes every commit that was confirmed before the call. It needs no disk."""
+        asked_at_s = now_s()
         state = await self._read()
-        if (gaps := self._gaps.open_gaps) is not None:
-            # Shared by all who ask, since a break often means that the store is short of CPU.
-            state = state.or_later(await self._repairing.join(gaps, lambda: self._repair(gaps)))
+        await self.catch_up()
+        marks = await first_of(self._ask_a_second(), self._ask_etcd())
+        if any(mark.is_after(state) for mark in marks):  # The log may just have moved on.
+            state = await self._read()
+        for mark in marks:
+            check_follows(state, mark)
+        self._checked_at_s = max(self._checked_at_s, asked_at_s)
         # A slow read was checked only against what had been seen when it was issued.
         return state.or_later(self._high_water.seen)
 
     async def poll(self) -> None:
         await self.vouch()
         await asyncio.sleep(self._period_s)
+
+    async def confirm_the_head(self) -> None:
+        """The publisher does the same, but may die first, or be out of this store's reach."""
+        high_water = self._high_water
+        await high_water.changes.until(lambda: not self.is_confirmed(high_water.seen))
+        if head := high_water.seen.head:
+            await self._stores.confirm(head, _CONFIRM_TIMEOUT_S)
+            self.note_confirmed(head.version, head.hash)
+
+    def note_confirmed(self, version: int, weights_hash: str) -> None:
+        if self._confirmed.get(version) != weights_hash:
+            self._confirmed[version] = weights_hash
+            self._high_water.changes.announce()
+
+    def is_confirmed(self, state: LogState) -> bool:
+        return state.head is None or self._confirmed.get(state.version) == state.head.hash
+
+    async def is_confirmed_soon(self, state: LogState) -> bool:
+        left_s = self._first_read_at_s.get(state.version, -math.inf) + _CONFIRMING_S - now_s()
+        if left_s > 0:
+            await self._high_water.changes.until(lambda: self.is_confirmed(state), left_s)
+        return self.is_confirmed(state)
 
     def ages_s(self, count: int = OPEN_VERSIONS) -> dict[int, float]:
         """Since the commits of the last few versions."""
@@ -111,24 +143,34 @@ class Reader:
                 f" them, with an empty disk if one is lost for good; {error}"
             ) from None
 
-    async def _repair(self, gaps: int) -> LogState:
-        """Shows, in whichever way is quicker, that the log did not go back during the gaps."""
-        state = await first_of(
-            self._stores.agree_on_log(_SECOND_TIMEOUT_S), self._read_across(self._gaps.gap_began_s)
-        )
-        self._gaps.close(gaps)
-        return state
+    async def _ask_a_second(self) -> list[LogState]:
+        mark = await retry(lambda: self._stores.second_mark(but=self._name), _SECOND_TIMEOUT_S)
+        if mark.is_confirmed and mark.seen.head:
+            self.note_confirmed(mark.seen.version, mark.seen.head.hash)
+        return [mark.seen]
 
-    async def _read_across(self, gap_began_s: float) -> LogState:
+    async def _ask_etcd(self) -> list[LogState]:
+        """All who come while one round of questions is out share the next."""
+
+        async def ask() -> list[LogState]:
+            async with self._etcd_turn:
+                self._etcd_round += 1
+                try:
+                    async with asyncio.timeout(_SECOND_TIMEOUT_S):
+                        return await self._tethers.read(self._checked_at_s, _SECOND_TIMEOUT_S)
+                except TimeoutError:
+                    raise Unavailable("too few of etcd's members answer") from None
+
         await asyncio.sleep(_SECOND_HEAD_START_S)
-        accept = self._high_water.expect()
         # A failure here would end the wait for a second store too, so this gives up later.
-        return accept(await self._tethers.read(gap_began_s, 2 * _SECOND_TIMEOUT_S))
+        return await retry(
+            lambda: self._asking_etcd.join(self._etcd_round, ask), 2 * _SECOND_TIMEOUT_S
+        )
 
     async def _read(self) -> LogState:
         try:
             await self._high_water.until_bucket_mark_is_known()
-            accept, asked_at_s = self._high_water.expect(), now_s()
+            accept = self._high_water.expect()
             state = accept(await self._log.read())
         except WeightRelayError as error:
             self._trouble = str(error)
@@ -138,5 +180,4 @@ class Reader:
         self._read_at_s, self._trouble = now_s(), "etcd is not answering"
         if state.head and state.version not in self._first_read_at_s:
             self._first_read_at_s[state.version] = self._read_at_s
-        self._gaps.note(state, asked_at_s, self._read_at_s)
         return state

@@ -1,10 +1,11 @@
 """A store's word that it will never forget a commit.
 
 A commit is *confirmed* once two stores have given that word. One of any two stores then refuses a
-log that has lost it, so its number can't go to other weights.
+log that has lost it, so its number can't go to other weights. `publish` returns, and workers
+activate a version, only then.
 """
 
-from weightrelay.protocol.log import LogState, lost_commit
+from weightrelay.protocol.log import LogState, check_follows, lost_commit
 from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.storage.etcd import Log
@@ -37,6 +38,9 @@ class Witness:
             state.version <= entry.version or await self._log.committed(entry.version) != entry
         ):
             raise lost_commit(entry)
+        # A member that has only stored a commit gives it up, if one on an old disk elects a third.
+        for applied in await self._log.read_from_most():
+            check_follows(applied, state)
         await self._high_water.save_or_raise()
         self._last = state
         return state

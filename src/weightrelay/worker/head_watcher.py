@@ -7,11 +7,11 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from weightrelay.config import Cluster
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import Read, read_period_s
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
@@ -33,6 +33,7 @@ _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
 class _Reply(NamedTuple):
     state: LogState  # checked
     asked_at_s: float
+    is_confirmed: bool  # If not, it only shows how far behind this worker is.
 
 
 class HeadWatcher:
@@ -116,22 +117,25 @@ class HeadWatcher:
 
         hedge_s = max(0.3, self._period_s / 2) if urgent else self._patience_s
         try:
-            state, asked_at_s = await self._relays.hedged(ask, hedge_s=hedge_s)
+            state, asked_at_s, is_confirmed = await self._relays.hedged(ask, hedge_s=hedge_s)
         except WeightRelayError as error:
             self.trouble = str(error)
             raise
         read = Read.of(state, asked_at_s, self._lease_s)
         if self.is_cut_off:
             self.timeline.mark_connected()
-        self.timeline.mark(state.version, "hear")
         self.read = self.read.merged(read) if self.read else read
-        if self.state is None or state.is_after(self.state):
-            self.state = state
+        if is_confirmed:
+            self.timeline.mark(state.version, "hear")
+            if self.state is None or state.is_after(self.state):
+                self.state = state
+        else:
+            self._relays.pass_over(every_s=self._timeout_s)
         self.trouble = "no relay is answering"
         self.changes.announce()
 
     async def _read_from(self, relay: str, *, urgent: bool) -> _Reply:
-        accept, asked_at_s = self._high_water.expect(), now_s()
+        before, accept, asked_at_s = self._high_water.seen, self._high_water.expect(), now_s()
         with self.timeline.reporting(self._condition()) as report:
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
@@ -148,7 +152,12 @@ class HeadWatcher:
         if is_notification:
             # It may be of any age, so an older one is no sign that the log went back.
             state, asked_at_s = self._high_water.seen.or_later(state), -math.inf
-        return _Reply(accept(state), asked_at_s)
+        if answer.head.is_confirmed:
+            return _Reply(accept(state), asked_at_s, is_confirmed=True)
+        check_follows(state, before)
+        if self.state is None:  # It may have served that version before, so no older one will do.
+            raise Unavailable(f"version {state.version} waits for a second store to confirm it")
+        return _Reply(state, asked_at_s, is_confirmed=False)
 
     def _is_fresh(self) -> bool:
         """If not it wants a true read, or a relay could keep it busy with notifications and nothing
