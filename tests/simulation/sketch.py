@@ -457,14 +457,15 @@ class Trainer(Node):
         self._changed_at_s, self._fence_is_spent = self.world.clock_s(), False
 
     async def _commit(self, token: int, manifest: Manifest, draw: str) -> None:
-        entry = manifest.entry
+        entry, epoch = manifest.entry, self._seen.epoch
         try:
             self._seen = await self.change(
                 lambda state: log.commit(state, token, entry, manifest.base)
             )
         except (Fenced, BadLog):
             if await self.ask_log(lambda member: member.committed(entry.version)) != entry:
-                self.ledger.refused(draw)
+                if all(it.epoch == epoch for it in await self.on_two_stores(Store.read_log)):
+                    self.ledger.refused(draw)
                 raise
 
 

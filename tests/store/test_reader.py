@@ -5,8 +5,10 @@ from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
 
+from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.reader import Reader
@@ -37,3 +39,11 @@ def test_a_slow_read_of_a_log_that_went_back_is_not_vouched_for(tmp_path: Path) 
         return await slow
 
     assert asyncio.run(overtake()) == new
+
+
+def test_a_mark_takes_in_a_commit_that_makes_up_a_lost_revision(tmp_path: Path) -> None:
+    first, second = (Entry(Attempt(version, 1, 0), "hash", b"", 0) for version in (1, 2))
+    keyframes, high_water = (Keyframe(first, 0, compacted=False),), HighWaterMark("test", tmp_path)
+    high_water.expect()(LogState("test", 0, 3, head=first, keyframes=keyframes, compacting=first))
+    high_water.expect()(LogState("test", 0, 3, head=second, keyframes=keyframes))
+    assert high_water.seen.version == 2

@@ -60,7 +60,9 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return self.keyframes[0].version if self.keyframes else 0
 
     def is_after(self, other: "LogState") -> bool:
-        return (self.epoch, self.revision) > (other.epoch, other.revision)
+        """Two heads share a revision if the log lost another change, and a commit made it up."""
+        place = self.epoch, self.revision, self.version
+        return place > (other.epoch, other.revision, other.version)
 
     def or_later(self, other: "LogState") -> "LogState":
         return other if other.is_after(self) else self

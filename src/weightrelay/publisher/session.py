@@ -89,7 +89,7 @@ class Session:
         progress.begin("waiting to commit")
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
         self.mark("interval")
-        await self._commit(manifest)
+        await self._commit(manifest, state.epoch)
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
@@ -118,7 +118,7 @@ class Session:
         self._seen = state
         return state
 
-    async def _commit(self, manifest: Manifest) -> None:
+    async def _commit(self, manifest: Manifest, epoch: int) -> None:
         token, entry = self._token, manifest.entry
         assert token is not None
 
@@ -133,6 +133,7 @@ class Session:
                 landed = await self._log.committed(entry.version) == entry
                 with _uncertainty(manifest):
                     await self._quorum_read()
+                    _check_epoch(self._seen, epoch)
                 if not landed:
                     raise
 
@@ -145,9 +146,13 @@ class Session:
         """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
         with _uncertainty(manifest):
             for state in await self.stores.confirm(manifest.entry, self._timeout_s):
-                if state.epoch != epoch:
-                    raise BadLog("the log has been restored meanwhile")
+                _check_epoch(state, epoch)
                 self._seen = self._seen.or_later(state)
+
+
+def _check_epoch(state: LogState, epoch: int) -> None:
+    if state.epoch != epoch:
+        raise BadLog("the log has been restored meanwhile")
 
 
 @contextlib.contextmanager

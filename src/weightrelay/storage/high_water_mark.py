@@ -74,6 +74,7 @@ class HighWaterMark:
             if state.version < marked_version:
                 raise gone_backwards(state, marked_version)
             if state.is_after(self.seen):
+                check_follows(state, self.seen)
                 self.seen = state
                 self.changes.announce()
             return state
