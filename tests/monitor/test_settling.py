@@ -16,7 +16,7 @@ from weightrelay.monitor.history import VersionRecord
 from weightrelay.monitor.settling import unaware, unsettled
 
 
-def reasons(name: str, **changes: Any) -> list[str]:
+def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
     well: dict[str, Any] = {"version": 9, "members_tag": 7}
     fleet_status = FleetStatus(
         floor=2,
@@ -28,13 +28,18 @@ def reasons(name: str, **changes: Any) -> list[str]:
     nodes = [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays, *fleet_status.workers]
     for field, value in changes.items():
         setattr(next(node for node in nodes if node.name == name), field, value)
-    return [*unsettled(fleet_status, 9), *unaware(fleet_status, [], 7)]
+    return [*unsettled(fleet_status, 9), *unaware(fleet_status, [], 7, lost_workers)]
 
 
 @pytest.mark.parametrize(
     ("name", "changes", "words"),
     [
         ("etcd", {"state": "unready"}, "is unready"),
+        ("etcd", {"state": "unknown"}, "is unknown"),
+        ("store", {"is_rotting": True}, "has found damage"),
+        ("worker", {"state": "starting", "members_tag": 6}, "goes by"),
+        ("worker", {"state": "unreachable", "members_tag": 6}, "is silent"),
+        ("worker", {"state": "unknown", "members_tag": None}, "is silent"),
         ("relay", {"state": "unreachable"}, "is unreachable"),
         ("store", {"version": 0}, "is still copying"),
         ("store", {"oldest": 5}, "is still copying"),
@@ -63,5 +68,7 @@ def test_a_trainer_with_an_old_file_is_waited_for_while_it_publishes(
 
 
 def test_neither_a_dead_worker_nor_an_earlier_release_is_in_the_way() -> None:
-    assert reasons("worker", state="unreachable", version=1, members_tag=6) == []
+    assert reasons("worker", state="unreachable", version=1) == []
+    assert reasons("worker", state="stopped", version=1, members_tag=6) == []
+    assert reasons("worker", lost_workers=1, state="unreachable", version=1, members_tag=6) == []
     assert reasons("store", members_tag=None, oldest=0) == []

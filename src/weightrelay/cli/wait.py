@@ -21,14 +21,21 @@ def run(
     members: Annotated[
         bool, typer.Option(help="Check that all go by this file's members, at these addresses.")
     ] = True,
+    lost_workers: Annotated[
+        int, typer.Option(min=0, help="Don't wait for this many silent workers to show the file.")
+    ] = 0,
 ) -> None:
     """Wait until the cluster has recovered from a change, and can spare a machine again."""
     with showing_progress():
-        version = asyncio.run(_settle(load_cluster(config), now_s() + timeout, members))
+        version = asyncio.run(
+            _settle(load_cluster(config), now_s() + timeout, members, lost_workers)
+        )
     print(f"settled at version {version}")
 
 
-async def _settle(cluster: Cluster, deadline_s: float, checks_members: bool) -> int:
+async def _settle(
+    cluster: Cluster, deadline_s: float, checks_members: bool, lost_workers: int
+) -> int:
     version = None  # The first head that is read: a busy trainer's would keep moving away.
     async with open_collector(cluster) as collector:
         while True:
@@ -37,7 +44,7 @@ async def _settle(cluster: Cluster, deadline_s: float, checks_members: bool) -> 
                 version = fleet_status.head.version
             reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
-                reasons += unaware(fleet_status, records, cluster.members_tag)
+                reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
             if not reasons:
                 return version or 0
             if now_s() > deadline_s:

@@ -26,6 +26,7 @@ from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import (
     HISTORY_VERSIONS,
+    MEMBER_TIMEOUT_S,
     NO_MAJORITY,
     Condition,
     LogReport,
@@ -97,7 +98,7 @@ class StatusCollector:
         state, fleet_status.stores, by_store = await asyncio.gather(
             self._ask.cache.get("head", self._read_head),
             asyncio.gather(*(self._ask.status(store, fleet.StoreReport) for store in stores)),
-            self._ask.reports(stores, "/report", LogReport),
+            self._ask.reports(stores, "/report", LogReport, TIMEOUT_S + MEMBER_TIMEOUT_S),
         )
         for store, status in zip(stores, fleet_status.stores, strict=True):
             status.machine, status.region = store.failure_domain, None

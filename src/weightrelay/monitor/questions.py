@@ -112,11 +112,13 @@ class Questions:
 
         return await self.cache.get((name, address), ask, good_for_s)
 
-    async def reports(self, nodes: Sequence[N], path: str, kind: type[T]) -> dict[N, T]:
+    async def reports(
+        self, nodes: Sequence[N], path: str, kind: type[T], timeout_s: float = TIMEOUT_S
+    ) -> dict[N, T]:
         """From those that give one. A node of an earlier release doesn't."""
 
         async def get(address: str) -> T:
-            reply = await self._client.request(address, "GET", path, timeout_s=TIMEOUT_S)
+            reply = await self._client.request(address, "GET", path, timeout_s=timeout_s)
             return messages.decode(packing.unpack(memoryview(reply), _REPORT_BYTES, path), kind)
 
         answers = await asyncio.gather(

@@ -5,33 +5,44 @@ from collections.abc import Iterator
 from weightrelay.monitor.fleet import FleetStatus, NodeReport
 from weightrelay.monitor.history import VersionRecord
 
+_SILENT = ("unreachable", "unknown")
 _TRAINER_GONE_S = 300.0
 _RECORDING_S = 3.0  # The trainer's account of a version reaches the stores after the commit.
 
 
 def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
-    """The reasons to wait. A worker that is down is none: among hundreds, some always are."""
+    """The reasons to wait. A worker that is down holds nothing that the others need."""
     if fleet_status.log_error:
         yield f"the log can't be read: {fleet_status.log_error}"
     for node in [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays]:
-        if node.state not in ("up", "unknown"):  # Older stores do not report on etcd.
+        if node.state != "up":
             yield f"{node.name} is {node.state}"
     oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
     for store in fleet_status.stores:
-        if store.version < version or store.oldest > oldest:
+        if store.is_rotting:
+            yield f"{store.name} has found damage on its disk, and is checking the rest"
+        elif store.version < version or store.oldest > oldest:
             yield f"{store.name} is still copying"
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
 
 
 def unaware(
-    fleet_status: FleetStatus, records: list[VersionRecord], members_tag: int
+    fleet_status: FleetStatus, records: list[VersionRecord], members_tag: int, lost_workers: int = 0
 ) -> Iterator[str]:
-    """Those whom an edit of `cluster.toml` has not reached."""
-    following: list[NodeReport] = [worker for worker in fleet_status.workers if worker.is_following]
-    for node in [*fleet_status.stores, *fleet_status.relays, *following]:
+    """Those whom an edit of `cluster.toml` is not known to have reached.
+
+    A silent worker may be running, and silent for that very reason. `lost_workers` may be left out.
+    """
+    workers = [it for it in fleet_status.workers if it.state not in ("stopped", "draining")]
+    heard: list[NodeReport] = [it for it in workers if it.state not in _SILENT]
+    for node in [*fleet_status.stores, *fleet_status.relays, *heard]:
         if node.members_tag not in (None, members_tag):
             yield f"{node.name} goes by a cluster.toml with other members"
+    silent = [it for it in workers if it.state in _SILENT and it.members_tag != members_tag]
+    if len(silent) > lost_workers:
+        advice = f"start it, or give --lost-workers {len(silent)}"
+        yield from (f"{it.name} is silent, and may lack this file: {advice}" for it in silent)
     if _tag_of_trainer(fleet_status, records) not in (None, members_tag):
         yield "the trainer's last version, under 5 minutes ago, went by other members"
 

@@ -15,6 +15,7 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 
 MAX_TEXT = 300
 MAX_WORD = 64
+MEMBER_TIMEOUT_S = 1.2  # for which a store that is asked for its report waits for a member of etcd
 NO_MAJORITY = "it answers, but has no majority"
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
 OPEN_VERSIONS = 64  # that are still being timed, for workers that have fallen behind
@@ -111,6 +112,9 @@ class LogReport(_Record, frozen=True):
     first_version: Natural  # the head when the store started, which is older than its age says
     # Each of etcd's, and what is wrong with it.
     members: Annotated[list[tuple[Address, Text | None]], msgspec.Meta(max_length=16)]
+
+
+MIXED_MEMBERS = 1 << 32  # The tag of a trainer whose ranks' files differ. No file has it.
 
 
 class Publication(_Record, frozen=True):

@@ -28,6 +28,7 @@ from weightrelay.storage.stores import Stores
 class Follower:
     def __init__(self, cluster: Cluster, client: Client, threads: int, group: Group) -> None:
         timeout_s = cluster.settings.publish_timeout_s
+        self._client = client
         self._group = group
         self._stores = Stores(cluster, client)
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
@@ -42,7 +43,9 @@ class Follower:
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._has_uploaded = False
-        offer = Offer(options.labels.get("step"), tensors.holdings)
+        offer = Offer(
+            options.labels.get("step"), tensors.holdings, self._client.cluster.members_tag
+        )
         try:
             return await first_of(self._group.ending(), self._obey(offer, tensors))
         except Uncertain as error:

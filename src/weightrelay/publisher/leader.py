@@ -49,6 +49,7 @@ class Leader:
         timeout_s = cluster.settings.publish_timeout_s
         self._keyframe_every = cluster.settings.keyframe_every
         self._group, self._sign = group, client.keys.sign
+        self._client = client
         self._session = Session(cluster, client)
         self._share = Share(self._session.stores, group, self._sign, threads, timeout_s)
         self._previous = Previous(self._session.stores.supply, timeout_s)
@@ -67,7 +68,9 @@ class Leader:
 
     async def publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
-        await self._collect_offers(Offer(options.labels.get("step"), weights.holdings))
+        await self._collect_offers(
+            Offer(options.labels.get("step"), weights.holdings, self._client.cluster.members_tag)
+        )
         await self._compare_replicas(weights)
         state = await self._session.begin()
         await self._previous.check(state.head, self._layout, options.new_layout)
@@ -120,6 +123,7 @@ class Leader:
                     f"rank 0 is publishing step {own.step}, and rank {rank} step {offer.step}:"
                     " have every rank call publish each time"
                 )
+        self._session.ranks_tags = {offer.members_tag for offer in offers}
         holdings = replicas.with_statistics_once([offer.holdings for offer in offers])
         if holdings != self._offered:
             layout = layout_of(holdings)

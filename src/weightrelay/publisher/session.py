@@ -44,6 +44,7 @@ class Session:
         self._changed_at_s = 0.0  # the last commit or taking of the fence
         self._called_at_s = now_s()
         self._ended_s: dict[str, float] = {}  # each stage of this publish
+        self.ranks_tags: set[int] = set()  # the `members_tag` of each rank of the trainer
 
     async def open(self) -> None:
         await self._quorum_read()
@@ -93,7 +94,9 @@ class Session:
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
-        self.stores.record(Publication.of(manifest, changed, time.time(), self._ended_s))
+        self.stores.record(
+            Publication.of(manifest, changed, time.time(), self._ended_s), self.ranks_tags
+        )
 
     async def _quorum_read(self) -> None:
         self._seen = self._seen.or_later(await self.stores.quorum_read(self._timeout_s))

@@ -33,7 +33,7 @@ from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark, Progress, Replicate
-from weightrelay.protocol.reports import Publication
+from weightrelay.protocol.reports import MIXED_MEMBERS, Publication
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     SignedHead,
@@ -75,9 +75,10 @@ class Stores:
             )
             self._let_straggle(asyncio.ensure_future(told), 0)
 
-    def record(self, publication: Publication) -> None:
+    def record(self, publication: Publication, ranks_tags: set[int]) -> None:
         """For the history. Only `close` waits for it."""
-        body = messages.encode(replace(publication, members_tag=self._client.cluster.members_tag))
+        tag, *others = ranks_tags or [self._client.cluster.members_tag]
+        body = messages.encode(replace(publication, members_tag=MIXED_MEMBERS if others else tag))
 
         async def tell(at: str) -> str:
             told = self._client.request(at, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)

@@ -10,7 +10,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
-from weightrelay.protocol.reports import MAX_TEXT, LogReport
+from weightrelay.protocol.reports import MAX_TEXT, MEMBER_TIMEOUT_S, LogReport
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
@@ -27,7 +27,6 @@ from weightrelay.store.reader import Reader
 from weightrelay.store.witness import Witness
 
 _NOTIFICATION_HOLD_S = 20.0
-_MEMBER_TIMEOUT_S = 1.2
 
 
 class HeadServer:
@@ -91,7 +90,7 @@ class HeadServer:
         return web.Response(body=messages.encode(head))
 
     async def get_report(self, _: web.Request) -> web.Response:
-        troubles = await self._log.troubles(_MEMBER_TIMEOUT_S)
+        troubles = await self._log.troubles(MEMBER_TIMEOUT_S)
         members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
         seen, reader = self._high_water.seen, self._reader
         head = seen.version, seen.head.hash if seen.head else None, seen.floor

@@ -20,6 +20,7 @@ class Offer(msgspec.Struct, frozen=True, array_like=True):
 
     step: str | None
     holdings: list[Holding]
+    members_tag: int  # of the cluster.toml that it goes by
 
 
 class Compare(msgspec.Struct, frozen=True, array_like=True, tag=True):
