@@ -1,5 +1,6 @@
 """A sharded trainer, as real processes. Each overwrites its tensors as soon as it may."""
 
+import asyncio
 import signal
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
+from weightrelay.monitor.collector import history
 from weightrelay.net.keyring import Keyring, Role
 
 STORES = ["store-1", "store-2", "store-3"]
@@ -83,6 +85,24 @@ def test_any_number_of_ranks_carries_on_with_a_delta_and_the_same_hash(
         whole = publisher.publish(model(4))
     assert whole.hash == sharded["hash"]
     assert not whole.keyframe
+
+
+def test_a_version_s_record_shows_a_rank_that_goes_by_other_members(
+    launch: Launch, port: int
+) -> None:
+    local = launch(regions=0, settings=QUICK)
+    stale = local.dir / "stale.toml"
+    stale.write_text(replace(local.cluster, etcd=local.cluster.etcd[:2], source=None).to_toml())
+    ranks = [Rank(it, rank, 2, port) for rank, it in enumerate((local.config_path, stale))]
+    try:
+        assert [rank.hear() for rank in ranks] == ["open"] * 2
+        assert [version["number"] for version in outcomes(ranks, step=1)] == [1, 1]
+        wait_until(lambda: asyncio.run(history(local.cluster, 1)), "its record")
+        [record] = asyncio.run(history(local.cluster, 1))
+    finally:
+        for rank in ranks:
+            rank.kill()
+    assert record.members_tag not in (None, local.cluster.members_tag)
 
 
 def test_one_rank_s_mistake_is_raised_on_all_and_the_next_publish_works(

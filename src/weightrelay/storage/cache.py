@@ -45,13 +45,14 @@ _SCRUB_DUTY = 0.05
 async def scrub(
     blobs: BlobStore, pool: Executor | None, read: Callable[[Item], Awaitable[object]]
 ) -> None:
-    """Reads everything once, slowly."""
+    """Reads everything once: slowly, unless the disk is suspected of rotting."""
     for attempt in await in_thread(pool, blobs.attempts):
         for item in await in_thread(pool, blobs.items, attempt):
             began_s = now_s()
             with contextlib.suppress(Missing):
                 await read(item)
-            await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
+            if not (isinstance(blobs, DiskBlobStore) and blobs.rot.is_suspected):
+                await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
 
 
 class _Spill:

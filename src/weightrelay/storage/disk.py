@@ -24,6 +24,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
+from weightrelay.storage.rot import Rot
 
 MANIFEST = "manifest"
 BLOCK_BYTES = 2 << 20
@@ -119,6 +120,7 @@ class DiskBlobStore(BlobStore):
     def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:
         self._root = folder / "attempts"
         self._partial = folder / "partial"
+        self.rot = Rot(folder)
         self._limit_bytes = limit_bytes
         self.durable = durable
         self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
@@ -325,6 +327,8 @@ class DiskBlobStore(BlobStore):
         return b"".join(self.blocks(item))
 
     def discard(self, item: Item) -> None:
+        if self.durable:
+            self.rot.note_damage()
         version = attempt_of(item).version
         metrics.DAMAGED_FILES.inc()
         logger.warning("dropping %s, which is damaged on disk", item, extra={"version": version})

@@ -4,6 +4,7 @@ It vouches for a version only while its durable store holds the whole chain back
 one that comes back old or empty has to catch up before it counts.
 """
 
+import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
@@ -57,6 +58,7 @@ from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import LinkUploader, Uploader
 
 _LOOK_AGAIN_S = 5.0
+_RESCRUB_S = 1.0
 _BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
 # A piece is read only once there is room, however many ranks send and however slow the disk.
 _WRITING_BYTES = 96 << 20
@@ -120,6 +122,7 @@ class Store:
         )
         durables = [self._disk, self._bucket] if self._bucket else [self._disk]
         self._replicator = Replicator(cluster, client, cache, log, reader, durables)
+        self._repaired_count = 0  # of the damaged files that have been found
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
@@ -142,7 +145,7 @@ class Store:
             forever("announce to relays", self._for_relays.send_announcements),
             forever("watch etcd's members", self._tethers.keep),
             self._on_change("collect garbage", disk, replicator.collect),
-            self._on_change("repair", disk, replicator.repair),
+            self._on_change("repair", disk, self._repair_disk),
             self._on_change("compact a keyframe", disk, lambda _, state: replicator.compact(state)),
             forever("scrub", self._scrub),
             forever("save the history", self._history.save_changes),
@@ -167,7 +170,21 @@ class Store:
     async def _scrub(self) -> None:
         await self._high_water.scrub()
         await self._history.scrub()
-        await self._cache.scrub(self._settings.scrub_pause_s)
+        rot, pause_s = self._cache.blobs.rot, self._settings.scrub_pause_s
+        found_count = rot.found_count
+        await self._cache.scrub(pause_s=0)
+        await in_thread(None, rot.note_pass, found_count)
+        await asyncio.sleep(min(pause_s, _RESCRUB_S) if rot.is_suspected else pause_s)
+
+    async def _repair_disk(self, disk: DurableStore, state: LogState) -> None:
+        found_count = self._cache.blobs.rot.found_count
+        await self._replicator.repair(disk, state)
+        self._repaired_count = found_count
+
+    def _is_rotting(self) -> bool:
+        """Then it may hold less than its last repair found."""
+        rot = self._cache.blobs.rot
+        return rot.is_suspected or rot.found_count > self._repaired_count
 
     async def _on_change(
         self,
@@ -193,6 +210,7 @@ class Store:
             "head": self._high_water.seen.version,
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
+            "is_rotting": self._is_rotting(),
             "disk_bytes": self._cache.blobs.used_bytes,
             "disk_free_bytes": self._cache.blobs.free_bytes(),
             "compaction_shortfall_bytes": self._shortfall_bytes(),

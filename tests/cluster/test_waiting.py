@@ -1,0 +1,22 @@
+"""`weightrelay wait` says that a machine can be spared only if it knows so."""
+
+from tests.cluster.kit import QUICK, Train, cli, files_of, flip_byte
+from tests.conftest import Launch
+from tests.waiting import wait_until
+
+
+def test_a_store_that_has_found_rot_says_so_until_it_is_whole(launch: Launch, train: Train) -> None:
+    local = launch(regions=0, settings=QUICK)
+    train(local, size_bytes=1_000_000).publish(2)
+    assert cli("wait", "--config", local.config_path).returncode == 0
+    good = {path: path.read_bytes() for path in files_of(local, "store-1", "*", "p*")}
+    for store in ("store-1", "store-2", "store-3"):
+        local.kill(store)
+    for path in good:
+        flip_byte(path, 50)
+    local.start("store-1")
+    wait_until(lambda: local.status("store-1")["is_rotting"], "the rot to be found")
+    for store in ("store-2", "store-3"):
+        local.start(store)
+    assert cli("wait", "--config", local.config_path).returncode == 0
+    assert {path: path.read_bytes() for path in good} == good
