@@ -124,3 +124,10 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-l4-empty-witness](bug-l4-empty-witness.md): L4, `restore` took an empty store for a witness
 - [bug-l15-bucket-and-restore](bug-l15-bucket-and-restore.md): L15, four gaps with a bucket
 - [bug-h1-restore-fails](bug-h1-restore-fails.md): H1, `restore` failed beside a full or slow store, and a worker waited for ever after it
+- [bug-l1-lost-commit](bug-l1-lost-commit.md): L1, `publish` returned although its commit was lost
+- [bug-l2-empty-disk](bug-l2-empty-disk.md): L2, an empty store or member of etcd counted at once
+- [bug-l7-bucket-mark](bug-l7-bucket-mark.md): L7, `publish` returned before the bucket had its mark
+- [bug-l14-four-stores](bug-l14-four-stores.md): L14, four stores were accepted
+- [bug-w3-step-back](bug-w3-step-back.md): W3, a worker went back when etcd lost one commit
+- [bug-w16-last-store-fooled](bug-w16-last-store-fooled.md): W16, an old disk or a proxy fooled the last store
+- [bug-l11-wait](bug-l11-wait.md): L11, `wait` took the unknown for well

@@ -1,5 +1,8 @@
 # The last store, after a break
 
+Since [W3](bug-w3-step-back.md) and [W16](bug-w16-last-store-fooled.md), every read counts as coming after a break, and an old
+disk or a proxy no longer fools the last store.
+
 **Problem.** A store that has not read the log for `cutoff_s / 3` may have missed a takeover and a
 commit, and the log may have gone back since. So it signed nothing until a second store agreed. With
 the other two down, one election in etcd or one starved second then cut off every worker until a

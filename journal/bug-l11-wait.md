@@ -1,0 +1,18 @@
+# L11: `wait` said that a machine could be spared when it didn't know
+
+**How it showed.** From 300 ms away, with a member of etcd frozen, it said "settled". It did so too beside a store whose every piece had rotted. Found by the
+review of weakened promises, and by the audit.
+
+**Cause and fix**, four times over:
+
+- The stores' reports came too late, and "unknown" passed. It no longer does, and a report has the 1.2 s more that the store waits for etcd.
+- The scrub kept its slow pace after finding damage. Now a store is *rotting* from the first damaged file, also after a restart, until a pass at full
+  speed has found no more and a repair has ended. `wait` waits for that.
+- Only rank 0's `cluster.toml` was checked. Each rank now gives its own tag, and the version's record shows if they differ.
+- Workers that were silent or starting were skipped. One that is not known to have the file is now waited for, unless `--lost-workers` allows for it.
+
+**Tests.** `tests/monitor/test_settling.py`, `test_a_store_that_has_found_rot_says_so_until_it_is_whole`, `tests/storage/test_rot.py` and
+`test_a_version_s_record_shows_a_rank_that_goes_by_other_members`.
+
+**Cost.** After an edit, a dead worker holds up `wait` until the operator allows for it. One damaged file makes a store read its whole disk at full speed, up to
+twice. `status` takes 1.2 s longer beside a frozen store. Ranks must be of one release.

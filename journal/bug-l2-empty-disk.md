@@ -1,0 +1,17 @@
+# L2: a machine that came back empty lost a published version
+
+**How it showed.** One machine had lagged, one was rebooting, and the third came back with an empty disk. Its member of etcd voted, its
+store vouched, and a second version 2 replaced the first. Found by the review of durability.
+
+**Cause.** Both went on under identities whose memory they had lost.
+
+**Fix.** A store with no mark is unready, and answers no question about the head, until it has read a log that follows from the marks of
+all the other stores, or from the bucket's. It saves no mark until then, so a restart doesn't get round that. Stores give their marks
+whether or not they have caught up, so empty ones don't wait for each other. In `deploy/`, `etcd-guard` holds back a member with no
+data until it finds a permit on that same disk. A flag or a setting would have outlived the disk.
+
+**Tests.** `test_an_empty_store_is_no_witness_until_it_has_heard_from_all_the_others`, `test_two_empty_stores_do_not_wait_for_each_other`,
+`test_a_member_that_has_lost_its_disk_waits_until_it_is_added_again`, and the test of the pods.
+
+**Cost.** Without a bucket, a first start needs every store, and so does a store whose disk is empty or whose `seen` has rotted. Beside one
+that is lost for good, start an empty one in its place. Each empty start of etcd takes one more command.
