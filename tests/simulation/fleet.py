@@ -1,11 +1,13 @@
 """What the two tiers share: a fleet's shape, its processes, and the handles that faults pull."""
 
+import contextlib
 import random
 from abc import ABC, abstractmethod
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from typing import Any
+from unittest.mock import patch
 
 from blake3 import blake3
 
@@ -113,6 +115,19 @@ class Fleet(ABC):
         self.ledger.log_changed(state)
         if state.version != head:  # Only now can a worker come to be too far behind.
             self._offer_everyone_a_rollout()
+
+    @contextlib.contextmanager
+    def before_each_commit(self, act: Callable[[], object]) -> Iterator[None]:
+        def write_log(values: dict[str, Any], state: LogState) -> None:
+            if state.version > self.ledger.head:
+                act()
+            Fleet.write_log(self, values, state)
+
+        with patch.object(self, "write_log", write_log):
+            yield
+
+    def log_before(self, version: int) -> dict[str, tuple[Any, int]]:
+        return next(it for it in self.log_history[::-1] if self.state_in(it).version < version)
 
     def lose_log(self, backup: dict[str, tuple[Any, int]]) -> None:
         self.log_history.append(backup)

@@ -14,7 +14,7 @@ from tests.simulation.runs import run
 
 _ROOT = Path(__file__).parents[2]
 _MOST_SCHEDULES = {"protocol": 20_000, "roles": 600, "service": 200, "ambush": 200}
-_MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100}
+_MOST_SCHEDULES |= {"crowd": 200, "peer": 200, "hostile": 100, "amnesia": 100}
 
 
 class Mutation(NamedTuple):
@@ -88,7 +88,14 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "DRIFT_MARGIN = 1.02", "DRIFT_MARGIN = 1.0"),
     ("an overtaken answer lowers the head", "protocol", "protocol/freshness.py",
      "Read(max(self.version, other.version),", "Read(other.version,"),
-    ("a store vouches alone", "roles", "store/reader.py",
+    ("publish doesn't check what the stores read", "amnesia", "publisher/session.py",
+     "await self.stores.confirm(manifest.entry, self._timeout_s)",
+     "[await self.stores.quorum_read(self._timeout_s)]"),
+    ("an empty store counts at once", "amnesia", "storage/high_water_mark.py",
+     "loaded is not None or not of_store", "True"),
+    ("an unconfirmed head is activated", "amnesia", "store/head_server.py",
+     "await self._reader.is_confirmed_soon(state)", "True"),
+    ("a store vouches alone", "amnesia", "store/reader.py",
      "await first_of(self._ask_a_second(), self._ask_etcd())", "[]"),
     ("pre-applied chunks are trusted without comparing hashes", "roles",
      "worker/building/builder.py", "if it != target.chunk_hash(i)", "if it is None"),

@@ -45,6 +45,12 @@ def _roles(world: World, shape: Shape) -> Counter[str]:
     return fleet.ledger.counts
 
 
+def _amnesia(world: World, shape: Shape) -> Counter[str]:
+    with RealFleet.running(world, shape) as fleet:
+        Schedule(fleet).forget()
+    return fleet.ledger.counts
+
+
 def _service(world: World, shape: Shape) -> Counter[str]:
     """The promises of speed and thrift: under the default lease, with one failure or none."""
     with RealFleet.running(world, replace(shape, lease_s=15.0)) as fleet:
@@ -147,6 +153,7 @@ def hostile(world: World, shape: Shape, how: str = "") -> Counter[str]:
 TIERS: dict[str, Callable[[World, Shape], Counter[str]]] = {
     "protocol": _protocol,
     "roles": _roles,
+    "amnesia": _amnesia,
     "service": _service,
     "ambush": _ambush,
     "crowd": _crowd,

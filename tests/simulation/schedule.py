@@ -38,6 +38,52 @@ class Schedule:
         self._heal()
         self._converge()
 
+    def forget(self) -> None:
+        """The log loses a commit, and the stores that should know are blind, down or amnesic."""
+        fleet, world, rng = self._fleet, self._world, self._rng
+        self.settle()
+        world.run(fleet.shape.lease_s * rng.random())
+        self._ledger.counts["faults"] += 1
+        rng.choice((self._lose_an_unread_commit, self._lose_a_commit_and_a_disk))()
+        world.run(fleet.shape.lease_s * rng.uniform(1, 3))
+        self._heal()
+        fleet.start(OPERATOR)
+        self._converge()
+
+    def _lose_an_unread_commit(self) -> None:
+        fleet, world, ledger = self._fleet, self._world, self._ledger
+        ledger.counts["fault: lose an unread commit"] += 1
+        head, stores = ledger.head, self._rng.sample(STORES, self._rng.choice((2, 3)))
+        with fleet.before_each_commit(lambda: self._undos.extend(map(self._freeze_one, stores))):
+            world.run_until(lambda: ledger.head > head, _DUE_S)
+        world.run(self._rng.uniform(0.05, 1))
+        fleet.lose_log(fleet.log_before(head + 1))
+        self._heal()
+
+    def _lose_a_commit_and_a_disk(self) -> None:
+        """An old disk looks like a store that lagged, so beside one the other holder stays up."""
+        fleet, ledger, rng = self._fleet, self._ledger, self._rng
+        lagging, harmed, holder = rng.sample(STORES, len(STORES))
+        copy = fleet.copy_disk(harmed) if rng.random() < 0.3 else None
+        ledger.counts[f"fault: lose a commit, with an {'old' if copy else 'empty'} disk"] += 1
+        fleet.kill(lagging)
+        head = ledger.head
+        self._world.run_until(lambda: max(ledger.returned_s, default=0) > head, _DUE_S)
+        restarted = [TRAINERS[0], harmed, *fleet.relays, rng.choice(fleet.workers)]
+        for name in restarted:
+            fleet.kill(name)
+        fleet.replace_disk(harmed, copy)
+        self._note_harm(harmed)
+        fleet.lose_log(fleet.log_before(head + 1))
+        if copy:
+            self._undos.append(lambda: fleet.start(lagging))
+        else:
+            fleet.kill(holder)
+            fleet.start(lagging)
+            self._undos.append(lambda: fleet.start(holder))
+        for name in restarted:
+            fleet.start(name)
+
     def settle(self) -> None:
         self._start()
         started = self._world.run_until(self._all_admit, _DUE_AFTER_FAULT_S)
