@@ -13,5 +13,8 @@ data until it finds a permit on that same disk. A flag or a setting would have o
 **Tests.** `test_an_empty_store_is_no_witness_until_it_has_heard_from_all_the_others`, `test_two_empty_stores_do_not_wait_for_each_other`,
 `test_a_member_that_has_lost_its_disk_waits_until_it_is_added_again`, and the test of the pods.
 
+The simulation's new tier `amnesia` loses a commit beside frozen, lagging, empty and old stores. It catches four planted bugs within a
+few seeds: this one, [L1](bug-l1-lost-commit.md), and both halves of [W3](bug-w3-step-back.md).
+
 **Cost.** Without a bucket, a first start needs every store, and so does a store whose disk is empty or whose `seen` has rotted. Beside one
 that is lost for good, start an empty one in its place. Each empty start of etcd takes one more command.

@@ -16,7 +16,8 @@ would then nearly always have stopped the fleet. A relay or a worker that gets s
 `test_workers_serve_on_and_activate_nothing_that_only_one_store_has_saved`. The simulation's ledger has lost its excuses for a lost commit, and
 demands two saved marks for whatever is returned or activated.
 
-**Cost.** A swap waits for two stores' fsyncs, and each signed read for one more request between stores. Neither was measured. The last store releases
+**Cost.** A swap waits for two stores' fsyncs, and each signed read for one more request between stores. On a crowded machine, with 15 versions of 1 MB, the
+median `publish` went from 0.17 to 0.20 s, the swap after it from 0.03 to 0.06 s, and the stores' CPU time up by a third. The last store releases
 no commit that it doesn't know to be confirmed, and stops signing if a majority of etcd restart, however quickly. `SignedHead` has a new
 field, and older nodes reject an unconfirmed one as badly signed.
 

@@ -1,6 +1,7 @@
 """One schedule: start a fleet, inflict faults, heal everything, and demand that it converges."""
 
 from collections.abc import Callable
+from functools import partial
 
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet
 from tests.simulation.world import Trouble
@@ -66,7 +67,11 @@ class Schedule:
         lagging, harmed, holder = rng.sample(STORES, len(STORES))
         copy = fleet.copy_disk(harmed) if rng.random() < 0.3 else None
         ledger.counts[f"fault: lose a commit, with an {'old' if copy else 'empty'} disk"] += 1
-        fleet.kill(lagging)
+        if rng.random() < 0.5:
+            return_lagging = self._freeze_one(lagging)
+        else:
+            fleet.kill(lagging)
+            return_lagging = partial(fleet.start, lagging)
         head = ledger.head
         self._world.run_until(lambda: max(ledger.returned_s, default=0) > head, _DUE_S)
         restarted = [TRAINERS[0], harmed, *fleet.relays, rng.choice(fleet.workers)]
@@ -76,10 +81,10 @@ class Schedule:
         self._note_harm(harmed)
         fleet.lose_log(fleet.log_before(head + 1))
         if copy:
-            self._undos.append(lambda: fleet.start(lagging))
+            self._undos.append(return_lagging)
         else:
             fleet.kill(holder)
-            fleet.start(lagging)
+            return_lagging()
             self._undos.append(lambda: fleet.start(holder))
         for name in restarted:
             fleet.start(name)
