@@ -209,7 +209,7 @@ BROKEN = {
                 " pending = await self._swarm.manifest(pieces[0][0].name.attempt);"
                 " route = await find_route(self._swarm, base, pending);"
                 " await self._pre_apply_the_rest(route, standby);"
-                " self._buffers.swap(pending); return\n",
+                " self._buffers.swap(pending, now_s()); return\n",
             ),
             before(
                 "worker/building/builder.py",
@@ -222,7 +222,14 @@ BROKEN = {
         stage.base_rots,
         promises.exact,
         "rollout was not of version",
-        [Patch("worker/buffers.py", "return self.has(manifest, span) and min(", "return min(")],
+        [
+            Patch(
+                "worker/building/builder.py",
+                "if not standby.has(target, span)]",
+                "if route.origin is None or len(route.steps) != 1]",
+            ),
+            Patch("worker/building/builder.py", "if it != target.chunk_hash(i)", "if it is None"),
+        ],
     ),
     "lets rollouts run on through a load": Broken(
         stage.gateway_swaps,
