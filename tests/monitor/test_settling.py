@@ -5,6 +5,7 @@ from typing import Any
 import pytest
 
 from weightrelay.monitor.fleet import (
+    BucketReport,
     FleetStatus,
     HeadReport,
     NodeReport,
@@ -20,8 +21,12 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
     well: dict[str, Any] = {"version": 9, "members_tag": 7}
     fleet_status = FleetStatus(
         floor=2,
+        bucket=BucketReport("s3://bucket"),
         etcd=[NodeReport(name="etcd")],
-        stores=[StoreReport(name=name, oldest=2, **well) for name in ("store", "other")],
+        stores=[
+            StoreReport(name=name, oldest=2, bucket_oldest=2, bucket_version=9, **well)
+            for name in ("store", "other")
+        ],
         relays=[RelayReport(name="relay", **well)],
         workers=[WorkerReport(name="worker", state="serving", **well)],
     )
@@ -43,6 +48,9 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
         ("relay", {"state": "unreachable"}, "is unreachable"),
         ("store", {"version": 0}, "is still copying"),
         ("store", {"oldest": 5}, "is still copying"),
+        ("store", {"bucket_trouble": "403"}, "can't use the bucket"),
+        ("store", {"bucket_version": 8}, "has not yet found"),
+        ("store", {"bucket_oldest": 5}, "has not yet found"),
         ("worker", {"version": 8}, "lacks version 9"),
         *((name, {"members_tag": 6}, "goes by") for name in ("store", "relay", "worker")),
     ],

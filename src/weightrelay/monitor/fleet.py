@@ -62,6 +62,7 @@ class StoreReport(DiskReport, kw_only=True):
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
     compaction_shortfall_bytes: Natural = 0
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
+    bucket_oldest: int = 0
     bucket_trouble: str | None = None
 
 

@@ -23,6 +23,12 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{store.name} has found damage on its disk, and is checking the rest"
         elif store.version < version or store.oldest > oldest:
             yield f"{store.name} is still copying"
+        if store.bucket_trouble:
+            yield f"{store.name} can't use the bucket: {store.bucket_trouble}"
+        elif fleet_status.bucket and (
+            store.bucket_version < version or store.bucket_oldest > oldest
+        ):
+            yield f"{store.name} has not yet found every version in the bucket"
     serving = [worker for worker in fleet_status.workers if worker.state == "serving"]
     yield from (f"{it.name} lacks version {version}" for it in serving if it.version < version)
 

@@ -102,7 +102,11 @@ class DurableBucket(DurableStore):
         self._high_water = high_water
 
     def status(self) -> dict[str, object]:
-        return {"bucket_version": self.whole_version, "bucket_trouble": self._bucket.trouble}
+        return {
+            "bucket_version": self.whole_version,
+            "bucket_oldest": self.oldest_version,
+            "bucket_trouble": self._bucket.trouble,
+        }
 
     async def end_trouble(self) -> None:
         await self._bucket.end_trouble()
