@@ -132,3 +132,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w16-last-store-fooled](bug-w16-last-store-fooled.md): W16, an old disk or a proxy fooled the last store
 - [bug-l11-wait](bug-l11-wait.md): L11, `wait` took the unknown for well
 - [bug-x-wait-and-the-bucket](bug-x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
+- [bug-x-unwritable-store](bug-x-unwritable-store.md): `status` said OK while disks took no write

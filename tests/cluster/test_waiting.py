@@ -1,4 +1,6 @@
-"""`weightrelay wait` says that a machine can be spared only if it knows so."""
+"""`weightrelay wait` and `status` say that a machine can be spared only if they know so."""
+
+import resource
 
 from tests.cluster.kit import QUICK, Train, cli, files_of, flip_byte
 from tests.conftest import Launch
@@ -20,3 +22,17 @@ def test_a_store_that_has_found_rot_says_so_until_it_is_whole(launch: Launch, tr
         local.start(store)
     assert cli("wait", "--config", local.config_path).returncode == 0
     assert {path: path.read_bytes() for path in good} == good
+
+
+def test_a_store_whose_disk_takes_no_write_is_out(launch: Launch, train: Train) -> None:
+    local = launch(regions=0, settings=QUICK)
+    trainer, config = train(local, size_bytes=1_000_000), ("--config", local.config_path)
+    pid = local.pid("store-3")
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    trainer.publish()
+    wait_until(lambda: str(local.status("store-3")["reason"]).startswith("can't"), "its reason")
+    status = cli("status", *config)
+    assert status.returncode == 1 and "stores are out: store-3" in " ".join(status.stdout.split())
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    assert cli("wait", *config).returncode == 0

@@ -121,6 +121,7 @@ class DiskBlobStore(BlobStore):
         self._root = folder / "attempts"
         self._partial = folder / "partial"
         self.rot = Rot(folder)
+        self.write_trouble: str | None = None  # why the last write failed, unless for want of room
         self._limit_bytes = limit_bytes
         self.durable = durable
         self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
@@ -279,10 +280,13 @@ class DiskBlobStore(BlobStore):
         except OSError as error:
             with self._lock:
                 self._writing_bytes -= len(data)
-            partial.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):
+                partial.unlink()
             if error.errno in (errno.ENOSPC, errno.EDQUOT):
                 raise self._full("free some space") from None
+            self.write_trouble = f"can't write to its disk: {error.strerror}"
             raise
+        self.write_trouble = None
 
     def _full(self, advice: str) -> NoSpace:
         return NoSpace(

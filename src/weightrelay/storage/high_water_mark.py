@@ -28,6 +28,7 @@ class HighWaterMark:
     ) -> None:
         self._path = folder / "seen"
         self._trouble = Trouble("save the log's state")
+        self.write_trouble: str | None = None  # why the last write failed, if it did
         self._saving = asyncio.Lock()
         self._writer = DaemonThread()  # A write that hangs must not keep the node from stopping.
         self.changes = Notifier()
@@ -96,7 +97,9 @@ class HighWaterMark:
                 await self._writer.call(self._write, state)
             except OSError as error:
                 self._trouble.note(error)
-                raise Unavailable(f"can't save the log's state: {error}") from None
+                self.write_trouble = f"can't save the log's state: {error}"
+                raise Unavailable(self.write_trouble) from None
+            self.write_trouble = None
             self._trouble.end()
             self._saved = state
 

@@ -205,8 +205,11 @@ class Store:
         await forever(what, once)
 
     def status(self, ready: bool) -> dict[str, object]:
+        # It still answers /readyz, or nobody would read what it holds.
+        trouble = self._high_water.write_trouble or self._cache.blobs.write_trouble
         return {
-            "state": "up" if ready else "unready",
+            "state": "up" if ready and not trouble else "unready",
+            **({"reason": trouble} if ready and trouble else {}),
             "head": self._high_water.seen.version,
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,

@@ -1,0 +1,12 @@
+# `status` said OK while stores' disks refused every write
+
+**How it showed.** With two such stores every `publish` failed, and `status` said that no promise was at risk. Found by a tester of the operator's tools.
+
+**Cause.** A store called itself up if it could read the log. Failed writes were in no report.
+
+**Fix.** While the last write of its mark or of a piece has failed, its status is `unready`, with the reason. So `status`, `wait` and the alerts count it as
+out. It still answers `/readyz`, since readers give up on a store that doesn't, and it may hold the last copy.
+
+**Test.** `test_a_store_whose_disk_takes_no_write_is_out`.
+
+**Cost.** After a passing fault, a store that has nothing to repair is shown as out until the next publish.
