@@ -11,6 +11,7 @@ from unittest.mock import patch
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Shape
 from tests.simulation.roles import RealFleet
@@ -56,6 +57,22 @@ def _refusals_under_long_rollouts(fleet: RealFleet) -> dict[str, str]:
 
 def test_long_rollouts_and_a_fast_trainer_do_not_make_a_healthy_worker_refuse() -> None:
     assert play(_refusals_under_long_rollouts) == {}
+
+
+def _refusals_once_all_but_the_trainer_have_a_longer_lease(fleet: RealFleet) -> dict[str, str]:
+    settings = replace(fleet._cluster.settings, cutoff_s=16 * _SHAPE.lease_s)
+    fleet._cluster, fleet.publishing = replace(fleet._cluster, settings=settings), False
+    for name in (*fleet.relays, *fleet.workers):
+        fleet.kill(name)
+        fleet.start(name)
+    fleet.world.run(30)
+    fleet.refusals.clear()
+    fleet.world.run(90)
+    return fleet.refusals
+
+
+def test_reads_are_paced_by_the_lease_that_they_are_judged_by() -> None:
+    assert play(_refusals_once_all_but_the_trainer_have_a_longer_lease) == {}
 
 
 def _copies_after_repair(fleet: RealFleet) -> set[int]:

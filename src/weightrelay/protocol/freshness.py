@@ -25,12 +25,17 @@ class Read:
 
     @classmethod
     def of(cls, state: LogState, asked_at_s: float, own_lease_s: float) -> "Read":
-        return cls(state.version, asked_at_s, min(own_lease_s, state.lease_s or own_lease_s))
+        return cls(state.version, asked_at_s, lease_in(state, own_lease_s))
 
     def merged(self, other: "Read") -> "Read":
         """Answers overtake each other. The higher head with the later time is still true."""
         later = max(self, other, key=lambda read: read.asked_at_s)
         return Read(max(self.version, other.version), later.asked_at_s, later.lease_s)
+
+
+def lease_in(state: LogState, own_lease_s: float) -> float:
+    """The one in force, by which reads must be both judged and paced."""
+    return min(own_lease_s, state.lease_s or own_lease_s)
 
 
 class Verdict(Enum):

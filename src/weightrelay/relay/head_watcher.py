@@ -14,7 +14,7 @@ from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
-from weightrelay.protocol.freshness import read_period_s
+from weightrelay.protocol.freshness import MAX_BEHIND, lease_in, read_period_s
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.protocol.scheduler import TIMING
@@ -45,8 +45,8 @@ class HeadWatcher:
         self._stores = Sources(
             client, lambda now: addresses_of(now.stores), first=cluster.relays.index(node)
         )
-        self._period_s = read_period_s(cluster.settings.lease_s)
-        self._timeout_s = max(3.0, cluster.settings.min_publish_interval_s)
+        self._own_lease_s = cluster.settings.lease_s
+        self.state = LogState(cluster.cluster)
         self._waiting: dict[asyncio.Future[HeadAnswer], HeadQuery] = {}
         self._hurried = False
         self._all_due_at_s = math.inf
@@ -54,7 +54,6 @@ class HeadWatcher:
         self._trouble = "the log has not been read yet"
         self._notification: HeadAnswer | None = None  # that shows `state`
         self._round_trips_s = deque([self._timeout_s], maxlen=8)
-        self.state = LogState(cluster.cluster)
         self.first_version = 0  # the head when this relay first read the log
         self.committed_at_s = Recent[int, float](OPEN_VERSIONS)  # by this relay's clock
         self.changes = Notifier()
@@ -67,6 +66,14 @@ class HeadWatcher:
     @property
     def round_trip_s(self) -> float:
         return min(self._round_trips_s)
+
+    @property
+    def _period_s(self) -> float:
+        return read_period_s(lease_in(self.state, self._own_lease_s))
+
+    @property
+    def _timeout_s(self) -> float:
+        return max(3.0, lease_in(self.state, self._own_lease_s) / MAX_BEHIND)
 
     async def answer(self, query: HeadQuery) -> HeadAnswer:
         if (
@@ -117,6 +124,7 @@ class HeadWatcher:
             if is_owed and not answer.done():
                 answer.set_result(batch.answer(head, index))
         self._learn(state, batch.notification(head))
+        self._all_due_at_s = min(self._all_due_at_s, now_s() + self._period_s)  # It may be shorter.
 
     async def await_notification(self) -> None:
         await self.changes.until(lambda: self._notification)

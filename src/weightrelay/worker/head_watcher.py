@@ -10,7 +10,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
-from weightrelay.protocol.freshness import Read, read_period_s
+from weightrelay.protocol.freshness import MAX_BEHIND, Read, read_period_s
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.signed_head import (
@@ -49,12 +49,7 @@ class HeadWatcher:
         self._condition = condition
         self._relays = relays
         self._high_water = high_water
-        self._lease_s = cluster.settings.lease_s
-        self._min_publish_interval_s = cluster.settings.min_publish_interval_s
-        self._period_s = read_period_s(cluster.settings.lease_s)
-        self._timeout_s = max(4.0, 1.5 * cluster.settings.min_publish_interval_s)
-        # A question that is not urgent waits for the relay's next read.
-        self._patience_s = max(self._period_s * 1.5 + 0.3, self._lease_s / 4)
+        self._own_lease_s = cluster.settings.lease_s
         self._wanted = False  # A rollout is waiting for a newer read.
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
@@ -70,6 +65,14 @@ class HeadWatcher:
     @property
     def is_cut_off(self) -> bool:
         return self.read is not None and now_s() - self.read.asked_at_s >= self.read.lease_s
+
+    @property
+    def _lease_s(self) -> float:
+        return self.read.lease_s if self.read else self._own_lease_s
+
+    @property
+    def _timeout_s(self) -> float:
+        return max(4.0, 1.5 * self._lease_s / MAX_BEHIND)
 
     async def read_in_turn(self) -> None:
         """The relay answers with its next read, or sooner with a notification. Even a worker that
@@ -115,13 +118,16 @@ class HeadWatcher:
         async def ask(relay: str) -> _Reply:
             return await self._read_from(relay, urgent=urgent or relay != first)
 
-        hedge_s = max(0.3, self._period_s / 2) if urgent else self._patience_s
+        period_s = read_period_s(self._lease_s)
+        # A question that is not urgent waits for the relay's next read.
+        patience_s = max(period_s * 1.5 + 0.3, self._lease_s / 4)
+        hedge_s = max(0.3, period_s / 2) if urgent else patience_s
         try:
             state, asked_at_s, is_confirmed = await self._relays.hedged(ask, hedge_s=hedge_s)
         except WeightRelayError as error:
             self.trouble = str(error)
             raise
-        read = Read.of(state, asked_at_s, self._lease_s)
+        read = Read.of(state, asked_at_s, self._own_lease_s)
         if self.is_cut_off:
             self.timeline.mark_connected()
         self.read = self.read.merged(read) if self.read else read
@@ -162,9 +168,7 @@ class HeadWatcher:
     def _is_fresh(self) -> bool:
         """If not it wants a true read, or a relay could keep it busy with notifications and nothing
         else."""
-        return (
-            self.read is not None and now_s() - self.read.asked_at_s < self._min_publish_interval_s
-        )
+        return self.read is not None and now_s() - self.read.asked_at_s < self._lease_s / MAX_BEHIND
 
     async def _ask(self, relay: str, query: HeadQuery, timeout_s: float) -> HeadAnswer:
         reply = await self._relays.client.ask(
