@@ -134,3 +134,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-wait-and-the-bucket](bug-x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
 - [bug-x-unwritable-store](bug-x-unwritable-store.md): `status` said OK while disks took no write
 - [bug-x-raised-lease](bug-x-raised-lease.md): raising `lease_s` made workers refuse
+- [bug-x-region-alert](bug-x-region-alert.md): no critical alert for a region of joined workers that was cut off

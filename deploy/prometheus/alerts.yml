@@ -101,6 +101,14 @@ groups:
         annotations:
           summary: Over a tenth of the workers in {{ $labels.region }} are stale or silent.
           action: Look at its relays and its link in `weightrelay status`.
+      # Only relays know of the workers that have joined, so without one there are none to count.
+      - alert: WeightrelayRegionCutOff
+        expr: sum by (region) (weightrelay_fleet_nodes{role="relay", state="up"}) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: No relay of {{ $labels.region }} works or can be reached, so all its workers refuse.
+          action: Repair its link, or start a relay. Workers come back by themselves.
       # The head of a minute ago, since the two are not scraped at the same moment.
       - alert: WeightrelayServingOldWeights
         expr: |

@@ -129,6 +129,17 @@ tests:
 
   - interval: 1m
     input_series:
+      - series: 'weightrelay_fleet_nodes{role="relay",region="eu",state="up"}'
+        values: 1x9 0x9 2x9
+    promql_expr_test:
+      - {eval_time: 5m, expr: *firing}
+      - eval_time: 15m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayRegionCutOff"}', value: 1}]
+      - {eval_time: 25m, expr: *firing}
+
+  - interval: 1m
+    input_series:
       - {series: weightrelay_fleet_head_version, values: 13x9 14x19}
       - {series: 'weightrelay_active_version{node="a"}', values: 10x29}
       - {series: 'weightrelay_ready{node="a"}', values: 1x19 0x9}
