@@ -135,3 +135,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-unwritable-store](bug-x-unwritable-store.md): `status` said OK while disks took no write
 - [bug-x-raised-lease](bug-x-raised-lease.md): raising `lease_s` made workers refuse
 - [bug-x-region-alert](bug-x-region-alert.md): no critical alert for a region of joined workers that was cut off
+- [bug-x-listed-and-joined](bug-x-listed-and-joined.md): a fleet installed as documented was at risk for ever

@@ -1,10 +1,14 @@
 """`weightrelay wait` and `status` say that a machine can be spared only if they know so."""
 
+import asyncio
 import resource
+
+from msgspec.structs import replace
 
 from tests.cluster.kit import QUICK, Train, cli, files_of, flip_byte
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.monitor.collector import read_fleet_status
 
 
 def test_a_store_that_has_found_rot_says_so_until_it_is_whole(launch: Launch, train: Train) -> None:
@@ -36,3 +40,14 @@ def test_a_store_whose_disk_takes_no_write_is_out(launch: Launch, train: Train) 
     assert status.returncode == 1 and "stores are out: store-3" in " ".join(status.stdout.split())
     resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
     assert cli("wait", *config).returncode == 0
+
+
+def test_a_listed_worker_that_joined_under_its_host_s_name_is_one_worker(launch: Launch) -> None:
+    local = launch(regions=1, workers=1)
+    [worker] = local.cluster.workers
+    listing = replace(local.cluster, workers=[replace(worker, name="listed")], source=None)
+
+    def names() -> set[str]:
+        return {it.name for it in asyncio.run(read_fleet_status(listing)).workers}
+
+    wait_until(lambda: names() == {worker.name}, "one worker")

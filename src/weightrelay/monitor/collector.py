@@ -172,6 +172,8 @@ class StatusCollector:
         )
         reports = []
         for name, address in roster.addresses.items():
+            if roster.has_joined_as_another(name, said.get(name)):
+                continue
             report = roster.report(name, said.get(name), cluster.settings.lease_s)
             report.name, report.region, report.url = name, region, self._client.url(address)
             if name in roster.listed or report.state != "stopped":

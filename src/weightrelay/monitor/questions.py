@@ -32,6 +32,12 @@ _BRIEFLY_S = 0.2
 _TOO_OLD_S = 10.0
 
 
+class OtherWorker(Unavailable):
+    def __init__(self, name: str) -> None:
+        super().__init__(f"its address is now that of {name}")
+        self.name = name
+
+
 class _Outcome(NamedTuple):
     answer: Any
     at_s: float
@@ -107,7 +113,7 @@ class Questions:
         async def ask() -> Condition:
             status = await self._get_status(address, _WorkerStatus)
             if status.name != name.partition("@")[0]:
-                raise Unavailable(f"its address is now that of {status.name[:MAX_WORD]}")
+                raise OtherWorker(status.name[:MAX_WORD])
             return Condition.of(name, asdict(status), status.reason)
 
         return await self.cache.get((name, address), ask, good_for_s)

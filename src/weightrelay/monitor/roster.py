@@ -8,6 +8,7 @@ from msgspec.structs import asdict
 from weightrelay.config import Node
 from weightrelay.errors import WeightRelayError
 from weightrelay.monitor.fleet import JOINING_S, WORKER_STATES, WorkerReport
+from weightrelay.monitor.questions import OtherWorker
 from weightrelay.protocol.reports import SILENT_S, Condition, RegistryReport, Row
 
 _MOST_SILENT_ASKED = 64
@@ -30,6 +31,10 @@ class Roster:
         unheard = [name for name in self.listed if name not in rows or _has_left(rows[name])]
         sample = unheard if has_relay else unheard[:_ASKED_WITHOUT_RELAY]
         return [*silent[-_MOST_SILENT_ASKED:], *sample]
+
+    def has_joined_as_another(self, name: str, said: Condition | WeightRelayError | None) -> bool:
+        """A unit starts a worker under its host's name, whatever the configuration lists it as."""
+        return isinstance(said, OtherWorker) and name not in self.rows and said.name in self.rows
 
     def report(
         self, name: str, said: Condition | WeightRelayError | None, lease_s: float
