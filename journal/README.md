@@ -136,3 +136,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-raised-lease](bug-x-raised-lease.md): raising `lease_s` made workers refuse
 - [bug-x-region-alert](bug-x-region-alert.md): no critical alert for a region of joined workers that was cut off
 - [bug-x-listed-and-joined](bug-x-listed-and-joined.md): a fleet installed as documented was at risk for ever
+- [bug-l3-failed-read](bug-l3-failed-read.md): L3, one failed read deleted the last copy
+- [bug-l12-what-is-a-copy](bug-l12-what-is-a-copy.md): L12, files that counted as copies and were not

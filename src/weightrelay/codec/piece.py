@@ -159,6 +159,14 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     return Piece(name, range(first, first + count), coded, sealed, slices)
 
 
+def piece_named_by(start: bytes) -> PieceName | None:
+    """What the first bytes of a file say that it is, if it is a piece."""
+    if len(start) < _HEADER.size or start[:4] not in (MAGIC, _SLICE_MAGIC):
+        return None
+    _, version, fence, nonce, index, compacted, _, _ = _HEADER.unpack_from(start)
+    return PieceName(Attempt(version, fence, nonce), index, bool(compacted))
+
+
 def cut_slices(coded: Sequence[bytes], count: int) -> list[list[memoryview]]:
     """For each of `count` slices, its part of each chunk's coding."""
     return [

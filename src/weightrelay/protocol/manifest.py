@@ -4,6 +4,7 @@ Each manifest names its base's manifest by checksum, so the one that the log nam
 whole chain behind it.
 """
 
+import contextlib
 from bisect import bisect_right
 from collections.abc import Iterable
 from functools import cached_property, lru_cache
@@ -29,6 +30,7 @@ from weightrelay.weights.layout import ChunkKey, Layout
 MAGIC, _OLDER_MAGIC = b"WRM2", b"WRM1"
 MAX_MANIFEST_BYTES = 128 << 20  # for 3 TB of weights
 MAX_LAYOUT_BYTES = 32 << 20
+_LONGEST_ATTEMPT_BYTES = 28
 
 # JSON, in which etcd keeps the log, can spell numbers that no message could carry.
 Natural = Annotated[int, msgspec.Meta(ge=0, le=(1 << 63) - 1)]
@@ -161,6 +163,16 @@ class Manifest:
             raise Corrupt("malformed manifest: a piece is empty or too large")
         if self.base and not (self.base.version < self.version and self.base.total_bytes < 1 << 62):
             raise Corrupt("malformed manifest: its base does not come before it")
+
+
+def attempt_named_by(start: bytes) -> Attempt | None:
+    """What the first bytes of a file say that it is, if it is a manifest."""
+    if start[:4] == MAGIC:
+        # The attempt follows the byte that opens the body. How long it is depends on its numbers.
+        for end in range(6, 6 + _LONGEST_ATTEMPT_BYTES):
+            with contextlib.suppress(msgspec.DecodeError):
+                return msgspec.msgpack.decode(start[5:end], type=Attempt)
+    return None
 
 
 def _runs_of(pieces: list[PieceInfo]) -> list[range]:

@@ -24,6 +24,7 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
+from weightrelay.storage.checks import is_misnamed
 from weightrelay.storage.disk import MANIFEST, BlobStore, key_of
 
 # A request that hangs must leave `publish` the time to try it again.
@@ -149,6 +150,8 @@ class BucketBlobStore(BlobStore):
         data = self._bucket.get(f"attempts/{key_of(item)}")
         try:
             envelope.unseal(data, str(item))
+            if is_misnamed(item, data):
+                raise Corrupt(f"another item is in place of {item}")
         except Corrupt:
             self.discard(item)
             raise Missing(f"{item} is damaged in the bucket") from None

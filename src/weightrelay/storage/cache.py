@@ -31,7 +31,7 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
-from weightrelay.storage.disk import BLOCK_BYTES, BlobStore, DiskBlobStore
+from weightrelay.storage.disk import BLOCK_BYTES, BlobStore, DiskBlobStore, Unreadable
 
 T = TypeVar("T")
 
@@ -47,9 +47,10 @@ async def scrub(
 ) -> None:
     """Reads everything once: slowly, unless the disk is suspected of rotting."""
     for attempt in await in_thread(pool, blobs.attempts):
-        for item in await in_thread(pool, blobs.items, attempt):
+        set_aside = await in_thread(pool, blobs.set_aside, attempt)
+        for item in [*set_aside, *await in_thread(pool, blobs.items, attempt)]:
             began_s = now_s()
-            with contextlib.suppress(Missing):
+            with contextlib.suppress(Missing, Unreadable):
                 await read(item)
             if not (isinstance(blobs, DiskBlobStore) and blobs.rot.is_suspected):
                 await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
@@ -144,8 +145,7 @@ class PieceCache:
             ):
                 return
             size_bytes = step.size_bytes(item.index)
-        if item not in self.held:
-            await (upstream or self._upstream)(item, size_bytes)
+        await self._recover_or_fetch(item, size_bytes, upstream or self._upstream)
 
     async def accept(self, item: Item, data: bytes | bytearray) -> None:
         """Checks and keeps what another node has sent."""
@@ -164,8 +164,11 @@ class PieceCache:
                 raise Corrupt(f"there is no piece {item}")
             self._keep(item, data)
 
-        await in_thread(None, check_and_keep)
-        self.held.add(item)
+        await self._on_file(item, check_and_keep)
+
+    async def put(self, item: Item, data: bytes) -> None:
+        """A required write, of what the caller has checked."""
+        await self._on_file(item, partial(self.blobs.put, item, data))
 
     async def blocks(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
         """A block at a time, so that a slow reader holds little memory. See `uploader.Read`."""
@@ -175,12 +178,14 @@ class PieceCache:
             else:
                 blocks, left_bytes = self.blobs.blocks(item), self.blobs.length(item)
             with contextlib.closing(blocks):
-                while left_bytes > 0:
+                is_last = False
+                while not is_last:  # Even a file of no bytes is read, which finds it damaged.
                     if not (block := await in_thread(None, next, blocks, b"")):
                         raise Missing(f"{item} has been replaced on disk")
                     left_bytes -= len(block)
-                    yield memoryview(block), left_bytes <= 0
-        except Missing:
+                    is_last = left_bytes <= 0
+                    yield memoryview(block), is_last
+        except (Missing, Unreadable):
             self.held.discard(item)
             self._prune()
             raise
@@ -210,10 +215,11 @@ class PieceCache:
 
     async def scrub(self, pause_s: float) -> None:
         def read_through(item: Item) -> None:
-            for _ in self.blobs.blocks(item):  # This drops the file, if it has rotted.
-                pass
+            if self.blobs.holds(item) or self.blobs.recover(item):
+                for _ in self.blobs.blocks(item):  # This drops the file, if it has rotted.
+                    pass
 
-        await scrub(self.blobs, None, partial(in_thread, None, read_through))
+        await scrub(self.blobs, None, lambda item: self._on_file(item, partial(read_through, item)))
         await asyncio.sleep(pause_s)
 
     async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
@@ -250,6 +256,30 @@ class PieceCache:
     def _holds(self, item: Item) -> bool:
         return self._spilled(item) is not None or self.blobs.holds(item)
 
+    async def _on_file(self, item: Item, work: Callable[[], object]) -> None:
+        """Runs `work` in a thread, and then announces the item if it is held, or else stops to.
+
+        That is so however the call ends, as a thread finishes its write even if it is cancelled.
+        """
+        try:
+            await in_thread(None, work)
+        finally:
+            (self.held.add if self._holds(item) else self.held.discard)(item)
+
+    async def _recover_or_fetch(self, item: Item, size_bytes: int, upstream: Upstream) -> None:
+        """While a file that can't be read may be the item, it is not said to be Missing."""
+        unreadable = None
+        if self.blobs.is_set_aside(item):
+            try:
+                await self._on_file(item, partial(self.blobs.recover, item))
+            except Unreadable as error:
+                unreadable = error
+        if item not in self.held:
+            try:
+                await upstream(item, size_bytes)
+            except Missing as error:
+                raise unreadable or error from None
+
     def _keep(self, item: Item, data: bytes | bytearray) -> None:
         try:
             if isinstance(item, PieceName) and self._is_optional(item):
@@ -276,8 +306,10 @@ class PieceCache:
         except Corrupt:  # Intact in itself, but not the file that belongs under this name.
             if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
                 raise
-            await in_thread(None, self.blobs.discard, item)
-        except Missing:  # If it was held, the read has just dropped it as damaged.
+            await self._on_file(item, partial(self.blobs.discard, item))
+            if self.blobs.is_set_aside(item):  # Reading it again would only bring it back.
+                await self._upstream(item, 0)
+        except (Missing, Unreadable):  # If it was held, the read has just dropped it as damaged.
             if not was_held:
                 raise
         return await read()

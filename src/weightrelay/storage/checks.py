@@ -1,13 +1,20 @@
 """What a manifest, a piece or a chunk must pass before it is used. All raise Corrupt."""
 
 from weightrelay.codec.chunk import decode_chunk
-from weightrelay.codec.piece import Attempt, Piece, PieceName, decode_piece
+from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, decode_piece, piece_named_by
 from weightrelay.errors import Corrupt
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Manifest, attempt_named_by
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
+
+NAMING_BYTES = 64  # An item says which it is within this many.
+
+
+def is_misnamed(item: Item, start: bytes) -> bool:
+    """Whether an intact file says that it is another item. One in a newer format says nothing."""
+    return (piece_named_by(start) or attempt_named_by(start) or item) != item
 
 
 def open_manifest(keys: Keyring, attempt: Attempt, data: bytes | bytearray) -> Manifest:

@@ -19,11 +19,12 @@ from rich.filesize import decimal
 
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
-from weightrelay.errors import Corrupt, Missing, NoSpace
+from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
+from weightrelay.storage.checks import NAMING_BYTES, is_misnamed
 from weightrelay.storage.rot import Rot
 
 MANIFEST = "manifest"
@@ -32,6 +33,12 @@ BLOCK_BYTES = 2 << 20
 _HEADROOM = 0.05
 # No piece may take the last of a file system, where the node must still save the log's state.
 _SMALL_FILES_BYTES = 256 << 10
+_SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
+_NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
+
+
+class Unreadable(Unavailable):
+    """The disk has failed a read. It may hold the file all the same, so this is never Missing."""
 
 
 class BlobStore(ABC):
@@ -58,6 +65,14 @@ class BlobStore(ABC):
     def discard(self, item: Item) -> None:
         """For one that is intact in itself, but not what belongs under its name."""
 
+    def set_aside(self, attempt: Attempt) -> list[Item]:
+        """Those that have failed a read. They are not held unless `recover` finds them intact."""
+        return []
+
+    def recover(self, item: Item) -> bool:
+        """Reads one that was set aside, and says whether it is held again. Raises Unreadable."""
+        return False
+
     @abstractmethod
     def remove(self, attempt: Attempt) -> None: ...
 
@@ -75,12 +90,7 @@ class BlobStore(ABC):
         return sorted(attempts)
 
     def items(self, attempt: Attempt) -> list[Item]:
-        leaves = self._leaves(attempt)
-        items: list[Item] = [attempt] if MANIFEST in leaves else []
-        for leaf in leaves:
-            with contextlib.suppress(Corrupt):
-                items.append(PieceName.parse(str(attempt), leaf))
-        return items
+        return _items_named(attempt, self._leaves(attempt))
 
     def missing_pieces(self, step: Step) -> list[PieceName]:
         return [item for item in self.missing_items(step) if isinstance(item, PieceName)]
@@ -114,7 +124,11 @@ class DiskBlobStore(BlobStore):
     Required writes ignore reservations, and if they find no room, unfinished keyframes are deleted.
     A finished one is not, because the store may have vouched for it: only the log releases that.
 
-    A blob store that is not `durable` is a cache, and goes on to evict its oldest versions.
+    A file that fails a read may be the last copy, and the fault may pass. So it is set aside under
+    another name, where it doesn't count, until it is read intact or a good copy has come.
+
+    A blob store that is not `durable` is a cache. It deletes such a file, and when it has no room
+    it goes on to evict its oldest versions.
     """
 
     def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:
@@ -222,10 +236,12 @@ class DiskBlobStore(BlobStore):
         """Deletes the keyframe that was made of this version, and leaves its delta."""
         with self._rearranging:
             self._reservations.pop(attempt, None)
+            for name in filter(is_compacted, self.set_aside(attempt)):
+                self._unlink(self._aside(name))
             # The first piece goes last, so that it still shows what a crash has left.
             names = [it for it in self.items(attempt) if isinstance(it, PieceName) and it.compacted]
             for name in sorted(names, key=lambda name: -name.index):
-                self._unlink(name)
+                self._unlink(self._path(name))
 
     def _check_reservation(self, attempt: Attempt) -> None:
         size_bytes = self._reservations[attempt].size_bytes
@@ -237,6 +253,8 @@ class DiskBlobStore(BlobStore):
 
     def _give_way_to(self, item: Item) -> bool:
         """Deletes whatever is needed least. Returns False if there is no such thing."""
+        if self._unlink(self._aside(item)):  # The good copy is in hand.
+            return True
         for attempt, reservation in self._reservations.items():
             if reservation.missing:
                 logger.warning("deleting an unfinished keyframe, to make room for %s", item)
@@ -287,6 +305,9 @@ class DiskBlobStore(BlobStore):
             self.write_trouble = f"can't write to its disk: {error.strerror}"
             raise
         self.write_trouble = None
+        if self.is_set_aside(item):
+            sync_folder(self._path(item).parent)
+            self._unlink(self._aside(item))
 
     def _full(self, advice: str) -> NoSpace:
         return NoSpace(
@@ -303,29 +324,20 @@ class DiskBlobStore(BlobStore):
         sync_folder(self._root.parent.parent)
 
     def blocks(self, item: Item) -> Generator[bytes, None, None]:
-        """A file's bytes. A damaged one is deleted, and raises before its last block is given."""
+        """A file's bytes. If it is damaged or unreadable, it is no longer held, and this raises
+        Missing or Unreadable before its last block is given."""
         try:
-            with open(self._name(item), "rb") as file:  # noqa: PTH123
-                hasher = blake3()
-                left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
-                while left_bytes > BLOCK_BYTES:
-                    block = file.read(BLOCK_BYTES)
-                    hasher.update(block)
-                    left_bytes -= BLOCK_BYTES
-                    yield block
-                block = file.read()
-                hasher.update(memoryview(block)[: -envelope.TRAILER_BYTES])
-                intact = envelope.is_intact(hasher.digest(), block[-envelope.TRAILER_BYTES :])
-        except FileNotFoundError:
+            yield from _checked_blocks(self._name(item), item)
+        except (FileNotFoundError, NotADirectoryError):
             raise Missing(f"{item} is not held") from None
-        except OSError as error:
-            if error.errno != errno.EIO:
-                raise
-            intact = False
-        if not intact:
+        except Corrupt as error:
             self.discard(item)
-            raise Missing(f"{item} was damaged on disk")
-        yield block
+            raise Missing(str(error)) from None
+        except OSError as error:
+            if error.errno in _NOT_THE_DISKS_FAULT:
+                raise
+            self.discard(item)
+            raise Unreadable(f"can't read {self._name(item)}: {error.strerror}") from None
 
     def read(self, item: Item) -> bytes:
         return b"".join(self.blocks(item))
@@ -336,7 +348,31 @@ class DiskBlobStore(BlobStore):
         version = attempt_of(item).version
         metrics.DAMAGED_FILES.inc()
         logger.warning("dropping %s, which is damaged on disk", item, extra={"version": version})
-        self._unlink(item)
+        if not self.durable:
+            self._unlink(self._path(item))
+        else:
+            self._move(self._path(item), self._aside(item))
+
+    def set_aside(self, attempt: Attempt) -> list[Item]:
+        leaves = (leaf for leaf in self._leaves(attempt) if leaf.startswith(_SET_ASIDE))
+        return _items_named(attempt, [leaf.removeprefix(_SET_ASIDE) for leaf in leaves])
+
+    def is_set_aside(self, item: Item) -> bool:
+        return self.durable and os.access(self._aside(item), os.F_OK)
+
+    def recover(self, item: Item) -> bool:
+        try:
+            for _ in _checked_blocks(self._aside(item), item):
+                pass
+        except (FileNotFoundError, NotADirectoryError, Corrupt):
+            return False
+        except OSError as error:
+            raise Unreadable(
+                f"can't read {self._aside(item)} ({error.strerror}): mend the disk, or give the"
+                " file up by deleting it"
+            ) from None
+        self._move(self._aside(item), self._path(item))
+        return self.holds(item)
 
     def remove(self, attempt: Attempt) -> None:
         doomed = self._partial / secrets.token_hex(8)
@@ -354,11 +390,23 @@ class DiskBlobStore(BlobStore):
             with self._lock:
                 self.used_bytes -= size_bytes
 
-    def _unlink(self, item: Item) -> None:
-        with self._lock, contextlib.suppress(FileNotFoundError):
-            size_bytes = self._path(item).stat().st_size
-            self._path(item).unlink()
+    def _unlink(self, path: Path) -> bool:
+        """Returns whether there was such a file."""
+        with self._lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            size_bytes = path.stat().st_size
+            path.unlink()
             self.used_bytes -= size_bytes
+            return True
+        return False
+
+    def _move(self, source: Path, target: Path) -> None:
+        """Another thread may have moved it first."""
+        with contextlib.suppress(FileNotFoundError):
+            with self._lock:
+                replaced_bytes = target.stat().st_size if target.exists() else 0
+                source.rename(target)
+                self.used_bytes -= replaced_bytes
+            sync_folder(target.parent)
 
     def _folders(self) -> list[str]:
         return _names_in(self._root)
@@ -377,6 +425,10 @@ class DiskBlobStore(BlobStore):
     def _path(self, item: Item) -> Path:
         return Path(self._name(item))
 
+    def _aside(self, item: Item) -> Path:
+        path = self._path(item)
+        return path.with_name(_SET_ASIDE + path.name)
+
     def _name(self, item: Item) -> str:
         """For what is done to every piece, where making a Path costs more than the system call."""
         return f"{self._root}/{key_of(item)}"
@@ -384,6 +436,33 @@ class DiskBlobStore(BlobStore):
 
 def key_of(item: Item) -> str:
     return f"{item}/{MANIFEST}" if isinstance(item, Attempt) else str(item)
+
+
+def _items_named(attempt: Attempt, leaves: list[str]) -> list[Item]:
+    items: list[Item] = [attempt] if MANIFEST in leaves else []
+    for leaf in leaves:
+        with contextlib.suppress(Corrupt):
+            items.append(PieceName.parse(str(attempt), leaf))
+    return items
+
+
+def _checked_blocks(path: str | Path, item: Item) -> Generator[bytes, None, None]:
+    """Raises Corrupt before the last block, unless the file is intact and is this item."""
+    with open(path, "rb") as file:  # noqa: PTH123
+        hasher, first = blake3(), b""
+        left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
+        while left_bytes > BLOCK_BYTES:
+            block = file.read(BLOCK_BYTES)
+            hasher.update(block)
+            left_bytes -= BLOCK_BYTES
+            first = first or block[:NAMING_BYTES]
+            yield block
+        block = file.read()
+    hasher.update(memoryview(block)[: -envelope.TRAILER_BYTES])
+    is_intact = envelope.is_intact(hasher.digest(), block[-envelope.TRAILER_BYTES :])
+    if not is_intact or is_misnamed(item, first or block):
+        raise Corrupt(f"{item} was damaged on disk")
+    yield block
 
 
 def _names_in(folder: Path) -> list[str]:

@@ -175,6 +175,8 @@ async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory)
     blobs = durable.blobs
 
     def add(attempt: Attempt) -> None:
+        for item in blobs.set_aside(attempt):
+            blobs.recover(item)
         with contextlib.suppress(Missing, Corrupt):
             manifest = open_manifest(keys, attempt, blobs.read(attempt))
             if not blobs.missing_pieces(Step(manifest)):

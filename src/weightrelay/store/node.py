@@ -322,15 +322,16 @@ class Store:
     async def _keep_piece(self, name: PieceName, data: bytes) -> None:
         await in_thread(None, open_signed_piece, self._keys, name, data)
         await self._keep(name, data)
-        self._note(name)
 
     async def _keep(self, item: Item, data: bytes) -> None:
         try:
-            await in_thread(None, self._cache.blobs.put, item, data)
+            await self._cache.put(item, data)
         except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
             with contextlib.suppress(BadLog):  # A restore must hear only that this store is full.
                 await self._collect_now()
-            await in_thread(None, self._cache.blobs.put, item, data)
+            await self._cache.put(item, data)
+        if self._bucket:
+            self._bucket.uploads.note(item)
 
     async def _collect_now(self) -> None:
         await self._replicator.collect(self._disk, await self._reader.read())
@@ -357,13 +358,7 @@ class Store:
         data = await read_body(request, MAX_MANIFEST_BYTES)
         await in_thread(None, open_manifest, self._keys, attempt, data)
         await self._keep(attempt, data)
-        self._note(attempt)
         return web.Response(text=self._name)
-
-    def _note(self, item: Item) -> None:
-        self._cache.held.add(item)
-        if self._bucket:
-            self._bucket.uploads.note(item)
 
     async def _replicate(self, request: web.Request) -> web.Response:
         wish = messages.decode(await request.read(), messages.Replicate)

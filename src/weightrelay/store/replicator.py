@@ -106,11 +106,14 @@ class Replicator:
         durable.whole_version = head.version
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
             older = await find_route(self._cache, state.keyframes[0], head)
-            if missing := await durable.missing([s for s in older.steps if s not in route.steps]):
+            steps = [step for step in older.steps if step not in route.steps]
+            if missing := await durable.missing(steps):
                 durable.oldest_version = state.keyframes[-1].version
                 if durable.blobs is self._blobs:
                     self._check_room_for_older(state, older, missing)
                 await durable.fill(missing)
+            if steps:
+                await durable.sync(steps)
             durable.oldest_version = state.floor
 
     async def compact(self, state: LogState) -> None:
