@@ -138,3 +138,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-listed-and-joined](bug-x-listed-and-joined.md): a fleet installed as documented was at risk for ever
 - [bug-l3-failed-read](bug-l3-failed-read.md): L3, one failed read deleted the last copy
 - [bug-l12-what-is-a-copy](bug-l12-what-is-a-copy.md): L12, files that counted as copies and were not
+- [bug-l5-silence-taken-for-loss](bug-l5-silence-taken-for-loss.md): L5, a short outage made the trainer send a keyframe
+- [bug-l10-t9-unasked-keyframe](bug-l10-t9-unasked-keyframe.md): L10 and T9, keyframes for a compaction that seemed stalled

@@ -15,7 +15,6 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.errors import NoSpace
 from weightrelay.local.launcher import LocalCluster
-from weightrelay.protocol import retention
 
 STORES = ["store-1", "store-2", "store-3"]
 RELAYS = ["us-relay-1", "us-relay-2"]
@@ -79,9 +78,8 @@ def assert_compacts_again(trainer: Trainer) -> None:
 
 
 def test_with_room_for_one_keyframe_publishing_goes_on_until_deltas_fill_the_limit(
-    launch: Launch, train: Train, monkeypatch: pytest.MonkeyPatch
+    launch: Launch, train: Train
 ) -> None:
-    monkeypatch.setattr(retention, "_SLACK_VERSIONS", 2)  # The trainer sees compaction as stalled.
     local = launch(settings=limited(1.7))
     trainer = train(local)
     publish_large(trainer)
@@ -189,3 +187,17 @@ def test_a_full_relay_evicts_its_oldest_versions_and_keeps_no_part_of_a_keyframe
         wait_until(lambda relay=relay: files_of(local, relay, head, "p*"))  # type: ignore[misc]
     assert_a_new_worker_gets(trainer, head)
     assert not any(files_of(local, relay, "*", "k*") for relay in RELAYS)
+
+
+def test_a_chain_that_far_outweighs_its_keyframe_is_still_followed_by_a_delta(
+    launch: Launch, train: Train
+) -> None:
+    """As after a change to a larger model, or while the stores are too slow to compact."""
+    local = launch(regions=0, settings=SETTINGS)
+    publish = train(local).publisher.publish
+    weights = {"small": np.zeros(9, np.uint8)}
+    publish(weights)
+    weights["large"] = np.random.default_rng(0).integers(0, 256, 70_000_000, np.uint8)
+    publish(weights)
+    weights["small"] += 1
+    assert not publish(weights).keyframe

@@ -346,7 +346,6 @@ def use_state(state: LogState) -> None:
     assert messages.decode(messages.encode(state), LogState).version == state.version
     freshness.judge(freshness.Read.of(state, 1.0, 15.0), 7, 0.5, 2.0)
     assert freshness.earliest_commit_s(0.0, state) < 1e6
-    retention.compaction_has_stalled(state, 20)
     retention.is_garbage(ATTEMPT, state, None)
     retention.is_sent(state, 7, 200)
     log.begin_compaction(state, 20)

@@ -431,8 +431,7 @@ class Trainer(Node):
         log.check_follows(state, self._seen)
         log.check_fence(state, token)
         self._seen = state
-        stalled = retention.compaction_has_stalled(state, self.fleet.shape.keyframe_every)
-        base = None if stalled or self.rng.random() < 0.04 else state.head
+        base = None if self.rng.random() < 0.04 else state.head
         attempt = Attempt(state.version + 1, state.fence, self.rng.getrandbits(63))
         size_bytes = self.rng.choice((30, 30, 600)) if base else 1000
         manifest = _manifest(attempt, base, self._layout, hashes, size_bytes, {"draw": draw})

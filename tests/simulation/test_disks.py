@@ -1,16 +1,54 @@
 """Stores whose disks fail, fill or are replaced, on virtual time."""
 
+import contextlib
+import dataclasses
+from collections.abc import Iterator
+from typing import Any
+from unittest.mock import patch
+
 from tests.simulation.fleet import STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
+from tests.simulation.world import Trouble
+from weightrelay.errors import Missing
+from weightrelay.publisher.leader import Leader
+from weightrelay.publisher.previous import Options
+from weightrelay.storage.rebuild import Rebuilder
+from weightrelay.storage.stores import Stores
+
+
+@contextlib.contextmanager
+def _asking_for_no_keyframe() -> Iterator[None]:
+    """Otherwise the trainer does so now and then."""
+    publish = Leader.publish
+
+    async def publish_a_delta(leader: Leader, weights: Any, options: Options) -> object:
+        return await publish(leader, weights, dataclasses.replace(options, keyframe=False))
+
+    with patch.object(Leader, "publish", publish_a_delta):
+        yield
+
+
+def _restart_the_trainer(fleet: RealFleet) -> None:
+    fleet.kill(TRAINERS[0])
+    fleet.world.run(1)
+    fleet.start(TRAINERS[0])
+
+
+def _are_all_deltas_after(fleet: RealFleet, version: int) -> bool:
+    """Once publishing has gone on."""
+    assert fleet.world.run_until(lambda: max(fleet.ledger.returned_s) > version + 2, 200)
+    states = map(fleet.state_in, fleet.log_history)
+    return all(k.compacted or k.version <= version for state in states for k in state.keyframes)
 
 
 def _stop_with_an_older_chain(fleet: RealFleet) -> None:
-    """Now and then the trainer asks for a keyframe, and the wait then starts again."""
-    assert fleet.world.run_until(lambda: len(fleet.ledger.state.keyframes) == 2, 600)
+    with _asking_for_no_keyframe():
+        _restart_the_trainer(fleet)
+        fleet.world.run(1)
+        assert fleet.world.run_until(lambda: len(fleet.ledger.state.keyframes) == 2, 600)
     fleet.kill(TRAINERS[0])
     fleet.world.run(15)
-    assert len(fleet.ledger.state.keyframes) == 2
 
 
 def _copies_of_the_older_chain_after_repair(fleet: RealFleet) -> set[int]:
@@ -24,3 +62,44 @@ def _copies_of_the_older_chain_after_repair(fleet: RealFleet) -> set[int]:
 
 def test_an_older_chain_that_was_repaired_would_survive_a_power_cut() -> None:
     assert play(_copies_of_the_older_chain_after_repair) == {3}
+
+
+def _cut_the_stores_off_while_the_base_is_fetched(fleet: RealFleet) -> bool:
+    world, fill, troubles = fleet.world, Rebuilder.fill, fleet.network.troubles
+    cut = Trouble(frozenset(TRAINERS), frozenset(STORES))
+
+    async def cut_first(*arguments: Any) -> object:
+        if world.current.name in TRAINERS and not troubles:
+            troubles.append(cut)
+        return await fill(*arguments)
+
+    with _asking_for_no_keyframe():
+        _restart_the_trainer(fleet)
+        head = fleet.ledger.head
+        with patch.object(Rebuilder, "fill", cut_first):
+            assert world.run_until(lambda: troubles, 60)
+        world.run(50)  # That is longer than `publish_timeout_s`.
+        troubles.clear()
+        return _are_all_deltas_after(fleet, head)
+
+
+def test_silent_stores_are_not_taken_to_have_lost_the_chain() -> None:
+    assert play(_cut_the_stores_off_while_the_base_is_fetched)
+
+
+def _lose_an_attempt_before_its_commit(fleet: RealFleet) -> bool:
+    losses = [Missing("no store holds a piece of this attempt")]
+    replicate = Stores.replicate
+
+    async def lose_it(*arguments: Any, **options: Any) -> None:
+        if losses and fleet.world.current.name in TRAINERS:
+            raise losses.pop()
+        await replicate(*arguments, **options)
+
+    with _asking_for_no_keyframe(), patch.object(Stores, "replicate", lose_it):
+        _restart_the_trainer(fleet)
+        return _are_all_deltas_after(fleet, fleet.ledger.head) and not losses
+
+
+def test_no_keyframe_replaces_a_chain_that_a_store_still_holds() -> None:
+    assert play(_lose_an_attempt_before_its_commit)

@@ -6,9 +6,6 @@ from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 
-_SLACK_BYTES = 64 << 20
-_SLACK_VERSIONS = 500
-
 
 def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | None) -> bool:
     """`chain` holds the attempts from the floor to the head, or is None if they aren't known."""
@@ -38,16 +35,6 @@ def older_chain_bytes(state: LogState) -> int:
         return 0
     older, newer = state.keyframes[0], state.keyframes[-1]
     return older.size_bytes + newer.entry.total_bytes - older.entry.total_bytes
-
-
-def compaction_has_stalled(state: LogState, keyframe_every: int) -> bool:
-    """Whether the trainer should send a keyframe itself, to keep the chain short."""
-    if state.head is None:
-        return False
-    newest = state.keyframes[-1]
-    chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-    too_long = state.version - newest.version > keyframe_every + _SLACK_VERSIONS
-    return too_long or chain_bytes > 4 * newest.size_bytes + _SLACK_BYTES
 
 
 def is_sent(state: LogState, version: int, send_every: int) -> bool:

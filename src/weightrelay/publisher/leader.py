@@ -9,13 +9,12 @@ from typing import NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
-from weightrelay.errors import BadWeights, Missing, NoSpace, Unavailable, Uncertain
+from weightrelay.errors import BadWeights, Missing, Unavailable, Uncertain
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.protocol.retention import compaction_has_stalled
 from weightrelay.publisher.casting import find_scales
 from weightrelay.publisher.files import WithFiles
 from weightrelay.publisher.previous import Options, Previous
@@ -47,7 +46,6 @@ _NEARLY_ALL = 0.8  # A step of RL changes a few weights in a hundred.
 class Leader:
     def __init__(self, cluster: Cluster, client: Client, threads: int, group: Group) -> None:
         timeout_s = cluster.settings.publish_timeout_s
-        self._keyframe_every = cluster.settings.keyframe_every
         self._group, self._sign = group, client.keys.sign
         self._client = client
         self._session = Session(cluster, client)
@@ -73,7 +71,7 @@ class Leader:
         )
         await self._compare_replicas(weights)
         state = await self._session.begin()
-        await self._previous.check(state.head, self._layout, options.new_layout)
+        await self._previous.check(state.head, self._layout, options.new_layout, options.keyframe)
         files = await self._previous.files_for(self._layout, options)
         tensors = WithFiles(weights, files)
         holdings = [tensors.holdings, *self._offered[1:]]
@@ -83,14 +81,21 @@ class Leader:
             try:
                 return await self._attempt(state, tensors, options.labels, keyframe=False)
             except Missing as error:
+                state = await self._session.begin()
+                await self._check_is_lost(state.head, error)
                 logger.warning("sending a keyframe, as the chain can't be had: %s", error)
-            state = await self._session.begin()
         return await self._attempt(state, tensors, options.labels, keyframe=True)
+
+    async def _check_is_lost(self, head: Entry | None, error: Missing) -> None:
+        """A keyframe releases every version before it. So one that nobody asked for is sent only
+        once every store has said that it can't get the head's chain."""
+        if head and not await self._session.stores.have_all_lost(head.attempt):
+            raise Unavailable(f"{error}; version {head.version} is still held, so publish again")
 
     async def _attempt(
         self, state: LogState, tensors: WithFiles, labels: dict[str, str], keyframe: bool
     ) -> Version:
-        base = None if keyframe or await self._should_end_chain(state) else state.head
+        base = None if keyframe else state.head
         await self._recall(base)
         self._session.mark("prepare")
         async with self._session.attempting(state) as attempt:
@@ -103,16 +108,6 @@ class Leader:
                 "version %d %s", version.number, advice, extra={"version": version.number}
             )
         return version
-
-    async def _should_end_chain(self, state: LogState) -> bool:
-        """A keyframe in place of a stalled compaction is optional, so it must fit."""
-        if not compaction_has_stalled(state, self._keyframe_every):
-            return False
-        try:
-            await self._session.stores.check_room(self._plan(state.head).layout.size_bytes)
-        except (NoSpace, Unavailable):
-            return False
-        return True
 
     async def _collect_offers(self, own: Offer) -> None:
         """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""

@@ -58,10 +58,12 @@ class Previous:
     def remember(self, manifest: Manifest, files: Files) -> None:
         self._manifest, self._files = manifest, files
 
-    async def check(self, head: Entry | None, layout: Layout, new_layout: bool) -> None:
+    async def check(
+        self, head: Entry | None, layout: Layout, new_layout: bool, keyframe: bool = False
+    ) -> None:
         """Raises BadWeights if weights of this layout may not follow the head."""
         if head and (self._manifest is None or self._manifest.entry != head):
-            await self._fetch_manifest(head, is_needed=not new_layout)
+            await self._fetch_manifest(head, is_needed=not (new_layout and keyframe))
         if self._manifest is None or new_layout:
             return
         difference = Difference.between(self._manifest.layout.weights, layout)

@@ -8,7 +8,7 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, plan_spans
 from weightrelay.errors import Corrupt, Missing, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.catchup import Step, newest_keyframe
+from weightrelay.protocol.catchup import Route, Step, newest_keyframe
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.outbox import Outbox
@@ -24,7 +24,7 @@ from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, named_manifest
-from weightrelay.storage.rebuild import Rebuilder
+from weightrelay.storage.rebuild import Rebuilder, Slot
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import Chunk, Layout
@@ -70,8 +70,13 @@ class Share:
         if head and self._holds != head.attempt:
             try:
                 await retry(lambda: self._fetch_base(head), self._timeout_s)
-            except (Missing, Unavailable, Corrupt) as error:
+            except (Missing, Corrupt) as error:
                 return Ready(str(error))
+            except Unavailable as error:
+                raise Unavailable(
+                    f"can't fetch version {head.version} to code against ({error}): publish again,"
+                    " or give up every kept version with keyframe=True (--keyframe)"
+                ) from None
         return Ready()
 
     async def upload(self, attempt: Attempt, tensors: Tensors) -> Uploaded:
@@ -172,19 +177,33 @@ class Share:
         if not (groups := self._drop_all_but(head)):
             return
         logger.info("fetching version %d from the stores, to code against", head.version)
-        state = await self._stores.quorum_read(self._timeout_s)
-        route = await find_route(supply, newest_keyframe(state, head.version), head)
+        route = await self._route_to(head)
         rebuilder = Rebuilder(supply, self._pool)
         stage = progress.begin("fetching the base", sum(c.size_bytes for g in groups for c in g))
 
+        async def rebuild(slots: list[Slot]) -> None:
+            nonlocal route
+            tried = route
+            try:
+                await rebuilder.fill(tried, head, slots)
+            except Missing:  # The route's keyframe may have been released for a newer one.
+                route = await self._route_to(head)
+                if route.steps[0].piece(0) == tried.steps[0].piece(0):
+                    raise
+                await rebuilder.fill(route, head, slots)
+
         async def fill(chunks: list[Chunk]) -> None:
             slots = [self._base.open_slot(chunk) for chunk in chunks]
-            await retry(lambda: rebuilder.fill(route, head, slots), self._timeout_s)
+            await retry(lambda: rebuild(slots), self._timeout_s)
             for slot in slots:
                 self._base.close_slot(slot, head.chunk_hash(slot.chunk.index))
                 stage.done_bytes += slot.chunk.size_bytes
 
         await map_bounded(groups, fill, width=self._threads + 2)
+
+    async def _route_to(self, head: Manifest) -> Route:
+        state = await self._stores.quorum_read(self._timeout_s)
+        return await find_route(self._stores.supply, newest_keyframe(state, head.version), head)
 
     def _drop_all_but(self, head: Manifest) -> list[list[Chunk]]:
         """Returns the head's chunks that are then lacking, a span at a time."""

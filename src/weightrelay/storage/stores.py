@@ -15,7 +15,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import Item
+from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import (
     BadLog,
@@ -100,6 +100,15 @@ class Stores:
         """Returns once two stores have the version and its whole chain in their durable stores."""
         on_two = self._on_two if wish.keyframe else self._on_two_making_room
         await on_two(lambda address: self._replicate_on(address, wish))
+
+    async def have_all_lost(self, attempt: Attempt) -> bool:
+        """Whether every store says that it can't get this version's chain. Silence is no answer."""
+        wish = Replicate(attempt)
+        try:
+            await self._sources.hedged(lambda at: self._replicate_on(at, wish), hedge_s=0.5)
+        except Missing:
+            return True
+        return False
 
     async def check_room(self, size_bytes: int) -> None:
         """Raises NoSpace unless two machines can take this much optional work."""
@@ -285,8 +294,8 @@ async def ask_head(
 
 def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:
     reasons = "; ".join(map(str, errors))
-    for kind in (Forbidden, NoSpace, Missing):
-        if any(isinstance(error, kind) for error in errors):
+    for kind, enough in ((Forbidden, any), (NoSpace, any), (Missing, all)):
+        if errors and enough(isinstance(error, kind) for error in errors):
             return kind(f"too few stores can hold this version: {reasons}")
     if errors and all(isinstance(error, Declined) for error in errors):  # They are running.
         return Unavailable(f"too few stores can do it just now: {reasons}")
