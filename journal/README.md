@@ -140,3 +140,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-l12-what-is-a-copy](bug-l12-what-is-a-copy.md): L12, files that counted as copies and were not
 - [bug-l5-silence-taken-for-loss](bug-l5-silence-taken-for-loss.md): L5, a short outage made the trainer send a keyframe
 - [bug-l10-t9-unasked-keyframe](bug-l10-t9-unasked-keyframe.md): L10 and T9, keyframes for a compaction that seemed stalled
+- [bug-l6-rollback-without-room](bug-l6-rollback-without-room.md): L6, a rollback released the version that it was reading

@@ -201,3 +201,33 @@ def test_a_chain_that_far_outweighs_its_keyframe_is_still_followed_by_a_delta(
     publish(weights)
     weights["small"] += 1
     assert not publish(weights).keyframe
+
+
+def fill_with_two_chains(local: LocalCluster, trainer: Trainer) -> float:
+    """Publishes 4 versions, of which the last is compacted. Returns the keyframes' worth held."""
+    trainer.publish(4)
+    wait_until(lambda: any("compacted a keyframe" in local.log_path(s).read_text() for s in STORES))
+
+    def held_bytes() -> set[int]:
+        return {local.status(store)["disk_bytes"] for store in STORES}
+
+    def are_level() -> bool:
+        return len(held_bytes()) == 1 and min(held_bytes()) > 2 * KEYFRAME_BYTES
+
+    wait_until(are_level)
+    return max(held_bytes()) / KEYFRAME_BYTES
+
+
+def test_a_rollback_that_has_no_room_keeps_the_version_that_it_reads(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=limited(9))
+    trainer = train(local)
+    set_limit(local, STORES, fill_with_two_chains(local, trainer))
+    refused = cli("rollback", 2, "--config", local.config_path)
+    assert refused.returncode and "raise disk_limit_bytes" in refused.stderr
+
+    set_limit(local, STORES, 9)
+    assert cli("rollback", 2, "--config", local.config_path).returncode == 0
+    assert cli("export", "--config", local.config_path, "-o", local.dir / "out").returncode == 0
+    assert (local.dir / "out").read_bytes().endswith(trainer.history[2].tobytes())

@@ -102,3 +102,19 @@ def test_an_attempt_is_garbage_only_once_it_cannot_commit_or_be_needed() -> None
 def test_a_log_that_lost_a_fence_is_refused_even_once_it_has_grown_longer() -> None:
     with pytest.raises(BadLog):
         check_follows(log_of(5), take_fence(log_of(3), TOKEN + 1, 15.0))
+
+
+def test_a_pinned_chain_is_not_released_until_the_next_commit_or_fence() -> None:
+    keyframe = Keyframe(entry(5), KEYFRAME_BYTES, compacted=True)
+    named = begin_compaction(log_of(5, compacted=(3,)), every=1)
+
+    def floors(state: LogState) -> tuple[int, int]:
+        released = release_older_chain(state, state.keyframes[-1])
+        return record_keyframe(state, keyframe).floor, released.floor
+
+    pinned = take_fence(named, 8, 15.0, pinned=1)
+    assert floors(pinned) == (1, 1)
+    assert floors(take_fence(pinned, 9, 15.0)) == (3, 3)
+    assert floors(commit(pinned, 8, entry(6, fence=2), entry(5))) == (3, 3)
+    newer_is_pinned = record_keyframe(take_fence(named, 8, 15.0, pinned=3), keyframe)
+    assert release_older_chain(newer_is_pinned, keyframe).floor == 3

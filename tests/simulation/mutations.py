@@ -48,7 +48,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("taking the fence doesn't raise it", "protocol", "protocol/log.py",
      "fence=state.fence + 1,", "fence=state.fence,"),
     ("a keyframe is recorded too late", "protocol", "protocol/log.py",
-     "if state.compacting != keyframe.entry:", "if keyframe in state.keyframes:"),
+     "if state.compacting != keyframe.entry or", "if keyframe in state.keyframes or"),
     ("a log that went backwards is accepted", "protocol", "protocol/log.py",
      "if seen.is_after(state) or state.version < seen.version or forked or unfenced:", "if False:"),
     ("a restore keeps the epoch", "protocol", "protocol/log.py",

@@ -45,6 +45,8 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     lease_s: _Lease = 0.0
     # If that has been shortened, the longer one, by which workers may still be counting.
     former_lease_s: _Lease = 0.0
+    # The keyframe that a rollback reads from. It is not released before the next commit or fence.
+    pinned: Natural | None = None
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -59,6 +61,10 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         """The oldest version that can still be rebuilt."""
         return self.keyframes[0].version if self.keyframes else 0
 
+    @property
+    def is_older_chain_pinned(self) -> bool:
+        return self.pinned == self.floor and len(self.keyframes) > 1
+
     def is_after(self, other: "LogState") -> bool:
         """Two heads share a revision if the log lost another change, and a commit made it up."""
         place = self.epoch, self.revision, self.version
@@ -69,7 +75,12 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
 
 def take_fence(
-    state: LogState, token: int, lease_s: float, *, replacing: int | None = None
+    state: LogState,
+    token: int,
+    lease_s: float,
+    *,
+    replacing: int | None = None,
+    pinned: int | None = None,
 ) -> LogState:
     """Ends every attempt made so far. With `replacing`, only if that token still holds it."""
     if state.fence_holder == token:
@@ -85,6 +96,7 @@ def take_fence(
         fence_holder=token,
         lease_s=lease_s,
         former_lease_s=former_s,
+        pinned=pinned,
     )
 
 
@@ -102,7 +114,7 @@ def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> Log
     if base is None:
         keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
         state = msgspec.structs.replace(state, keyframes=(keyframe,), compacting=None)
-    return _changed(state, head=entry, former_lease_s=0.0)
+    return _changed(state, head=entry, former_lease_s=0.0, pinned=None)
 
 
 def begin_compaction(state: LogState, every: int) -> LogState:
@@ -118,14 +130,14 @@ def begin_compaction(state: LogState, every: int) -> LogState:
 
 def record_keyframe(state: LogState, keyframe: Keyframe) -> LogState:
     """Only once two machines hold it and the chain after it: this releases an older chain."""
-    if state.compacting != keyframe.entry:
+    if state.compacting != keyframe.entry or state.is_older_chain_pinned:
         return state
     return _changed(state, keyframes=(state.keyframes[-1], keyframe), compacting=None)
 
 
 def release_older_chain(state: LogState, newest: Keyframe) -> LogState:
     """For disks that are short of room, once two machines hold `newest` and the chain after it."""
-    if len(state.keyframes) < 2 or state.keyframes[-1] != newest:
+    if len(state.keyframes) < 2 or state.keyframes[-1] != newest or state.is_older_chain_pinned:
         return state
     return _changed(state, keyframes=(newest,))
 

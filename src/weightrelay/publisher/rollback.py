@@ -29,7 +29,7 @@ async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
     """Fences off the trainer, and returns the new version's manifest."""
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
-        session = Session(cluster, client)
+        session = Session(cluster, client, keeping=version)
         stack.push_async_callback(session.close)
         stores = session.stores
         # Looked for first, so that a mistyped number fences nobody.

@@ -17,6 +17,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Fenced, Unavailable, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import log as changes
+from weightrelay.protocol.catchup import newest_keyframe
 from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
@@ -32,7 +33,9 @@ _BRIEFLY_S = 2.0
 
 
 class Session:
-    def __init__(self, cluster: Cluster, client: Client) -> None:
+    def __init__(self, cluster: Cluster, client: Client, keeping: int | None = None) -> None:
+        """The version that it is `keeping` can be read until its commit, or another's fence."""
+        self._keeping = keeping
         self.stores = Stores(cluster, client)
         self._lease_s = cluster.settings.lease_s
         self._timeout_s = cluster.settings.publish_timeout_s
@@ -107,7 +110,10 @@ class Session:
         def take(state: LogState) -> LogState:
             # In a log that has gone back, a new fence would make published versions garbage.
             changes.check_follows(state, self._seen)
-            return changes.take_fence(state, self._next_token, self._lease_s, replacing=self._token)
+            pinned = newest_keyframe(state, self._keeping).version if self._keeping else None
+            return changes.take_fence(
+                state, self._next_token, self._lease_s, replacing=self._token, pinned=pinned
+            )
 
         await retry(lambda: self._log.change(take), timeout_s)
         self._token, self._next_token = self._next_token, secrets.randbits(63)

@@ -122,7 +122,7 @@ class Replicator:
         if begin_compaction(state, every) != state:
             await self._log.change(lambda latest: begin_compaction(latest, every))
             state = await self._reader.read()
-        if state.compacting is None:
+        if state.compacting is None or state.is_older_chain_pinned:
             return
         step = Step(await named_manifest(self._cache, state.compacting), compacted=True)
         try:
@@ -170,7 +170,7 @@ class Replicator:
             raise NoSpace("the disk has no room to spare for the older chain")
 
     async def _release_older_chain(self, state: LogState) -> None:
-        if state.head and older_chain_bytes(state):
+        if state.head and older_chain_bytes(state) and not state.is_older_chain_pinned:
             newest = state.keyframes[-1]
             await self._stores.replicate(Replicate(state.head.attempt, newest))
             await self._log.change(lambda latest: release_older_chain(latest, newest))
