@@ -141,3 +141,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-l5-silence-taken-for-loss](bug-l5-silence-taken-for-loss.md): L5, a short outage made the trainer send a keyframe
 - [bug-l10-t9-unasked-keyframe](bug-l10-t9-unasked-keyframe.md): L10 and T9, keyframes for a compaction that seemed stalled
 - [bug-l6-rollback-without-room](bug-l6-rollback-without-room.md): L6, a rollback released the version that it was reading
+- [bug-h2-full-of-what-nobody-needs](bug-h2-full-of-what-nobody-needs.md): H2, publishing stopped on disks full of what nobody needed
+- [bug-h13-model-of-no-bytes](bug-h13-model-of-no-bytes.md): H13, a model of no bytes was compacted for ever

@@ -40,6 +40,4 @@ At 1.7 keyframes the disks ended 99 to 100% full, and held no piece of a compact
 - Nodes that share a file system don't see each other's reservations, and one's unfinished keyframe doesn't give way to another's write
   until it writes its next piece.
 - A quota that `statvfs` doesn't show is found only by running into it, so a compaction is begun and deleted repeatedly.
-- A finished keyframe of the head itself can't be released. That matters only if a single store had room for it, and the very next version
-  needs that room.
 - A relay whose keyframe gives way while it is being sent lets the rest cross the link, once.

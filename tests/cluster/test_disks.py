@@ -231,3 +231,19 @@ def test_a_rollback_that_has_no_room_keeps_the_version_that_it_reads(
     assert cli("rollback", 2, "--config", local.config_path).returncode == 0
     assert cli("export", "--config", local.config_path, "-o", local.dir / "out").returncode == 0
     assert (local.dir / "out").read_bytes().endswith(trainer.history[2].tobytes())
+
+
+def test_a_keyframe_of_the_head_that_only_one_store_has_room_for_gives_way_too(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=limited(1.9))
+    set_limit(local, ["store-1"], 2.3)
+    set_limit(local, ["store-3"], 1.1)
+    trainer = train(local)
+    trainer.publish(4)
+    wait_until(lambda: local.status("store-1")["version"] == 4)
+    spans = len(files_of(local, "store-1", 1, "p*"))
+    wait_until(lambda: len(files_of(local, "store-1", 4, "k*")) == spans)
+    noise = np.random.default_rng(0).integers(0, 64, 1_500_000, np.uint8)
+    trainer.synth.data[-len(noise) :] = noise
+    assert trainer.publisher.publish(trainer.synth.tensors).number == 5

@@ -67,11 +67,15 @@ def test_the_older_chain_is_released_only_for_the_keyframe_that_was_confirmed() 
 
 def test_a_keyframe_may_be_deleted_only_once_it_can_never_be_recorded() -> None:
     named = begin_compaction(log_of(3), every=1)
-    assert supersede_compaction(named) == named
     assert not any(is_superseded(entry(3).attempt, state) for state in (log_of(4), named))
-    moved = supersede_compaction(commit(named, TOKEN, entry(4), entry(3)))
-    assert is_superseded(entry(3).attempt, moved)
-    assert record_keyframe(moved, Keyframe(entry(3), KEYFRAME_BYTES, compacted=True)) == moved
+    for state in (named, commit(named, TOKEN, entry(4), entry(3))):
+        given_up = begin_compaction(supersede_compaction(state), every=1)
+        assert is_superseded(entry(3).attempt, given_up)
+        keyframe = Keyframe(entry(3), KEYFRAME_BYTES, compacted=True)
+        assert record_keyframe(given_up, keyframe) == given_up
+        later = entry(state.version + 1)
+        renamed = begin_compaction(commit(given_up, TOKEN, later, state.head), every=1)
+        assert renamed.compacting == later and not is_superseded(later.attempt, renamed)
     assert not is_superseded(entry(3).attempt, log_of(6, compacted=(3, 5)))
 
 
@@ -118,3 +122,11 @@ def test_a_pinned_chain_is_not_released_until_the_next_commit_or_fence() -> None
     assert floors(commit(pinned, 8, entry(6, fence=2), entry(5))) == (3, 3)
     newer_is_pinned = record_keyframe(take_fence(named, 8, 15.0, pinned=3), keyframe)
     assert release_older_chain(newer_is_pinned, keyframe).floor == 3
+
+
+def test_a_model_of_no_bytes_is_compacted_no_more_often_than_another() -> None:
+    state = take_fence(LogState("test"), TOKEN, 15.0)
+    for version in range(1, 5):
+        assert begin_compaction(state, every=3) == state
+        state = commit(state, TOKEN, Entry(Attempt(version, 1, 0), "", b"", 0), state.head)
+    assert begin_compaction(state, every=3).compacting == state.head

@@ -65,6 +65,8 @@ class Fleet(ABC):
         self.liars: list[str] = []
         self.starved: list[str] = []  # workers that get heads but no pieces
         self.full: list[str] = []  # nodes that have no room for another piece
+        self.limits_bytes: dict[str, int] = {}  # of the stores whose disks are small
+        self.unreadable: list[str] = []  # nodes whose disks fail every read, and lose nothing
         self.publishing = True
         self.late_writes = 0.0  # the share of writes to etcd that land after their timeout
         # etcd's keys, each with its value and revision, after every write so far.

@@ -147,9 +147,12 @@ class Ledger:
             "1: publish failed, yet its version was committed",
         )
 
-    def deleted(self, store: str, attempt: Attempt) -> None:
+    def deleted(self, store: str, attempt: Attempt, *, is_small: bool = False) -> None:
+        """A store that is short of room may give up the older chain, while the newer is whole."""
         self.counts["deletions"] += 1
-        kept = {step.manifest.attempt for step in self.chain(-1 if self.log_is_lost else 0)}
+        may_give_up = is_small and all(map(self._copies, self.chain()[:1]))
+        chain = self.chain(-1 if self.log_is_lost or may_give_up else 0)
+        kept = {step.manifest.attempt for step in chain}
         self._require(attempt not in kept, f"1: {store} deleted {attempt}, which is still kept")
 
     def _draw(self, entry: Entry) -> str:

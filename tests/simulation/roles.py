@@ -35,10 +35,11 @@ from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
 from tests.simulation.world import World
+from weightrelay.codec import envelope
 from weightrelay.codec.chunk import Decoding, decode_chunks
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
-from weightrelay.errors import Fenced, Stale, Uncertain, WeightRelayError
+from weightrelay.errors import Corrupt, Fenced, Stale, Uncertain, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol import messages
@@ -130,9 +131,17 @@ class RealFleet(Fleet):
         remove, serials = DiskBlobStore.remove, itertools.count()
 
         def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
-            if self.world.current.name in STORES:
-                self.ledger.deleted(self.world.current.name, attempt)
+            if (name := self.world.current.name) in STORES:
+                self.ledger.deleted(name, attempt, is_small=name in self.limits_bytes)
             remove(blobs, attempt)
+
+        def free_under_limit(blobs: DiskBlobStore) -> int:
+            return self.limits_bytes.get(self.world.current.name, 1 << 40) - blobs.used_bytes
+
+        def open_unless_unreadable(path: str, mode: str) -> object:
+            if self.world.current.name in self.unreadable and Path(path).exists():
+                raise OSError(errno.EIO, "unreadable")
+            return Path(path).open(mode)
 
         def write_unless_full(path: Path, data: bytes, *, durable: bool) -> None:
             if self.world.current.name in self.full:
@@ -160,9 +169,11 @@ class RealFleet(Fleet):
             "os.rename": self._disks.forgetting(os.rename),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
+            "weightrelay.storage.disk.DiskBlobStore._free_under_limit": free_under_limit,
             "weightrelay.storage.disk.write_file": write_unless_full,
             "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),
             "weightrelay.storage.rebuild.decode_chunks": self._decode_alone,
+            "weightrelay.storage.disk.open": open_unless_unreadable,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
@@ -482,9 +493,20 @@ class RealFleet(Fleet):
             *map(str, step.pieces()),
         ]
         return min(
-            sum(self._disks.is_durable(self._folder(store) / "attempts" / item) for store in STORES)
+            sum(self._keeps(self._folder(store) / "attempts" / item) for store in STORES)
             for item in items
         )
+
+    def _keeps(self, path: Path) -> bool:
+        """A file that was set aside only because a read failed is still a copy."""
+        aside = path.with_name(f"damaged-{path.name}")
+        if self._disks.is_durable(aside):
+            with contextlib.suppress(Corrupt):
+                return bool(envelope.unseal(aside.read_bytes(), "a file"))
+        return self._disks.is_durable(path)
+
+    def used_bytes(self, store: str) -> int:
+        return sum(path.stat().st_size for path in self._folder(store).glob("attempts/*/*"))
 
     def attempts_on(self, store: str) -> int:
         return len(list(self._folder(store).glob("attempts/*")))

@@ -3,18 +3,23 @@
 import contextlib
 import dataclasses
 from collections.abc import Iterator
+from functools import partial
 from typing import Any
-from unittest.mock import patch
+from unittest.mock import AsyncMock, patch
+
+import pytest
 
 from tests.simulation.fleet import STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.world import Trouble
+from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Missing
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
+from weightrelay.store.replicator import Replicator
 
 
 @contextlib.contextmanager
@@ -103,3 +108,54 @@ def _lose_an_attempt_before_its_commit(fleet: RealFleet) -> bool:
 
 def test_no_keyframe_replaces_a_chain_that_a_store_still_holds() -> None:
     assert play(_lose_an_attempt_before_its_commit)
+
+
+def _publishes_again(fleet: RealFleet) -> bool:
+    head = fleet.ledger.head
+    fleet.start(TRAINERS[0])
+    return fleet.world.run_until(lambda: max(fleet.ledger.returned_s) > head, 300)
+
+
+def _lose_a_store_while_another_is_full(fleet: RealFleet, lacks: str) -> bool:
+    _stop_with_an_older_chain(fleet)
+    lost, _, full = STORES
+    with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
+        fleet.kill(full)
+        if lacks == "the head":
+            assert _publishes_again(fleet)
+            fleet.kill(TRAINERS[0])
+        else:
+            for path in fleet._folder(full).glob("attempts/*/k*"):
+                path.unlink()
+        fleet.limits_bytes[full] = fleet.used_bytes(full)
+        fleet.kill(lost)
+        fleet.replace_disk(lost, None)
+        fleet.ledger.disk_harmed_s = fleet.world.now_s
+        fleet.start(full)
+        return _publishes_again(fleet)
+
+
+@pytest.mark.parametrize("lacks", ["the head", "the newer keyframe"])
+def test_the_older_chain_gives_way_on_a_full_store_that_has_fallen_behind(lacks: str) -> None:
+    assert play(partial(_lose_a_store_while_another_is_full, lacks=lacks))
+
+
+def _copies_once_a_store_returns_full_of_garbage(fleet: RealFleet) -> set[int]:
+    world, ledger, full = fleet.world, fleet.ledger, STORES[0]
+    with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
+        _restart_the_trainer(fleet)
+        world.run(15)
+        fleet.kill(full)
+        failed = fleet._folder(full) / "attempts" / str(Attempt(ledger.head + 1, 0, 0))
+        failed.mkdir()
+        (failed / "p0").write_bytes(bytes(1 << 20))
+        fleet.limits_bytes[full] = fleet.used_bytes(full)
+        world.run(30)
+        fleet.kill(TRAINERS[0])
+        fleet.start(full)
+        world.run(30)
+    return {fleet.copies(step) for step in ledger.chain()}
+
+
+def test_a_store_needs_no_room_to_delete_a_failed_attempt() -> None:
+    assert play(_copies_once_a_store_returns_full_of_garbage) == {3}

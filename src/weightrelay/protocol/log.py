@@ -47,6 +47,8 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     former_lease_s: _Lease = 0.0
     # The keyframe that a rollback reads from. It is not released before the next commit or fence.
     pinned: Natural | None = None
+    # The head when a compaction was last given up. Only later versions are named for one.
+    given_up: Natural = 0
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -119,11 +121,11 @@ def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> Log
 
 def begin_compaction(state: LogState, every: int) -> LogState:
     """Names the head as the next keyframe once the chain is long, or outweighs a keyframe."""
-    if state.head is None or state.compacting is not None:
+    if state.head is None or state.compacting is not None or state.version <= state.given_up:
         return state
     newest = state.keyframes[-1]
     chain_bytes = state.head.total_bytes - newest.entry.total_bytes
-    if state.version - newest.version < every and chain_bytes < newest.size_bytes:
+    if state.version - newest.version < every and chain_bytes < max(newest.size_bytes, 1):
         return state
     return _changed(state, compacting=state.head)
 
@@ -136,7 +138,7 @@ def record_keyframe(state: LogState, keyframe: Keyframe) -> LogState:
 
 
 def release_older_chain(state: LogState, newest: Keyframe) -> LogState:
-    """For disks that are short of room, once two machines hold `newest` and the chain after it."""
+    """For disks that are short of room, once two machines hold `newest`."""
     if len(state.keyframes) < 2 or state.keyframes[-1] != newest or state.is_older_chain_pinned:
         return state
     return _changed(state, keyframes=(newest,))
@@ -145,12 +147,12 @@ def release_older_chain(state: LogState, newest: Keyframe) -> LogState:
 def supersede_compaction(state: LogState) -> LogState:
     """Lets a store delete a keyframe that it has finished, but that no second store has room for.
 
-    The head is named in its place. If nothing were, the same version could be named again, and
-    then be recorded on the word of a store that has since deleted it.
+    The next compaction is of a later version than the head. If the same one could be named again,
+    it might be recorded on the word of a store that has since deleted it.
     """
-    if state.compacting in (None, state.head):
+    if state.compacting is None:
         return state
-    return _changed(state, compacting=state.head)
+    return _changed(state, compacting=None, given_up=state.version)
 
 
 def begin_restore(

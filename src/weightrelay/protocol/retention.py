@@ -18,7 +18,9 @@ def is_superseded(attempt: Attempt, state: LogState) -> bool:
     """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
     named = [*(keyframe.entry for keyframe in state.keyframes), *filter(None, [state.compacting])]
     is_named = any(entry.attempt == attempt for entry in named)
-    return bool(named) and not is_named and attempt.version < named[-1].version
+    if is_named or not named:
+        return False
+    return attempt.version < named[-1].version or attempt.version <= state.given_up
 
 
 def compaction_bytes(state: LogState, manifest: Manifest) -> int:

@@ -117,7 +117,11 @@ class PieceCache:
             if attempt.version < self._state().floor:
                 raise Missing(f"version {attempt.version} is no longer kept")
             load = partial(self._load, attempt, partial(self._open_manifest, attempt))
-            self._manifests[attempt] = await self._openings.join(attempt, load)
+            try:
+                self._manifests[attempt] = await self._openings.join(attempt, load)
+            except NoSpace:
+                if attempt not in self._manifests:
+                    raise
         return self._manifests[attempt]
 
     async def piece(self, step: Step, index: int) -> Piece:
@@ -152,8 +156,9 @@ class PieceCache:
         manifest = self._manifests.get(attempt_of(item))
 
         def check_and_keep() -> None:
+            nonlocal manifest
             if isinstance(item, Attempt):
-                self._open_manifest(item, data)
+                manifest = self._open_manifest(item, data)
             elif manifest is None and item.compacted:
                 raise Missing(f"{item} is no longer wanted")
             elif manifest is None:
@@ -164,7 +169,13 @@ class PieceCache:
                 raise Corrupt(f"there is no piece {item}")
             self._keep(item, data)
 
-        await self._on_file(item, check_and_keep)
+        try:
+            await self._on_file(item, check_and_keep)
+        except NoSpace:
+            # It takes the chain's manifests to tell what is garbage, and so to make room.
+            if isinstance(item, Attempt) and manifest:
+                self._manifests[item] = manifest
+            raise
 
     async def put(self, item: Item, data: bytes) -> None:
         """A required write, of what the caller has checked."""
@@ -200,11 +211,11 @@ class PieceCache:
 
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
-        await self._remove(lambda attempt: is_garbage(attempt, state, None))
+        await self.remove(lambda attempt: is_garbage(attempt, state, None))
         await in_thread(None, self._remove_superseded, state)
         self._prune()
         if chain := await self.chain(state):
-            await self._remove(lambda attempt: is_garbage(attempt, state, chain))
+            await self.remove(lambda attempt: is_garbage(attempt, state, chain))
 
     async def chain(self, state: LogState) -> set[Attempt] | None:
         """The attempts from the floor to the head, if there is one."""
@@ -222,7 +233,7 @@ class PieceCache:
         await scrub(self.blobs, None, lambda item: self._on_file(item, partial(read_through, item)))
         await asyncio.sleep(pause_s)
 
-    async def _remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
+    async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
         async with self._removing:
             for attempt in filter(is_doomed, await in_thread(None, self.blobs.attempts)):
                 await in_thread(None, self.blobs.remove, attempt)

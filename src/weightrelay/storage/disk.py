@@ -200,6 +200,12 @@ class DiskBlobStore(BlobStore):
         free_bytes = self.free_bytes()
         return max(wanted_bytes + int(_HEADROOM * (self.used_bytes + free_bytes)) - free_bytes, 0)
 
+    def lacking_bytes(self, step: Step, size_bytes: int) -> int:
+        """How much room is lacking for the rest of a required keyframe of this size, or 0."""
+        missing = set(self.missing_pieces(step))
+        held_bytes = sum(self.length(it) for it in step.pieces() if it not in missing)
+        return max(size_bytes - held_bytes - self.free_bytes(), 0) if missing else 0
+
     def is_reserved(self, attempt: Attempt) -> bool:
         return attempt in self._reservations
 

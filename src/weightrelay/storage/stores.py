@@ -101,11 +101,14 @@ class Stores:
         on_two = self._on_two if wish.keyframe else self._on_two_making_room
         await on_two(lambda address: self._replicate_on(address, wish))
 
+    async def replicate_on_one(self, wish: Replicate) -> None:
+        """Raises Missing only if every store has said so."""
+        await self._sources.hedged(lambda at: self._replicate_on(at, wish), hedge_s=0.5)
+
     async def have_all_lost(self, attempt: Attempt) -> bool:
         """Whether every store says that it can't get this version's chain. Silence is no answer."""
-        wish = Replicate(attempt)
         try:
-            await self._sources.hedged(lambda at: self._replicate_on(at, wish), hedge_s=0.5)
+            await self.replicate_on_one(Replicate(attempt))
         except Missing:
             return True
         return False

@@ -143,7 +143,10 @@ class Replicator:
     async def make_room(self) -> None:
         """Has the log release all that the head doesn't need, since a publish has found no room."""
         await self._log.change(supersede_compaction)
-        await self._release_older_chain(await self._reader.read())
+        state = await self._reader.read()
+        if _may_release(state):
+            await self._make_room_for_newest(state)
+            await self._release_older_chain(state)
 
     def shortfall_bytes(self, state: LogState) -> int:
         """What this disk lacks for the next compaction, even if the older chain is released."""
@@ -155,7 +158,7 @@ class Replicator:
 
     async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
         """The compaction would release the older chain anyway, so that may as well go first."""
-        if older_chain_bytes(state):
+        if _may_release(state):
             try:
                 await self._stores.check_room(size_bytes)
             except NoSpace:
@@ -169,9 +172,25 @@ class Replicator:
         if self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
             raise NoSpace("the disk has no room to spare for the older chain")
 
+    async def _make_room_for_newest(self, state: LogState) -> None:
+        """A store whose older chain leaves it no room for the newer keyframe could never be the
+        second to hold that. So it deletes its own copy of that chain, once another store has
+        the keyframe."""
+        newest = state.keyframes[-1]
+        step = Step(await named_manifest(self._cache, newest.entry), newest.compacted)
+        if await in_thread(None, self._blobs.lacking_bytes, step, newest.size_bytes):
+            await self._stores.replicate_on_one(Replicate(newest.entry.attempt, newest))
+            logger.warning("this disk is full, so it drops versions before %d", newest.version)
+            await self._cache.remove(lambda attempt: attempt.version < newest.version)
+
     async def _release_older_chain(self, state: LogState) -> None:
-        if state.head and older_chain_bytes(state) and not state.is_older_chain_pinned:
-            newest = state.keyframes[-1]
-            await self._stores.replicate(Replicate(state.head.attempt, newest))
-            await self._log.change(lambda latest: release_older_chain(latest, newest))
-            logger.warning("the disks are short of room, so versions before %d go", newest.version)
+        """Only the newer keyframe takes its place. The deltas after that are needed either way, and
+        a store may have no room for them until this is done."""
+        newest = state.keyframes[-1]
+        await self._stores.replicate(Replicate(newest.entry.attempt, newest))
+        await self._log.change(lambda latest: release_older_chain(latest, newest))
+        logger.warning("the disks are short of room, so versions before %d go", newest.version)
+
+
+def _may_release(state: LogState) -> bool:
+    return bool(older_chain_bytes(state)) and not state.is_older_chain_pinned
