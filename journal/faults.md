@@ -449,7 +449,7 @@ Those at 7490d4e were run by a reader who wrote none of the code, with `--jobs 8
 453cafc's diagnosis was checked apart. With the trainer killed in mid-publish, a bit was flipped in each of a store's 75 or so
 files. Before that commit, `history` alone was still rotten after 25 s, on each of the three stores. At 7490d4e, every committed
 file was back, byte for byte, within 11 s, also when all were cut short or emptied. A store that is restarted before
-its scrub still loses its `history`.
+its scrub still lost its `history`, [until L16](bug-l16-rotten-history.md).
 
 ## Another reader, at f00dfa6
 

@@ -25,9 +25,11 @@ from tests.cluster.kit import (
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import split_address
-from weightrelay.errors import BadLog, BadWeights, NoSpace
+from weightrelay.errors import BadLog, BadWeights, Corrupt, NoSpace
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol import messages
+from weightrelay.protocol.reports import Publication
 from weightrelay.storage.high_water_mark import HighWaterMark
 
 STORES = ["store-1", "store-2", "store-3"]
@@ -189,6 +191,26 @@ def test_an_idle_store_repairs_its_history(launch: Launch, train: Train) -> None
     intact = path.read_bytes()
     flip_byte(path, 5)
     wait_until(lambda: path.read_bytes() == intact)
+
+
+def test_a_store_that_starts_with_a_rotten_history_copies_the_others(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=QUICK)
+    local.kill("store-3")
+    train(local).publish(2)
+    path = local.data_dir("store-1") / "history"
+
+    def remembered() -> set[int]:
+        with contextlib.suppress(Corrupt, FileNotFoundError):
+            return set(messages.unseal(path.read_bytes(), dict[int, Publication], "it"))
+        return set()
+
+    wait_until(lambda: remembered() == {1, 2})
+    local.kill("store-1")
+    flip_byte(path, 5)
+    local.start("store-1")
+    wait_until(lambda: remembered() == {1, 2})
 
 
 def test_too_few_stores_fail_the_publish_and_lose_nothing(launch: Launch, train: Train) -> None:

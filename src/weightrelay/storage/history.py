@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Generic, TypeVar
 
@@ -41,6 +42,12 @@ class VersionHistory(Generic[T]):
             del self._accounts[min(self._accounts)]
         self._is_saved = False
         self._changes.announce()
+
+    def fill_in(self, accounts: Iterable[T]) -> None:
+        """Takes those that it lacks from another node's."""
+        for account in accounts:
+            if account.version not in self._accounts:
+                self.put(account)
 
     def asked_for(self, request: web.Request) -> list[T]:
         up_to, count = (int(request.match_info[name]) for name in ("up_to", "count"))

@@ -15,6 +15,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
+from weightrelay.codec import packing
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import (
@@ -33,7 +34,7 @@ from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.log import LogState, check_cluster
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark, Progress, Replicate
-from weightrelay.protocol.reports import MIXED_MEMBERS, Publication
+from weightrelay.protocol.reports import HISTORY_VERSIONS, MIXED_MEMBERS, Publication
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     SignedHead,
@@ -52,6 +53,7 @@ _READ_TIMEOUT_S = 4.0
 _MARK_TIMEOUT_S = 2.0
 _MARK_HEDGE_S = 0.1
 _LAST_WORD_S = 1.0
+_HISTORY_BYTES = 16 << 20
 # Writes to a slow third store may run on behind up to here. Beyond, it fetches them from its peers.
 _STRAGGLING_BYTES = 32 << 20
 _STRAGGLER_MIN_BYTES = 1 << 20
@@ -86,6 +88,13 @@ class Stores:
 
         self._recording = asyncio.ensure_future(self._on_two(tell))
         self._let_straggle(self._recording, 0)
+
+    async def publications(self, address: str) -> list[Publication]:
+        """All of one store's history."""
+        path = f"/history/{(1 << 63) - 1}/{HISTORY_VERSIONS}?cluster={self._client.cluster.cluster}"
+        reply = await self._client.request(address, "GET", path, timeout_s=_READ_TIMEOUT_S)
+        plain = packing.unpack(memoryview(reply), _HISTORY_BYTES, "a store's history")
+        return messages.decode(plain, list[Publication])
 
     async def put(self, item: Item, data: bytes) -> None:
         async def write(address: str) -> str:

@@ -129,6 +129,8 @@ class Store:
         self._for_relays = LinkUploader(cache.held, read)
         self._pending_version: PendingVersion | None = None
         self._history = VersionHistory(folder, Publication)
+        self._stores = Stores(cluster, client)
+        self._histories_copied = {node.address}
         self._writing = ByteSemaphore(_WRITING_BYTES)
         metrics.HEAD_VERSION.set_function(lambda: self._high_water.seen.version)
         metrics.WHOLE_VERSION.set_function(lambda: durable.whole_version)
@@ -149,6 +151,7 @@ class Store:
             self._on_change("compact a keyframe", disk, lambda _, state: replicator.compact(state)),
             forever("scrub", self._scrub),
             forever("save the history", self._history.save_changes),
+            forever("copy the history", self._copy_histories),
             *([self._keep_bucket(self._bucket)] if self._bucket else []),
         )
 
@@ -185,6 +188,15 @@ class Store:
         """Then it may hold less than its last repair found."""
         rot = self._cache.blobs.rot
         return rot.is_suspected or rot.found_count > self._repaired_count
+
+    async def _copy_histories(self) -> None:
+        """Once from each other store, as its own may have been lost or rotten when it started."""
+        for address in addresses_of(self._client.cluster.stores):
+            if address not in self._histories_copied:
+                with contextlib.suppress(WeightRelayError):
+                    self._history.fill_in(await self._stores.publications(address))
+                    self._histories_copied.add(address)
+        await asyncio.sleep(_LOOK_AGAIN_S)
 
     async def _on_change(
         self,
