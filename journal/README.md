@@ -144,3 +144,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h2-full-of-what-nobody-needs](bug-h2-full-of-what-nobody-needs.md): H2, publishing stopped on disks full of what nobody needed
 - [bug-h13-model-of-no-bytes](bug-h13-model-of-no-bytes.md): H13, a model of no bytes was compacted for ever
 - [bug-l16-rotten-history](bug-l16-rotten-history.md): L16, a restarted store lost a rotten history
+- [bug-h3-hung-store-disk](bug-h3-hung-store-disk.md): H3, one store's hung disk stopped export and the trainer

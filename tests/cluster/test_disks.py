@@ -1,6 +1,8 @@
 """Disks that are too small for all that the stores and relays would like to keep."""
 
+import contextlib
 import json
+import os
 import subprocess
 from collections.abc import Callable
 from pathlib import Path
@@ -247,3 +249,30 @@ def test_a_keyframe_of_the_head_that_only_one_store_has_room_for_gives_way_too(
     noise = np.random.default_rng(0).integers(0, 64, 1_500_000, np.uint8)
     trainer.synth.data[-len(noise) :] = noise
     assert trainer.publisher.publish(trainer.synth.tensors).number == 5
+
+
+@pytest.mark.parametrize("call", ["read", "write"])
+def test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export(
+    launch: Launch, train: Train, call: str
+) -> None:
+    """Opening a pipe that has no other end never returns."""
+    local = launch(regions=0, settings=replace(SETTINGS, publish_timeout_s=31.0, scrub_pause_s=0.2))
+    trainer, text = train(local), local.config_path.read_text()
+    impatient = text.replace("publish_timeout_s = 31.0", "publish_timeout_s = 3.0")
+    assert impatient != text
+    restart(local, ["store-3"], lambda: local.config_path.write_text(impatient))
+    local.config_path.write_text(text)
+    trainer.publish()
+    wait_until(lambda: local.status("store-3")["version"] == 1)
+    folder = local.data_dir("store-3")
+    for path in files_of(local, "store-3", 1, "p*") if call == "read" else []:
+        os.mkfifo(folder / "pipe")
+        (folder / "pipe").replace(path)
+    while call == "write" and not (folder / "seen.partial").is_fifo():
+        with contextlib.suppress(FileExistsError):  # The store is saving its mark just now.
+            os.mkfifo(folder / "seen.partial")
+    trainer.publish()
+
+    wait_until(lambda: f"disk has finished no {call}" in str(local.status("store-3")["reason"]))
+    assert cli("export", "--config", local.config_path, "-o", local.dir / "out").returncode == 0
+    assert (local.dir / "out").read_bytes().endswith(trainer.history[2].tobytes())

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.runtime import progress
+from weightrelay.runtime.disk_calls import SYNCS, WRITES
 
 
 @contextmanager
@@ -58,7 +59,7 @@ def write_at(fd: int, data: bytes | memoryview, start_bytes: int) -> None:
 
 
 def write_file(path: Path, data: bytes | bytearray, *, durable: bool) -> None:
-    with path.open("wb") as file:
+    with WRITES.watched(), path.open("wb") as file:
         file.write(data)
         if durable:
             file.flush()
@@ -75,8 +76,9 @@ def replace_file(path: Path, data: bytes, *, durable: bool) -> None:
 
 
 def sync_folder(path: Path) -> None:
-    fd = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(fd)
-    finally:
-        os.close(fd)
+    with SYNCS.watched():
+        fd = os.open(path, os.O_RDONLY)
+        try:
+            os.fsync(fd)
+        finally:
+            os.close(fd)

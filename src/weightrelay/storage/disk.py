@@ -22,6 +22,7 @@ from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_com
 from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime import metrics
+from weightrelay.runtime.disk_calls import READS
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
 from weightrelay.storage.checks import NAMING_BYTES, is_misnamed
@@ -454,16 +455,20 @@ def _items_named(attempt: Attempt, leaves: list[str]) -> list[Item]:
 
 def _checked_blocks(path: str | Path, item: Item) -> Generator[bytes, None, None]:
     """Raises Corrupt before the last block, unless the file is intact and is this item."""
-    with open(path, "rb") as file:  # noqa: PTH123
+    with READS.watched():
+        file = open(path, "rb")  # noqa: PTH123, SIM115
+    with file:
         hasher, first = blake3(), b""
         left_bytes = os.fstat(file.fileno()).st_size - envelope.TRAILER_BYTES
         while left_bytes > BLOCK_BYTES:
-            block = file.read(BLOCK_BYTES)
+            with READS.watched():
+                block = file.read(BLOCK_BYTES)
             hasher.update(block)
             left_bytes -= BLOCK_BYTES
             first = first or block[:NAMING_BYTES]
             yield block
-        block = file.read()
+        with READS.watched():
+            block = file.read()
     hasher.update(memoryview(block)[: -envelope.TRAILER_BYTES])
     is_intact = envelope.is_intact(hasher.digest(), block[-envelope.TRAILER_BYTES :])
     if not is_intact or is_misnamed(item, first or block):

@@ -27,6 +27,7 @@ from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import SERVER, Scheduler
 from weightrelay.runtime import metrics
+from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
@@ -239,6 +240,8 @@ class Store:
     async def check_ready(self) -> None:
         self._open_requests.check_staying()
         self._reader.check_ready()
+        # Whoever waits for a transfer asks this, and so turns to another store.
+        check_disk_moves(self._settings.publish_timeout_s)
 
     def routes(self) -> Routes:
         counted = self._open_requests.counted

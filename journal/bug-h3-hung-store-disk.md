@@ -1,0 +1,15 @@
+# H3: one store's hung disk stopped `export`, a restarted trainer, or `publish`
+
+**How it showed.** With one store's fsyncs hanging, neither `export` nor a restarted trainer had finished after 100 s. With another store
+dead as well, `publish` waited for minutes instead of raising. Found by the reviews of durability and of the publisher.
+
+**Cause.** A transfer may take 300 s as long as its node says that it is ready, and a store said so whatever its disk did.
+
+**Fix.** A store watches its reads, its writes and its syncs of folders. It is not ready once one of them has waited `publish_timeout_s`
+with no other of its kind ending, so a disk that is slow and moving is not given up. Transfers then end within seconds, as for a frozen
+store, and `status` gives the reason.
+
+**Test.** `test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export`.
+
+**Cost.** A reader may still wait for up to `publish_timeout_s` from the moment that the disk hung. A store on which a single write takes
+longer than that no longer counts.
