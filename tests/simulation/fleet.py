@@ -21,6 +21,7 @@ STORES = ("store-0", "store-1", "store-2")
 MEMBERS = ("etcd-0", "etcd-1", "etcd-2")
 TRAINERS = ("trainer-0", "trainer-1")
 OPERATOR = "operator"
+AMPLE_BYTES = 1 << 40
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,8 @@ class Shape:
 
 
 class Fleet(ABC):
+    repairs_all = False  # whether its stores copy the older chain too
+
     def __init__(self, world: World, shape: Shape) -> None:
         self.world, self.rng, self.shape = world, world.rng, shape
         self.relays = [f"relay-{i}" for i in range(2 * shape.regions)]
@@ -65,7 +68,7 @@ class Fleet(ABC):
         self.liars: list[str] = []
         self.starved: list[str] = []  # workers that get heads but no pieces
         self.full: list[str] = []  # nodes that have no room for another piece
-        self.limits_bytes: dict[str, int] = {}  # of the stores whose disks are small
+        self.limits_bytes: dict[str, int] = {}  # of the stores whose disks have been small
         self.unreadable: list[str] = []  # nodes whose disks fail every read, and lose nothing
         self.publishing = True
         self.late_writes = 0.0  # the share of writes to etcd that land after their timeout
@@ -156,6 +159,10 @@ class Fleet(ABC):
             raise Corrupt(f"it is not signed by a {signer}")
         if signer == "store" and (name := self.world.current.name).startswith("worker"):
             self.ledger.proven(name, self._signed_s[signature])
+
+    def used_bytes(self, store: str) -> int:
+        """Where disks have a size."""
+        return 0
 
     @abstractmethod
     def boot(self, name: str) -> None:

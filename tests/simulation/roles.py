@@ -29,7 +29,7 @@ from numpy.random import default_rng
 from tests import unexpected
 from tests.simulation import gateway
 from tests.simulation.disks import Disks, flipped
-from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
+from tests.simulation.fleet import AMPLE_BYTES, MEMBERS, OPERATOR, STORES, TRAINERS, Fleet, Shape
 from tests.simulation.forger import Forger, item_in
 from tests.simulation.lies import false_head
 from tests.simulation.loop import Loop
@@ -76,6 +76,7 @@ _MISCHIEF_S = 0.3  # how often a liar may speak unasked
 
 class RealFleet(Fleet):
     tensors = "abcde"  # their names
+    repairs_all = True
 
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape)
@@ -136,7 +137,7 @@ class RealFleet(Fleet):
             remove(blobs, attempt)
 
         def free_under_limit(blobs: DiskBlobStore) -> int:
-            return self.limits_bytes.get(self.world.current.name, 1 << 40) - blobs.used_bytes
+            return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - blobs.used_bytes
 
         def open_unless_unreadable(path: str, mode: str) -> object:
             if self.world.current.name in self.unreadable and Path(path).exists():
@@ -426,6 +427,8 @@ class RealFleet(Fleet):
             await asyncio.sleep(1)
         else:
             self.ledger.returned(draw, version.number, version.hash)
+            if version.keyframe and version.number > 1 and not options.keyframe:
+                self.ledger.counts["unasked keyframes"] += 1
 
     async def _restore(self) -> None:
         while True:

@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from functools import partial
 
-from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS, Fleet
+from tests.simulation.fleet import AMPLE_BYTES, MEMBERS, OPERATOR, STORES, TRAINERS, Fleet
 from tests.simulation.world import Trouble
 
 Undo = Callable[[], object]
@@ -120,6 +120,7 @@ class Schedule:
             *(self._crash, self._freeze, self._partition, self._isolate, self._noise),
             *(self._replace_disk, self._rot, self._late_writes, self._second_trainer),
             *(self._lie, self._starve, self._fill_disk, self._lose_log),
+            *(self._fail_reads, self._shrink_disks),
         ]
         return self._rng.sample(kinds, self._rng.randint(2, 7))
 
@@ -237,6 +238,20 @@ class Schedule:
     def _fill_disk(self) -> Undo:
         return self._enlist(self._fleet.full, [self._pick(STORES, self._fleet.relays)])
 
+    def _fail_reads(self) -> Undo:
+        """That loses nothing, so it may strike every store at once, and beside a lost disk."""
+        return self._enlist(self._fleet.unreadable, self._some_stores())
+
+    def _shrink_disks(self) -> Undo:
+        """Unlike on a disk that another program fills, deleting something makes room here."""
+        limits_bytes, names = self._fleet.limits_bytes, self._some_stores()
+        for name in names:
+            limits_bytes[name] = int(self._fleet.used_bytes(name) * self._rng.uniform(1, 1.5))
+        return lambda: limits_bytes.update(dict.fromkeys(names, AMPLE_BYTES))
+
+    def _some_stores(self) -> list[str]:
+        return self._rng.sample(STORES, self._rng.randint(1, len(STORES)))
+
     def _enlist(self, registry: list[str], names: list[str]) -> Undo:
         registry += names
         return lambda: [registry.remove(name) for name in names]  # type: ignore[func-returns-value]
@@ -275,6 +290,8 @@ class Schedule:
             ),
             "1: nothing could be published after the faults ended",
         )
+        # One releases every version before it, and no storm loses a chain on every store.
+        world.require(not ledger.counts["unasked keyframes"], "1: a keyframe was sent unasked")
         self._fleet.publishing = False
         world.require(
             world.run_until(self._all_serve_head, _DUE_AFTER_FAULT_S),
@@ -297,9 +314,12 @@ class Schedule:
 
     def _stores_are_level(self) -> bool:
         fleet, state = self._fleet, self._ledger.state
+        # Every version that is kept, but for those that a store short of room may have given up.
+        older = self._ledger.chain(0) if fleet.repairs_all and not fleet.limits_bytes else []
         room = len(self._ledger.chain(0)) + 1  # and for one attempt that might still commit
         return (
             state.version - state.keyframes[-1].version < fleet.shape.keyframe_every
             and all(fleet.copies(step) == len(STORES) for step in self._ledger.chain())
+            and all(fleet.copies(step) == len(STORES) for step in older)
             and all(fleet.attempts_on(store) <= room for store in STORES)
         )
