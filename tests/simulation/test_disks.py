@@ -127,6 +127,9 @@ def _lose_a_store_while_another_is_full(fleet: RealFleet, lacks: str) -> bool:
         else:
             for path in fleet._folder(full).glob("attempts/*/k*"):
                 path.unlink()
+        # As with a real model, the older keyframe is to be far larger than the deltas to come.
+        older = fleet.ledger.state.keyframes[0].entry.attempt
+        (fleet._folder(full) / "attempts" / str(older) / "ballast").write_bytes(bytes(1 << 20))
         fleet.limits_bytes[full] = fleet.used_bytes(full)
         fleet.kill(lost)
         fleet.replace_disk(lost, None)
