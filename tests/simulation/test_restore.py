@@ -104,6 +104,7 @@ def _lose_the_log_with_one_store_behind_and_one_empty(fleet: RealFleet) -> tuple
     behind = fleet.ledger.head
     fleet.kill(THIRD)
     _train_until(fleet, lambda: fleet.ledger.head >= behind + 2)
+    fleet.world.run(30)  # Until then, a store that has compacted still asks the third to copy that.
     head = fleet.ledger.head
     fleet.lose_log({})
     _empty(fleet, FIRST)

@@ -342,10 +342,14 @@ def test_a_worker_does_not_begin_to_wait_for_what_has_been_deleted() -> None:
 def _wait_s_before_asking_for_help(fleet: RealFleet) -> float:
     """It begins to await an item that nobody announces while it is 1 behind, and falls 2 behind."""
     world, ledger, worker = fleet.world, fleet.ledger, fleet.workers[0]
-    world.run_until(lambda: ledger.active[worker] == ledger.head, 60)
-    fleet.starved.append(worker)
-    world.run_until(lambda: ledger.head > ledger.active[worker], 60)
-    world.run(fleet.shape.lease_s / 3 - 2)
+    with patch.object(fleet, "_roll_out", lambda *_: asyncio.sleep(0)):  # A pin delays a swap.
+        world.run(2 * fleet.shape.lease_s)
+        assert world.run_until(lambda: ledger.active[worker] == ledger.head, 60)
+        fleet.starved.append(worker)
+        while ledger.head == ledger.active[worker]:  # It may have all of the next version already.
+            head = ledger.head
+            assert world.run_until(lambda head=head: ledger.head > head, 60)  # type: ignore[misc]
+            world.run(fleet.shape.lease_s / 3 - 2)
     assert ledger.head == ledger.active[worker] + 1
     unannounced, began_s, asked_s = Attempt(ledger.head, 0, 0), world.now_s, []
 
