@@ -128,6 +128,17 @@ def test_no_output_replaces_a_part_of_an_input_folder(files: Files, victim: str)
     assert {path: path.read_bytes() for path in folder.iterdir()} == before
 
 
+def test_a_folder_with_one_file_beside_an_index_of_others_is_refused(tmp_path: Path) -> None:
+    index = tmp_path / "model.safetensors.index.json"
+    for name in ("model.safetensors", "shard.safetensors"):
+        write_tensors(tmp_path / name, {"a": ("U8", [1], name[:1].encode())})
+    index.write_text(json.dumps({"weight_map": {"a": "shard.safetensors"}}))
+    with pytest.raises(BadConfig, match="delete the older"):
+        deltafile.hash_files(tmp_path)
+    index.write_text(json.dumps({"weight_map": {"a": "model.safetensors"}}))
+    assert deltafile.hash_files(tmp_path) == deltafile.hash_files(tmp_path / "model.safetensors")
+
+
 def test_a_wrong_base_is_refused_and_the_old_output_kept(files: Files) -> None:
     files.out.write_bytes(b"precious")
     refuse(files, "already the result", "patch", files.new, files.delta, "-o", files.out)

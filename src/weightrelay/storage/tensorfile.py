@@ -135,6 +135,12 @@ def _find_shards(path: Path, index: Path | None) -> list[Path]:
     shards = _read_index(index) if index else sorted(path.glob("*.safetensors"))
     if not shards:
         raise BadConfig(f"{path} holds no .safetensors file: check the path")
+    # But transformers prefers the single file to its index, and either may be the older.
+    single = path / index.name.removesuffix(".index.json") if index else None
+    if single and single not in shards and single.exists():
+        raise BadConfig(
+            f"{path} holds both {single.name} and an index of other shards: delete the older"
+        )
     # transformers writes the index last, so a first save in progress has none.
     numbered = re.search(r"-of-([0-9]+)$", shards[0].stem)
     if not index and numbered and len(shards) < int(numbered[1]):
