@@ -19,7 +19,7 @@ CI refused it for two tests that could fail before it too: F1, and [F2](bug-f2-o
 | A relay that has just started is held up by a sibling that lingers | [Fixed](bug-t5-lingering-relay.md), with its fix |
 | Dense deltas in a row arrive with the last (T3). A relay says that a committed manifest is not held while the announcement waits for a full link. | Open. It has fixes, in its scheduler. |
 | A relay that wakes and loses its sibling sends old deltas first (T2) | Open. It has a fix. |
-| `export` of the head fails if a keyframe releases its chain meanwhile | Not yet tried on the product |
+| `export` of the head fails if a keyframe releases its chain meanwhile | [Fixed](bug-x-export-overtaken.md), with its fix |
 | Stores announce each piece of a compaction to every relay, which at 140 GB costs the link 7% of a delta | Not yet tried on the product |
 | A relay that the stores get two compactions ahead of loses its keyframe | Not fixed there either |
 | `make simulate ARGS=--mutations` missed the planted bug "a snapshot is awaited for ever" | Not yet tried on the product |

@@ -9,6 +9,7 @@ from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Missing, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.catchup import Route
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import progress
@@ -17,7 +18,7 @@ from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.runtime.writing import output_file, write_at
-from weightrelay.storage.chain import find_kept
+from weightrelay.storage.chain import Supply, find_kept
 from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.header import encode_header
@@ -40,30 +41,45 @@ async def export(
     keys = Keyring.any_of(cluster, Role.OPERATOR, Role.TRAINER, Role.STORE)
     async with Client(cluster, keys) as client:
         stores = Stores(cluster, client)
-        supply, state = stores.supply, await retry(lambda: _read_head(stores), timeout_s)
+        state = await retry(lambda: _read_head(stores), timeout_s)
         if state.head is None:
             raise Missing("nothing has been published: publish first")
-        target, route = await find_kept(
-            supply, state, state.version if version is None else version
-        )
-        with ThreadPoolExecutor(_THREADS) as pool, ExitStack() as outputs:
-            places = _open_outputs(target.layout, path, as_folder, outputs)
-            rebuilder = Rebuilder(supply, pool)
-            stage = progress.begin("exporting", target.layout.size_bytes)
+        while True:
+            try:
+                target, route = await find_kept(
+                    stores.supply, state, state.version if version is None else version
+                )
+                await _write(stores.supply, target, route, path, as_folder, timeout_s)
+                return target
+            except (Missing, Unavailable):
+                # A large export takes minutes, and a keyframe may release its chain meanwhile.
+                before, state = state, await retry(lambda: _read_head(stores), timeout_s)
+                if state.floor == before.floor:
+                    raise
+                logger.warning("starting again, as versions before %d have gone", state.floor)
 
-            def write(slots: list[Slot]) -> None:
-                for slot in slots:
-                    if place := places.get(slot.chunk.tensor.name):
-                        write_at(place.fd, slot.out, place.start_bytes + slot.chunk.offset_bytes)
 
-            async def make(span: range) -> None:
-                slots = fresh_slots(target, span)
-                await retry(lambda: rebuilder.fill(route, target, slots), timeout_s)
-                await in_thread(pool, write, slots)
-                stage.done_bytes += target.layout.span_bytes(span)
+async def _write(
+    supply: Supply, target: Manifest, route: Route, path: Path, as_folder: bool, timeout_s: float
+) -> None:
+    # The threads end first, so that none writes to a descriptor that the next try has reused.
+    with ExitStack() as outputs, ThreadPoolExecutor(_THREADS) as pool:
+        places = _open_outputs(target.layout, path, as_folder, outputs)
+        rebuilder = Rebuilder(supply, pool)
+        stage = progress.begin("exporting", target.layout.size_bytes)
 
-            await map_bounded(target.spans, make, width=_THREADS)
-    return target
+        def write(slots: list[Slot]) -> None:
+            for slot in slots:
+                if place := places.get(slot.chunk.tensor.name):
+                    write_at(place.fd, slot.out, place.start_bytes + slot.chunk.offset_bytes)
+
+        async def make(span: range) -> None:
+            slots = fresh_slots(target, span)
+            await retry(lambda: rebuilder.fill(route, target, slots), timeout_s)
+            await in_thread(pool, write, slots)
+            stage.done_bytes += target.layout.span_bytes(span)
+
+        await map_bounded(target.spans, make, width=_THREADS)
 
 
 def _open_outputs(
