@@ -147,3 +147,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h3-hung-store-disk](bug-h3-hung-store-disk.md): H3, one store's hung disk stopped export and the trainer
 - [bug-x-old-shards](bug-x-old-shards.md): a folder's old shards were published in place of its new weights
 - [bug-x-export-overtaken](bug-x-export-overtaken.md): an export of the head failed if a keyframe released its chain
+- [bug-x-frozen-bucket-stop](bug-x-frozen-bucket-stop.md): a frozen bucket kept a store from stopping

@@ -3,6 +3,8 @@
 import json
 import os
 import signal
+import subprocess
+import sys
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -118,3 +120,24 @@ def test_stopping_each_node_in_turn_costs_no_refusal_and_no_publish(
         assert reply.status == 200, reply.body
         assert reply.json["tokens"] == trainer.expected_tokens(reply.json["version"], "hello", 8)
     trainer.assert_served(max(trainer.history))
+
+
+def test_a_thread_that_hangs_does_not_keep_a_node_from_stopping() -> None:
+    """As one of a store's does while the bucket is frozen."""
+    node = """
+import os, signal, time
+from weightrelay.cli import store
+from weightrelay.config import Settings
+from weightrelay.runtime.threads import in_thread
+
+def hang():
+    os.kill(os.getpid(), signal.SIGTERM)
+    time.sleep(1000)
+
+class Cluster:
+    settings = Settings(stop_timeout_s=0.1)
+
+store.load_cluster, store.run_store = lambda *_: Cluster, lambda *_: in_thread(None, hang)
+store.run("cluster.toml", "store-1")
+"""
+    subprocess.run([sys.executable, "-c", node], timeout=60, check=True)

@@ -6,4 +6,5 @@ from weightrelay.relay.node import run_relay
 
 def run(config: Config, name: Name, data_root: DataRoot = None) -> None:
     """Run a relay, which brings each version into its region once."""
-    run_node(name, run_relay(load_cluster(config, data_root), name))
+    cluster = load_cluster(config, data_root)
+    run_node(name, run_relay(cluster, name), cluster.settings.stop_timeout_s)

@@ -6,4 +6,5 @@ from weightrelay.store.node import run_store
 
 def run(config: Config, name: Name, data_root: DataRoot = None) -> None:
     """Run a store, which keeps published versions safe."""
-    run_node(name, run_store(load_cluster(config, data_root), name))
+    cluster = load_cluster(config, data_root)
+    run_node(name, run_store(cluster, name), cluster.settings.stop_timeout_s)

@@ -6,6 +6,7 @@ import ctypes
 import fcntl
 import os
 import signal
+import threading
 from collections.abc import Callable, Coroutine, Iterator
 from pathlib import Path
 from typing import Any, Protocol, TypeVar
@@ -18,11 +19,12 @@ from weightrelay.errors import BadConfig
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.server import Service, serving
-from weightrelay.runtime.logging import start_logging
+from weightrelay.runtime.logging import logger, start_logging
 from weightrelay.runtime.stopping import Drains, run_and_drain
 from weightrelay.runtime.unexpected import report_loop_error
 
 N = TypeVar("N", bound=Node)
+_WINDING_UP_S = 2.0
 _M_TRIM_THRESHOLD, _M_MMAP_THRESHOLD, _M_ARENA_MAX = -1, -3, -8  # of glibc's `mallopt`
 
 
@@ -30,8 +32,12 @@ class Daemon(Service, Drains, Protocol):
     pass
 
 
-def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
-    """Runs `main` until it fails. Each signal to stop cancels it: see `stopping.py`."""
+def run_node(name: str, main: Coroutine[Any, Any, None], drain_s: float | None = None) -> None:
+    """Runs `main` until it fails. Each signal to stop cancels it: see `stopping.py`.
+
+    A node that has nothing to clean up gives its `drain_s`. Soon after that its process ends, even
+    if threads are still waiting for a hung disk or bucket.
+    """
     start_logging(name)
     prometheus_client.disable_created_metrics()  # type: ignore[no-untyped-call]
     os.umask(os.umask(0o077) | 0o007)  # The operator may have made the folders open to all.
@@ -40,12 +46,28 @@ def run_node(name: str, main: Coroutine[Any, Any, None]) -> None:
     async def until_signalled() -> None:
         asyncio.get_running_loop().set_exception_handler(report_loop_error)
         task = asyncio.create_task(main)
+
+        def stop() -> None:
+            if drain_s is not None:
+                _exit_after(_WINDING_UP_S + (0.0 if task.cancelling() else drain_s))
+            task.cancel()
+
         for number in (signal.SIGTERM, signal.SIGINT):
-            asyncio.get_running_loop().add_signal_handler(number, task.cancel)
+            asyncio.get_running_loop().add_signal_handler(number, stop)
         with contextlib.suppress(asyncio.CancelledError):
             await task
 
     uvloop.run(until_signalled())
+
+
+def _exit_after(delay_s: float) -> None:
+    def leave() -> None:
+        logger.warning("exiting without waiting for a disk or a bucket that hangs")
+        os._exit(0)
+
+    timer = threading.Timer(delay_s, leave)
+    timer.daemon = True
+    timer.start()
 
 
 async def run_service(
