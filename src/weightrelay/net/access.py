@@ -22,6 +22,8 @@ WATCHERS = (*Role, API_KEY)
 
 # For a handler that lasts: whether the caller's certificate is still good for the route.
 IS_STILL_ALLOWED: web.RequestKey[Callable[[], bool]] = web.RequestKey("is_still_allowed")
+# And whether this node's own certificate is still the one that it had at the request.
+IS_CURRENT: web.RequestKey[Callable[[], bool]] = web.RequestKey("is_current")
 
 
 def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handler:
@@ -32,6 +34,8 @@ def guarded(keys: Keyring, callers: tuple[str, ...], handler: Handler) -> Handle
             metrics.REQUESTS.labels(role).inc()
         if role in callers or (has_key and API_KEY in callers):
             request[IS_STILL_ALLOWED] = lambda: keys.role_of(certificate) in callers
+            identity = keys.identity
+            request[IS_CURRENT] = lambda: keys.identity == identity
             return await handler(request)
         if API_KEY in callers:
             return _ask_for_api_key(request, keys)

@@ -227,7 +227,7 @@ class Client:
         if self._is_closed:
             raise Unavailable(f"{address}: this client has been closed")
         peer = self.role_at(address)
-        tls = self.keys.client_context(peer)
+        identity, tls = self.keys.identity, self.keys.client_context(peer)
         with self._blaming(address):
             async with asyncio.timeout(timeout_s):
                 connection = await self._channel_session.ws_connect(
@@ -239,7 +239,12 @@ class Client:
                     max_msg_size=MAX_FRAME_BYTES,
                 )
         try:
-            yield Channel(connection, lambda: self.keys.client_context(peer) is tls)
+            certificate = connection.get_extra_info("peercert")
+            yield Channel(
+                connection,
+                lambda: tls is None or self.keys.role_of(certificate) is not None,
+                lambda: self.keys.identity == identity,
+            )
         finally:
             reset_on_close(connection.get_extra_info("socket"))
             with contextlib.suppress(TimeoutError):

@@ -47,6 +47,7 @@ class _Loaded:
     def __init__(self, folder: Path, role: Role) -> None:
         own, trust = folder / role, folder / "trust"
         self.client = tls_context(ssl.PROTOCOL_TLS_CLIENT, own / "tls.pem", trust / "ca.pem")
+        self.identity = hashlib.sha256((own / "tls.pem").read_bytes()).digest()
         self.server = tls_context(ssl.PROTOCOL_TLS_SERVER, own / "tls.pem", trust / "ca.pem")
         # Callers without a certificate come only for a worker's rollouts, and the monitor's page.
         is_public = role in (Role.WORKER, Role.OPERATOR)
@@ -93,6 +94,11 @@ class Keyring:
     def is_secure(self) -> bool:
         return self._folder is not None
 
+    @property
+    def identity(self) -> bytes | None:
+        """It changes with this role's own certificate."""
+        return self._loaded.identity if self._loaded else None
+
     async def follow(self) -> None:
         with DaemonThread() as self._thread:
             while True:
@@ -128,7 +134,7 @@ class Keyring:
         return loaded.server if loaded else None
 
     def role_of(self, certificate: Mapping[str, Any] | None) -> str | None:
-        """Of a caller whose handshake succeeded. Its connection may outlast its authority."""
+        """Of a peer whose handshake succeeded. Its connection may outlast its authority."""
         loaded = self._loaded
         if not (loaded and certificate and certificate["issuer"] in loaded.authorities):
             return None
