@@ -417,6 +417,16 @@ def test_rot_is_repaired_although_an_older_version_waits_for_the_engine(
         assert lab.assert_sound([lab.ask(max_tokens=500)]) == 3
 
 
+def test_what_an_engine_writes_reaches_neither_a_reader_nor_a_later_version(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings("tests.faults.engine:ScribblingEngine")) as lab:
+        lab.trainer.assert_served(1)
+        for _ in range(2):
+            assert lab.advance() == lab.assert_sound([lab.ask()])
+        assert "rotted" not in lab.local.log_path(WORKER).read_text()
+
+
 def test_clients_that_hang_up_or_never_read_hold_nothing(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:

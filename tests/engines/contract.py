@@ -15,6 +15,7 @@ import secrets
 import shutil
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -70,8 +71,12 @@ class Driver:
                 source.read(chunk, data[chunk.in_data])
         path.write_bytes(encode_header(layout) + data)
         with path.open("r+b") as file:
-            data = memoryview(mmap.mmap(file.fileno(), 0))[-layout.size_bytes :]
-        return Load(token, self._loads, secrets.token_hex(32), path, layout, data, folder)
+            mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
+        data, undo = (
+            memoryview(mapped)[-layout.size_bytes :],
+            partial(mapped.madvise, mmap.MADV_DONTNEED),
+        )
+        return Load(token, self._loads, secrets.token_hex(32), path, layout, data, folder, undo)
 
     def load(self, version: Path) -> Load:
         self.run(self.engine.load(load := self.offer(version)))

@@ -21,7 +21,16 @@ import weightrelay
 from tests.cluster.kit import openai_options
 from tests.conftest import Launch
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
-from tests.engines.models import EOS, MAX_LENGTH, VOCABULARY, edited, greedy, save, tiny_model
+from tests.engines.models import (
+    EOS,
+    MAX_LENGTH,
+    SHAPE,
+    VOCABULARY,
+    edited,
+    greedy,
+    save,
+    tiny_model,
+)
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
@@ -258,6 +267,17 @@ def test_weights_that_give_no_numbers_fail_the_request(
         with pytest.raises(Unavailable, match="not numbers"):
             driver.ask(load, temperature=temperature)
     driver.assert_serves(driver.load(model), model)
+
+
+def test_a_model_that_zeroes_its_padding_row_as_it_is_built_keeps_the_trainers(
+    start: Start, tmp_path: Path
+) -> None:
+    shape = {k: v for k, v in SHAPE.items() if k != "head_dim"} | {"num_key_value_heads": 4}
+    config = transformers.AutoConfig.for_model("youtu", **shape, pad_token_id=40)
+    trained = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
+    trained.get_input_embeddings().weight.data.fill_(0.5)
+    (driver := start()).load(save(trained, tmp_path / "m"))
+    assert (model_in(driver).get_input_embeddings().weight == 0.5).all()
 
 
 def test_options_that_leave_no_token_do_not_fail_the_batch(start: Start, model: Path) -> None:

@@ -82,3 +82,12 @@ class FrailMappingEngine(FrailEngine):
     """It keeps its buffer pinned, as one does that takes no copy."""
 
     maps_buffer = True
+
+
+class ScribblingEngine(StandinEngine):
+    """It writes over the first version that it is given, as a model's own code might."""
+
+    async def load(self, load: Load) -> None:
+        if load.version == 1:
+            load.data[:] = bytes(len(load.data))
+        await super().load(load)

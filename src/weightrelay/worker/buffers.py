@@ -56,6 +56,7 @@ class Buffer:
         self._being_written: set[int] = set()  # the chunks that have a writer
         self._write_ends = Notifier()
         self._weights_file: MappedFile | None = None
+        self._private: MappedFile | None = None
         self._small_files: dict[str, MappedFile] = {}
         try:
             if replaces:
@@ -71,6 +72,7 @@ class Buffer:
         weights = slice(self.layout.weights.chunk_count)  # The files' chunks come after these.
         self.holds[weights] = old.holds[weights]
         self._weights_file, old._weights_file = old._weights_file, None
+        self._private, old._private = old._private, None
         old._remove_folder()
 
     def _allocate(self) -> memoryview:
@@ -84,10 +86,15 @@ class Buffer:
             self._small_files[file.name] = MappedFile.create(self.folder / name, file.size_bytes)
         return self._weights_file.view
 
+    def map_privately(self) -> MappedFile:
+        """The weights' file for an engine, whose code must not be able to change it."""
+        self._private = self._private or MappedFile.open_private(self.path)
+        return self._private
+
     def remove(self) -> None:
         self._remove_folder()
-        if self._weights_file:
-            self._weights_file.release()
+        for file in filter(None, (self._weights_file, self._private)):
+            file.release()
         delete_mapped([self.path])
 
     def _remove_folder(self) -> None:

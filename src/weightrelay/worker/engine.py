@@ -35,8 +35,9 @@ class Load:
     hash: str
     path: Path  # a safetensors file
     layout: Layout  # of that file: the weights alone
-    data: memoryview  # that file after its header. Never write to it.
+    data: memoryview  # that file after its header. What is written to it doesn't reach the file.
     folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
+    undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
 
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""

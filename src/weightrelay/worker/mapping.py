@@ -44,12 +44,12 @@ _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_
 
 
 class MappedFile:
-    def __init__(self, fd: int, *, writable: bool) -> None:
+    def __init__(self, fd: int, *, writable: bool, sharing: int = mmap.MAP_SHARED) -> None:
         self._size_bytes = os.fstat(fd).st_size
         self._length_bytes = max(1, self._size_bytes)  # A mapping can't be empty.
         addresses = mmap.mmap(-1, self._length_bytes, _BLANK)
         self._address = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
-        self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), mmap.MAP_SHARED, fd)
+        self._map(mmap.PROT_READ | (mmap.PROT_WRITE if writable else 0), sharing, fd)
         # It owns the addresses, so they stay ours for as long as this object exists.
         self._addresses = memoryview(addresses)
         view = self._addresses[: self._size_bytes]
@@ -61,6 +61,13 @@ class MappedFile:
         with path.open("rb") as file:
             fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)  # The mapping keeps it.
             return cls(file.fileno(), writable=False)
+
+    @classmethod
+    def open_private(cls, path: Path) -> "MappedFile":
+        """It shows the file as that changes, except for pages that are written through it. Those
+        become copies, until `drop_pages`."""
+        with path.open("rb") as file:
+            return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
     @classmethod
     def create(cls, path: Path, size_bytes: int) -> "MappedFile":
@@ -82,10 +89,14 @@ class MappedFile:
 
     def release(self) -> None:
         """Unmaps the file. Any view that is left reads zeros from now on, and can't be written."""
+        self.drop_pages()
+        self._map(mmap.PROT_READ, _BLANK, -1)
+
+    def drop_pages(self) -> None:
+        """Each is read from the file again when it is next touched."""
         for start in range(0, self._size_bytes, _SLICE_BYTES):
             size_bytes = min(_SLICE_BYTES, self._size_bytes - start)
             _libc.madvise(self._address + start, size_bytes, mmap.MADV_DONTNEED)
-        self._map(mmap.PROT_READ, _BLANK, -1)
 
     def _map(self, protection: int, flags: int, fd: int) -> None:
         at = _libc.mmap(self._address, self._length_bytes, protection, flags | _MAP_FIXED, fd, 0)

@@ -36,6 +36,7 @@ class Policy:
             folder, trust_remote_code=False
         )
         self.model = _build_exactly(folder, tensors, load.layout, options.dtype)
+        load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
         self._places = _find_places(self.model, tensors)
         if self._places is None:
             logger.warning("transformers converts these weights, so each load may make a copy")

@@ -22,6 +22,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
+from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
 from weightrelay.worker.engine import Engine, Load
 from weightrelay.worker.head_watcher import HeadWatcher
@@ -232,7 +233,11 @@ class Loader:
             lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
         )
         pin = self._preflight.end()
-        self._held = _Held(load_of(pin), pin)
+        try:
+            self._held = _Held(load_of(pin), pin)
+        except OSError:  # Nothing else would ever release it.
+            pin.release()
+            raise
         return self._held
 
     async def _load(self, held: _Held) -> bool:
@@ -240,6 +245,7 @@ class Loader:
         self._watcher.timeline.mark(load.version, "finish")
         try:
             async with asyncio.timeout(self._settings.load_timeout_s):
+                await in_thread(None, load.undo_writes)  # Or they would hide this version's bits.
                 await self._engine.load(load)
         except Exception as error:  # An engine's bug must not end the worker, which feeds others.
             why = describe(error)

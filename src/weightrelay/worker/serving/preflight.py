@@ -12,6 +12,7 @@ from weightrelay.errors import WeightRelayError
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import CheckingEngine, Engine, Load
 
@@ -78,7 +79,8 @@ class Preflight:
             return None
         try:
             async with asyncio.timeout(self._timeout_s):
-                await self._engine.check(load_of(pin))
+                await in_thread(None, (load := load_of(pin)).undo_writes)
+                await self._engine.check(load)
         except WeightRelayError as error:
             return " ".join(str(error).split())[:500]
         except Exception:  # An engine's bug must not end the worker, which feeds others.
@@ -94,5 +96,8 @@ class Preflight:
 
 def load_of(pin: Pin) -> Load:
     buffer, token = pin.buffer, secrets.token_hex(16)
-    layout = buffer.layout.weights
-    return Load(token, pin.version, pin.hash, buffer.path, layout, buffer.data, buffer.folder)
+    layout, file = buffer.layout.weights, buffer.map_privately()
+    data = file.view[len(buffer.header) :]
+    return Load(
+        token, pin.version, pin.hash, buffer.path, layout, data, buffer.folder, file.drop_pages
+    )
