@@ -150,3 +150,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-frozen-bucket-stop](bug-x-frozen-bucket-stop.md): a frozen bucket kept a store from stopping
 - [bug-x-rotation-crosses-again](bug-x-rotation-crosses-again.md): a rotation made a version cross the link again
 - [bug-x-engine-writes](bug-x-engine-writes.md): a model's own code wrote into the verified buffer
+- [bug-x-byte-fallback](bug-x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes

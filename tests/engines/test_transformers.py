@@ -34,7 +34,9 @@ from tests.engines.models import (
 from tests.waiting import wait_until
 from weightrelay.config import EngineSettings
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations.transformers.choices import Reply, Token, Vocabulary
 from weightrelay.integrations.transformers.engine import TransformersEngine
+from weightrelay.integrations.transformers.options import Completion
 from weightrelay.worker.engine import Json, Load, Setup
 
 PROMPT = [5 + 7 * at % 90 for at in range(40)]
@@ -278,6 +280,21 @@ def test_a_model_that_zeroes_its_padding_row_as_it_is_built_keeps_the_trainers(
     trained.get_input_embeddings().weight.data.fill_(0.5)
     (driver := start()).load(save(trained, tmp_path / "m"))
     assert (model_in(driver).get_input_embeddings().weight == 0.5).all()
+
+
+@pytest.mark.parametrize("prompt_bytes", [0, 8, 9, 11])
+def test_characters_that_are_spelled_in_bytes_come_out_whole(prompt_bytes: int) -> None:
+    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
+    vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "\u2581": 259, "a": 260}
+    tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
+    said = "\N{GRINNING FACE}" * 5 + "\u9f98" * 4
+    prompt, made = [260, *said.encode()[:prompt_bytes]], said.encode()[prompt_bytes:]
+    asked, known = (
+        Completion(prompt="", max_tokens=99),
+        Vocabulary(tokenizer.decode, frozenset(), 99),
+    )
+    [choice] = Reply(MODEL, asked, [prompt], known).prompts[0].choices
+    assert text([choice.add(Token(byte, 0.0), []) for byte in made]) == said[prompt_bytes // 4 :]
 
 
 def test_options_that_leave_no_token_do_not_fail_the_batch(start: Start, model: Path) -> None:

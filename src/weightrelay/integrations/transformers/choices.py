@@ -11,6 +11,7 @@ from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.worker.engine import WITHHELD, Json
 
 _LEAD_TOKENS = 5  # Some tokenizers spell a token by what comes before it.
+_CHARACTER_TOKENS = 4  # at most, for one that is spelled in bytes
 _PARTIAL = "\ufffd"  # The rest of this character is in a later token.
 
 
@@ -73,7 +74,7 @@ class Choice:
         wanted = (isinstance(asked, Chat) and asked.max_completion_tokens) or asked.max_tokens
         room = reply.vocabulary.context_tokens - len(prompt_ids)
         self._max_tokens = min(wanted or room, room)
-        self._spelled, self._unspelled = prompt_ids[-_LEAD_TOKENS:], list[int]()
+        self._spelled, self._unspelled = list[int](), list[int]()
         self._held = ""  # It may turn out to begin a stop string.
         self._text_length = 0
 
@@ -83,6 +84,8 @@ class Choice:
 
     def add(self, token: Token, likeliest: list[Token]) -> Json:
         """Returns the token's chunk. One that stops the choice has its id reported, but no text."""
+        if not self.ids:
+            self._begin_spelling()
         self.ids.append(token.id)
         if token.id in self.reply.stop_ids:
             self.finish_reason = "stop"
@@ -93,13 +96,29 @@ class Choice:
         self._text_length += len(spelled)
         return self._chunk(self._release(spelled), self._logprobs(token, likeliest, offset))
 
+    def _begin_spelling(self) -> None:
+        """A prompt of token ids may end in the middle of a character, which is then the reply's."""
+        ids = self.prompt_ids
+        ends = range(len(ids), max(-1, len(ids) - _CHARACTER_TOKENS), -1)
+        leads = ((end, self._lead(ids[max(0, end - 2 * _LEAD_TOKENS) : end])) for end in ends)
+        whole = ((end, lead) for end, lead in leads if not self._decode(lead).endswith(_PARTIAL))
+        end, self._spelled = next(whole, (len(ids), self._lead(ids)))
+        self._unspelled = ids[end:]
+
+    def _lead(self, ids: list[int]) -> list[int]:
+        """The last few, from the start of a character. Begun inside one, a tokenizer with byte
+        fallback would spoil every byte that follows."""
+        leads = [ids[-_LEAD_TOKENS - more :] for more in range(_CHARACTER_TOKENS)]
+        return next((it for it in leads if not self._decode(it).startswith(_PARTIAL)), leads[0])
+
+    def _decode(self, ids: list[int]) -> str:
+        return self.reply.vocabulary.decode(ids, self.reply.asked.skip_special_tokens)
+
     def _spell(self) -> str:
-        decode, skip = self.reply.vocabulary.decode, self.reply.asked.skip_special_tokens
-        before, after = decode(self._spelled, skip), decode(self._spelled + self._unspelled, skip)
+        before, after = self._decode(self._spelled), self._decode(self._spelled + self._unspelled)
         if after.endswith(_PARTIAL) and self.finish_reason is None:
             return ""
-        self._spelled, self._unspelled = (self._spelled + self._unspelled)[-_LEAD_TOKENS:], []
-        # A prompt of token ids may end in the middle of a character.
+        self._spelled, self._unspelled = self._lead(self._spelled + self._unspelled), []
         return after[len(before if after.startswith(before) else before.rstrip(_PARTIAL)) :]
 
     def _release(self, spelled: str) -> str:

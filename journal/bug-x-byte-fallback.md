@@ -1,0 +1,11 @@
+# The transformers engine garbled characters that are spelled in bytes
+
+**How it showed.** With a tokenizer of Llama 2's kind, five emoji came out as two and twelve U+FFFD. Found by a tester of the engines.
+
+**Cause.** Each token was spelled behind the five before it. When those began inside a character, byte fallback gave U+FFFD for the whole run of bytes.
+
+**Fix.** The tokens that lead begin at the start of a character, and the bytes of a prompt's unfinished last character count as the reply's.
+
+**Test.** `test_characters_that_are_spelled_in_bytes_come_out_whole`.
+
+**Cost.** One more short decoding for each token, which was not measured.
