@@ -297,6 +297,52 @@ def test_characters_that_are_spelled_in_bytes_come_out_whole(prompt_bytes: int) 
     assert text([choice.add(Token(byte, 0.0), []) for byte in made]) == said[prompt_bytes // 4 :]
 
 
+LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "short_factor": [1.0] * 32}
+LONG_ROPE["long_factor"] = [1.0 + 2 * at for at in range(32)]
+
+
+@pytest.mark.parametrize(
+    "config",
+    [
+        {"kind": "phi3", "rope_parameters": LONG_ROPE, "original_max_position_embeddings": 16},
+        {
+            "kind": "marian",
+            "decoder_layers": 2,
+            "decoder_attention_heads": 4,
+            "decoder_ffn_dim": 64,
+        },
+    ],
+    ids=lambda config: config["kind"],
+)
+def test_a_rollout_gets_the_models_own_logprobs_whatever_runs_beside_it(
+    start: Start, tmp_path: Path, config: Json
+) -> None:
+    """One stays below LongRoPE's length, one crosses it, and one begins above it. Marian's
+    positions count from the start of the cache."""
+    trained = tiny_model(1, pad_token_id=0, **config).float()
+    load = (driver := start()).load(save(trained, tmp_path / "m"))
+    prompts = [PROMPT[:3], PROMPT[:13], PROMPT]
+
+    async def ask_all() -> list[list[Json]]:
+        requests = [driver.request(load, prompt=it, logprobs=0) for it in prompts]
+        return await asyncio.gather(*map(driver.collect, requests))
+
+    for prompt, chunks in zip(prompts, driver.run(ask_all()), strict=True):
+        made = ids(chunks)
+        with torch.no_grad():
+            rows = [trained(torch.tensor([prompt + made[:at]])).logits[0, -1] for at in range(8)]
+        expected = [float(row.log_softmax(-1)[it]) for row, it in zip(rows, made, strict=True)]
+        assert logprobs(chunks) == pytest.approx(expected, abs=1e-3)
+
+
+@pytest.mark.parametrize("kind", ["rwkv", "openai-gpt"])
+def test_a_model_that_does_not_use_the_cache_is_refused(
+    start: Start, tmp_path: Path, kind: str
+) -> None:
+    with pytest.raises(BadConfig, match="keys and values"):
+        start().load(save(tiny_model(1, kind), tmp_path / "m"))
+
+
 def test_options_that_leave_no_token_do_not_fail_the_batch(start: Start, model: Path) -> None:
     driver = start()
     load = driver.load(model)

@@ -1,14 +1,18 @@
 """The choices that are generated together, one for each row of a cache that is padded on the left.
 
-A forward pass on a CPU is mostly the reading of the weights, so more rows cost little more.
+A forward pass on a CPU is mostly the reading of the weights, so more rows cost little more. But a
+row must get what it would get alone, so rows that would change each other take separate passes.
 """
 
+import math
+from collections.abc import Callable, Hashable
 from typing import Any
 
 import torch
 from torch.nn.functional import pad
 from transformers import DynamicCache
 
+from weightrelay.errors import BadConfig
 from weightrelay.integrations.transformers.choices import Choice, Prompt
 from weightrelay.integrations.transformers.sampling import sample
 from weightrelay.worker.engine import Json
@@ -16,7 +20,56 @@ from weightrelay.worker.engine import Json
 Made = list[tuple[Choice, Json]]
 
 
+def can_pad(model: Any) -> bool:
+    """Tries the model. One that ignores `position_ids` would count the padding as tokens.
+    Raises BadConfig if it doesn't keep its past in the cache."""
+
+    def logits_at(position: int) -> torch.Tensor:
+        _forward(model, torch.tensor([[0, 1]]), cache := DynamicCache())
+        if {layer.get_seq_length() for layer in cache.layers} != {2}:
+            kind = model.config.model_type
+            raise BadConfig(
+                f"{kind} keeps its past otherwise than as keys and values: use another engine"
+            )
+        return _forward(model, torch.tensor([[2]]), cache, position_ids=torch.tensor([[position]]))
+
+    with torch.inference_mode():
+        return not torch.allclose(logits_at(2), logits_at(3), rtol=0, atol=0, equal_nan=True)
+
+
 class Batch:
+    def __init__(self, model: Any, *, pads: bool) -> None:
+        self._model, self._pads = model, pads
+        self._short_tokens = _long_rope_tokens(model.config.get_text_config())
+        self._groups: dict[Hashable, _Group] = {}
+
+    def __len__(self) -> int:
+        return sum(map(len, self._groups.values()))
+
+    def join(self, prompt: Prompt) -> Made:
+        return self._join(prompt.ids, prompt.choices)
+
+    def advance(self) -> Made:
+        """Makes one more token for every choice that is still running."""
+
+        def turns_long(row: Choice) -> bool:
+            return _cached_tokens(row) == self._short_tokens
+
+        turning = [row for group in self._groups.values() for row in group.take(turns_long)]
+        self._groups = {kind: group for kind, group in self._groups.items() if len(group)}
+        made = [it for group in self._groups.values() for it in group.advance()]
+        for row in turning:  # Its keys were made with the short frequencies.
+            made += self._join(row.prompt_ids + row.ids, [row])
+        return made
+
+    def _join(self, ids: list[int], choices: list[Choice]) -> Made:
+        kind = len(ids) > self._short_tokens if self._pads else object()
+        return self._groups.setdefault(kind, _Group(self._model)).join(ids, choices)
+
+
+class _Group:
+    """Rows that share each forward pass."""
+
     def __init__(self, model: Any) -> None:
         self._model = model
         self._rows: list[Choice] = []
@@ -25,28 +78,26 @@ class Batch:
     def __len__(self) -> int:
         return len(self._rows)
 
-    def join(self, prompt: Prompt) -> Made:
+    def join(self, ids: list[int], choices: list[Choice]) -> Made:
         """Reads the prompt once, however many choices it has, and makes each one's first token."""
         with torch.inference_mode():
-            cache, count = DynamicCache(), len(prompt.choices)
-            logits = self._forward(torch.tensor([prompt.ids]), cache)
+            cache, count = DynamicCache(), len(choices)
+            logits = _forward(self._model, torch.tensor([ids]), cache)
             cache.batch_repeat_interleave(count)
             if self._rows:
                 for ours, theirs in zip(self._cache.layers, cache.layers, strict=True):
                     theirs.keys = _stack(ours.keys, theirs.keys)
                     theirs.values = _stack(ours.values, theirs.values)
-            self._rows, self._cache = self._rows + prompt.choices, cache
-            return _extend(prompt.choices, logits.expand(count, -1))
+            self._rows, self._cache = self._rows + choices, cache
+            return _extend(choices, logits.expand(count, -1))
 
     def advance(self) -> Made:
-        """Makes one more token for every choice that is still running."""
+        """Makes one more token for every row."""
         with torch.inference_mode():
-            self._drop_ended()
-            if not self._rows:
-                return []
             positions = torch.tensor([[_cached_tokens(row)] for row in self._rows])
             width = self._cache.get_seq_length()
-            logits = self._forward(
+            logits = _forward(
+                self._model,
                 torch.tensor([row.ids[-1:] for row in self._rows]),
                 self._cache,
                 position_ids=positions,
@@ -54,20 +105,35 @@ class Batch:
             )
             return _extend(self._rows, logits)
 
-    def _forward(self, ids: torch.Tensor, cache: Any, **padding: torch.Tensor) -> torch.Tensor:
-        output = self._model(
-            ids, past_key_values=cache, use_cache=True, logits_to_keep=1, **padding
-        )
-        return output.logits[:, -1].float()
+    def take(self, leaves: Callable[[Choice], bool]) -> list[Choice]:
+        """Removes the rows that leave, and those that have ended. Returns the former."""
+        left = [row for row in self._rows if row.is_running and leaves(row)]
+        with torch.inference_mode():
+            self._keep(
+                [at for at, row in enumerate(self._rows) if row.is_running and row not in left]
+            )
+        return left
 
-    def _drop_ended(self) -> None:
-        kept = [at for at, row in enumerate(self._rows) if row.is_running]
+    def _keep(self, kept: list[int]) -> None:
         if len(kept) == len(self._rows):
             return
         self._rows = [self._rows[at] for at in kept]
         width = max(map(_cached_tokens, self._rows), default=0)
         for layer in self._cache.layers:
             layer.keys, layer.values = layer.keys[kept, :, -width:], layer.values[kept, :, -width:]
+
+
+def _forward(model: Any, ids: torch.Tensor, cache: Any, **padding: torch.Tensor) -> torch.Tensor:
+    output = model(ids, past_key_values=cache, use_cache=True, logits_to_keep=1, **padding)
+    return output.logits[:, -1].float()
+
+
+def _long_rope_tokens(config: Any) -> float:
+    """Beyond this length, LongRoPE turns to other frequencies, for every row of the pass."""
+    rope = getattr(config, "rope_parameters", None) or {}
+    kinds = [it for it in (rope, *rope.values()) if isinstance(it, dict)]  # maybe by type of layer
+    long = (it for it in kinds if it.get("rope_type") == "longrope")
+    return float(min((it["original_max_position_embeddings"] for it in long), default=math.inf))
 
 
 def _cached_tokens(row: Choice) -> int:

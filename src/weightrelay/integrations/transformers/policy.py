@@ -14,7 +14,7 @@ from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected
 from weightrelay.integrations.precision import beyond, dtype_for
-from weightrelay.integrations.transformers.batch import Batch
+from weightrelay.integrations.transformers.batch import Batch, can_pad
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
 from weightrelay.runtime.logging import logger
@@ -37,6 +37,7 @@ class Policy:
         )
         self.model = _build_exactly(folder, tensors, load.layout, options.dtype)
         load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
+        self._pads = can_pad(self.model)
         self._places = _find_places(self.model, tensors)
         if self._places is None:
             logger.warning("transformers converts these weights, so each load may make a copy")
@@ -67,7 +68,7 @@ class Policy:
         return True
 
     def new_batch(self) -> Batch:
-        return Batch(self.model)
+        return Batch(self.model, pads=self._pads)
 
     def tokenize(self, asked: Asked) -> list[list[int]]:
         """Refuses here whatever would later fail the whole batch."""
