@@ -152,3 +152,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-engine-writes](bug-x-engine-writes.md): a model's own code wrote into the verified buffer
 - [bug-x-byte-fallback](bug-x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes
 - [bug-x-neighbours-in-a-batch](bug-x-neighbours-in-a-batch.md): in the transformers engine, a rollout's logprobs depended on its neighbours
+- [bug-x-lost-image](bug-x-lost-image.md): a rollout went on after a swap without its image

@@ -65,3 +65,14 @@ def test_a_prompt_of_ids_that_is_answered_in_text_alone_is_left_unfinished() -> 
     client: Any = Scripted({"text": "a"})
     rollout = asyncio.run(segments.complete(client, prompt=[1, 2], max_tokens=9))
     assert (rollout.text, rollout.finish_reason) == ("a", "abort")
+
+
+def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
+    image = {"type": "image_url", "image_url": {"url": "data:"}}
+    seen = [{"role": "user", "content": [image, {"type": "text", "text": "What?"}]}]
+    by_ids: Any = Scripted({"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]})
+    rollout = asyncio.run(segments.chat(by_ids, messages=seen, max_tokens=9))
+    assert (rollout.token_ids, rollout.finish_reason) == ([2], "abort")
+    by_text: Any = Scripted(*[{"message": {"content": "a"}}] * 2)
+    asyncio.run(segments.chat(by_text, messages=seen, max_tokens=9, max_segments=2))
+    assert by_text.asked[-1][1]["messages"][0] == seen[0]

@@ -16,6 +16,7 @@ if TYPE_CHECKING:
 _Json = dict[str, Any]
 
 _UNFINISHED = "abort"
+_TEXT_PARTS = ("text", "input_text", "output_text")
 # They shape a chat's prompt, which its token ids already hold.
 _TEMPLATE_OPTIONS = frozenset(
     {"messages", "tools", "tool_choice", "parallel_tool_calls", "documents", "chat_template"}
@@ -109,9 +110,22 @@ def _token_count(reply: _Json, segment: Segment) -> int:
 
 
 def _can_continue(first: _Json, rollout: Rollout) -> bool:
-    """Text can't be added to a prompt of token ids."""
-    has_ids = bool(rollout.prompt_token_ids and rollout.token_ids)
-    return has_ids or not rollout.segments or not isinstance(first.get("prompt"), list)
+    """Text can't be added to a prompt of token ids, and ids hold only the place of an image."""
+    if rollout.prompt_token_ids and rollout.token_ids:
+        return not has_media(first)
+    return not rollout.segments or not isinstance(first.get("prompt"), list)
+
+
+def has_media(body: _Json) -> bool:
+    """Whether a chat has a part that isn't text, such as an image."""
+    messages = body.get("messages")
+    return isinstance(messages, list) and any(
+        isinstance(part, dict)
+        and ("text" not in part or part.get("type", "text") not in _TEXT_PARTS)
+        for message in messages
+        if isinstance(message, dict) and isinstance(message.get("content"), list)
+        for part in message["content"]
+    )
 
 
 def _continuation(first: _Json, rollout: Rollout) -> _Json:

@@ -25,6 +25,7 @@ from weightrelay.integrations.streams import broken_as_unavailable, posting, rea
 from weightrelay.publisher.files import read_files
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
+from weightrelay.segments import has_media
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 
@@ -164,6 +165,8 @@ class SglangEngine:
             raise Rejected(
                 f"a chat with return_token_ids needs max_tokens, and no {' or '.join(_CHAT_ONLY)}"
             )
+        if has_media(chat):
+            raise Rejected("token ids can't hold an image or a sound: leave out return_token_ids")
         prompt = json.loads(await self._post("/v1/tokenize", chat))["tokens"]
         logprobs = (chat.get("top_logprobs") or 0) if chat.get("logprobs") else None
         body = chat | {"prompt": prompt, "max_tokens": max_tokens, "logprobs": logprobs}

@@ -1,0 +1,13 @@
+# A rollout went on after a swap without its image
+
+**How it showed.** `segments.chat` with an image was cut by a swap. The second segment's logprobs were off by 4.7, and the rollout looked sound. Found by a
+tester of the engines.
+
+**Cause.** It went on by token ids, which hold only the image's placeholders. By reading, the SGLang engine lost the image of every chat with `return_token_ids`.
+
+**Fix.** A chat with a part that isn't text is never continued by ids. It ends with `abort` and its tokens so far. Going on by text keeps the image, but may
+tokenize the reply otherwise than its ids say, so that is done only if no ids were asked for. The SGLang engine rejects such a chat with `return_token_ids`.
+
+**Test.** `test_a_chat_with_an_image_never_goes_on_without_it`. No model with images was run in SGLang.
+
+**Cost.** Such a rollout no longer outlasts a swap, unless it does without token ids.
