@@ -153,3 +153,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-byte-fallback](bug-x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes
 - [bug-x-neighbours-in-a-batch](bug-x-neighbours-in-a-batch.md): in the transformers engine, a rollout's logprobs depended on its neighbours
 - [bug-x-lost-image](bug-x-lost-image.md): a rollout went on after a swap without its image
+- [bug-s5-long-prompt](bug-s5-long-prompt.md): S5, one long prompt stopped the transformers engine

@@ -343,6 +343,28 @@ def test_a_model_that_does_not_use_the_cache_is_refused(
         start().load(save(tiny_model(1, kind), tmp_path / "m"))
 
 
+def test_a_prompt_that_is_too_long_costs_little_and_ends_its_request(
+    start: Start, model: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    load, encoded = (driver := start()).load(model), list[int]()
+    kind = type(transformers.AutoTokenizer.from_pretrained(model))
+    encode = kind.encode
+
+    def counted(tokenizer: Any, text: str, **options: Any) -> Any:
+        encoded.append(len(text))
+        return encode(tokenizer, text, **options)
+
+    monkeypatch.setattr(kind, "encode", counted)
+    huge, long = "a" * 100 * MAX_LENGTH, "a" * MAX_LENGTH
+    with pytest.raises(Rejected):
+        driver.ask(load, prompt=huge)
+    with pytest.raises(Rejected):
+        driver.ask(load, "chat/completions", messages=[{"role": "user", "content": huge}])
+    with pytest.raises(Rejected):
+        driver.ask(load, prompt=[long] * 100)
+    assert encoded == [len(long)]
+
+
 def test_options_that_leave_no_token_do_not_fail_the_batch(start: Start, model: Path) -> None:
     driver = start()
     load = driver.load(model)

@@ -14,7 +14,7 @@ from typing import TYPE_CHECKING
 
 from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
 from weightrelay.integrations.transformers.choices import Choice, Prompt, Reply
-from weightrelay.integrations.transformers.options import EngineOptions, parse
+from weightrelay.integrations.transformers.options import Chat, EngineOptions, parse
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
@@ -35,6 +35,7 @@ class TransformersEngine:
         self._model_name = setup.model
         self._options = setup.options_as(EngineOptions)
         self._thread = ThreadPoolExecutor(1, "engine")
+        self._tokenizing = asyncio.Lock()
         self._token: str | None = None
         self._waiting: deque[Prompt] = deque()
         self._inboxes: dict[Reply, asyncio.Queue[Json | Unavailable]] = {}
@@ -60,7 +61,10 @@ class TransformersEngine:
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         asked, policy = parse(request), self._policy_for(request)
-        prompts_ids = await in_thread(self._thread, policy.tokenize, asked)
+        prompts_ids = []
+        for index in range(1 if isinstance(asked, Chat) else len(asked.prompts)):
+            async with self._tokenizing:  # So a step, a load or a cut waits for one prompt at most.
+                prompts_ids.append(await in_thread(self._thread, policy.tokenize, asked, index))
         self._policy_for(request)  # A load may have begun meanwhile.
         reply = Reply(self._model_name, asked, prompts_ids, policy.vocabulary)
         inbox = self._inboxes[reply] = asyncio.Queue()

@@ -8,6 +8,7 @@ import os
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import torch
 import transformers
 from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
@@ -23,6 +24,7 @@ from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048
+_BYTES_PER_TOKEN = 16  # the most that a prompt may have: usual text has about 4
 
 
 class Policy:
@@ -70,27 +72,31 @@ class Policy:
     def new_batch(self) -> Batch:
         return Batch(self.model, pads=self._pads)
 
-    def tokenize(self, asked: Asked) -> list[list[int]]:
-        """Refuses here whatever would later fail the whole batch."""
+    def tokenize(self, asked: Asked, index: int) -> list[int]:
+        """One of its prompts. Refuses here whatever would later fail the whole batch."""
         try:
-            prompts = self._encode(asked)
+            ids = self._encode(asked, index)
         except Exception as error:  # A chat template may raise anything.
             raise Rejected(f"can't make a prompt of this: {error}") from None
         limit = self.vocabulary.context_tokens
-        for ids in prompts:
-            if not 0 < len(ids) < limit:
-                raise Rejected(f"a prompt has {len(ids)} tokens: give it from 1 to {limit - 1}")
-            if max(0, *ids, *asked.logit_bias, *asked.stop_token_ids) >= self._size:
-                raise Rejected(f"this model's token ids are below {self._size}: check yours")
-        return prompts
+        if not 0 < len(ids) < limit:
+            raise Rejected(f"a prompt has {len(ids)} tokens: give it from 1 to {limit - 1}")
+        if max(ids + ([] if index else [*asked.logit_bias, *asked.stop_token_ids])) >= self._size:
+            raise Rejected(f"this model's token ids are below {self._size}: check yours")
+        return ids
 
-    def _encode(self, asked: Asked) -> list[list[int]]:
+    def _check_size(self, text: bytes) -> None:
+        """Before the work, which holds up the model's thread for seconds with each megabyte."""
+        if len(text) > (most_bytes := _BYTES_PER_TOKEN * self.vocabulary.context_tokens):
+            raise ValueError(f"it has {len(text):,} bytes, and this model takes {most_bytes:,}")
+
+    def _encode(self, asked: Asked, index: int) -> list[int]:
         if not isinstance(asked, Chat):
-            encode, special = self._tokenizer.encode, asked.add_special_tokens
-            return [
-                encode(prompt, add_special_tokens=special) if isinstance(prompt, str) else prompt
-                for prompt in asked.prompts
-            ]
+            if not isinstance(prompt := asked.prompts[index], str):
+                return prompt
+            self._check_size(prompt.encode())
+            return list(self._tokenizer.encode(prompt, add_special_tokens=asked.add_special_tokens))
+        self._check_size(msgspec.json.encode([asked.messages, asked.chat_template_kwargs]))
         text = self._tokenizer.apply_chat_template(
             [_as_text(message) for message in asked.messages],
             chat_template=None,  # So a client can't name a template of its own among the rest.
@@ -99,7 +105,7 @@ class Policy:
             continue_final_message=asked.continue_final_message,
             **asked.chat_template_kwargs,
         )
-        return [self._tokenizer.encode(text, add_special_tokens=False)]
+        return list(self._tokenizer.encode(text, add_special_tokens=False))
 
 
 def _find_folder(load: Load, options: EngineOptions) -> Path:
