@@ -114,7 +114,15 @@ def running(
 
 def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) -> None:
     with running(tmp_path_factory, EngineSettings("standin", wait_s=3)) as lab:
-        for check in (_completions, _chat, _models, _errors, _other_routes, _minimum_version):
+        for check in (
+            _completions,
+            _chat,
+            _models,
+            _errors,
+            _costly_bodies,
+            _other_routes,
+            _minimum_version,
+        ):
             check(lab)
 
 
@@ -176,6 +184,17 @@ def _errors(lab: Lab) -> None:
         assert error.value.type == "invalid_request_error"
     for body in (b"", b"[]", b"\xff", b"[" * 100_000, b'{"a":' * 100_000, b'{"prompt": "\\ud800"}'):
         assert http(lab.local, WORKER, "/v1/completions", body).json["error"]["code"] == "rejected"
+
+
+def _costly_bodies(lab: Lab) -> None:
+    def status_with(padding: bytes) -> int:
+        body = b'{"prompt": "hi", "metadata": %b}' % padding
+        return http(lab.local, WORKER, "/v1/completions", body).status
+
+    for item, count in [(b"[]", 600_000), (b"{}", 600_000), (b'"\\\\"', 600_000), (b"1", 5 << 20)]:
+        assert status_with(b"[%b]" % b",".join([item] * count)) == 400
+    assert status_with(json.dumps([[150_000] * 4096] * 128).encode()) == 200
+    assert status_with(json.dumps('[{"\\' * 1_200_000).encode()) == 200
 
 
 def _other_routes(lab: Lab) -> None:

@@ -26,6 +26,9 @@ from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode
 
 _BODY_BYTES = 32 << 20
 _ALL_BODIES_BYTES = 1 << 30
+# Parsing stops the event loop, and a few bytes of JSON can make a value that takes a hundred.
+_MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
+_MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
 _MOST_CHOICES = 1024
 # JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
 _LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
@@ -85,9 +88,9 @@ class Gateway:
             raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
 
     async def _complete(self, route: Route, http: web.Request) -> web.StreamResponse:
-        with self._room_for(http.content_length or _BODY_BYTES):
+        with self._room_for(min(http.content_length or _BODY_BYTES, _BODY_BYTES)):
             sent = await _read(http)
-        with self._room_for(len(sent)):
+        with self._room_for(_parsed_bytes(sent)):
             body, asked = _parse(sent)
             self._check_model(asked.model)
             choice_count = _count_choices(route, body, asked)
@@ -113,7 +116,6 @@ class Gateway:
 
     @contextlib.contextmanager
     def _room_for(self, size_bytes: int) -> Iterator[None]:
-        size_bytes = min(size_bytes, _BODY_BYTES)
         is_full = self._request_count >= self._settings.max_requests
         if is_full or self._bodies_bytes + size_bytes > _ALL_BODIES_BYTES:
             raise Unavailable(f"{self._request_count} requests are here: try another worker")
@@ -227,6 +229,22 @@ async def _read(http: web.Request) -> bytes:
         return await read_body(http, _BODY_BYTES)
     except web.HTTPRequestEntityTooLarge:
         raise Rejected(f"send at most {_BODY_BYTES >> 20} MiB") from None
+
+
+def _parsed_bytes(sent: bytes) -> int:
+    """About what it will take once it is parsed. Raises Rejected if parsing would cost too much."""
+    unescaped = sent.replace(b"\\\\", b"").replace(b'\\"', b"")
+    objects, values = unescaped.count(b'"') // 2, 0
+    if objects <= _MOST_OBJECTS:
+        outside_strings = b"".join(unescaped.split(b'"')[::2])
+        objects += outside_strings.count(b"[") + outside_strings.count(b"{")
+        values = outside_strings.count(b",")
+    if objects > _MOST_OBJECTS or values > _MOST_VALUES:
+        raise Rejected(
+            f"send at most {_MOST_VALUES:,} values, of which {_MOST_OBJECTS:,} may be lists,"
+            " objects or strings"
+        )
+    return len(sent) + values * _VALUE_BYTES + objects * _OBJECT_BYTES
 
 
 def _parse(sent: bytes) -> tuple[Json, _Asked]:
