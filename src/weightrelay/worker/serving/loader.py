@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -33,7 +34,8 @@ _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
 _STOP_S = 5.0  # for requests that were cut to let go of the engine
 _RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
-_LEAST_CATCH_UP_S = 1.0
+_LEAST_CATCH_UP_S = _LEAST_DRAIN_S = 1.0
+_DUE_S = 28.0  # The promise's 30, less the time to hear of a version and for a load to vary.
 
 
 class Turn:
@@ -281,11 +283,23 @@ class Loader:
 
         await first_of(self._changes.until(is_over), self._watch(held.load))
         self._closed_at_s = began_s = self._closed_at_s or now_s()
-        await self._changes.until(lambda: not held.turns or self._trouble, self._drain_s)
+        await self._changes.until(
+            lambda: not held.turns or self._trouble, self._drain_limit_s(held)
+        )
         _cut(held)
         if not await self._changes.until(lambda: not held.turns, _STOP_S):
             logger.warning("the engine has not let go of %d requests", len(held.turns))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
+
+    def _drain_limit_s(self, held: _Held) -> float:
+        if (approved := self._preflight.approved) is None:
+            return self._drain_s
+        since_s = self._watcher.timeline.since_s
+        unserved = range(held.load.version + 1, approved.version + 1)[-MAX_BEHIND:]
+        ages_s = [since_s(version, "hear") for version in unserved]
+        return drain_limit_s(
+            self._drain_s, self._load_s, since_s(approved.version, "build"), ages_s
+        )
 
     async def _watch(self, load: Load) -> bool:
         """Ends once the engine has lost it."""
@@ -315,6 +329,14 @@ class Loader:
         metrics.ENGINE_FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._changes.announce()
+
+
+def drain_limit_s(drain_s: float, load_s: float, replaced_s: float, ages_s: list[float]) -> float:
+    """A version that came during a load has used up some of its 30 s. The drain is shortened if
+    that lets it be in time, but lasts until `drain_s` after the engine's version was replaced."""
+    spare_s = (_DUE_S - age_s - load_s for age_s in ages_s)
+    limit_s = min([drain_s, *(max(it, _LEAST_DRAIN_S) for it in spare_s if it > 0)])
+    return max(limit_s, drain_s - replaced_s)
 
 
 def _cut(held: _Held) -> None:
