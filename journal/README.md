@@ -156,3 +156,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-s5-long-prompt](bug-s5-long-prompt.md): S5, one long prompt stopped the transformers engine
 - [bug-s4-costly-body](bug-s4-costly-body.md): S4, one request body froze a worker and took a gigabyte
 - [bug-t7-full-drain](bug-t7-full-drain.md): T7, a full drain before a slow load missed the 30 s
+- [bug-x-bodies-of-no-length](bug-x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused

@@ -4,7 +4,7 @@ import asyncio
 import json
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from typing import Any
 from urllib.request import Request, urlopen
 
@@ -19,6 +19,7 @@ from tests.waiting import wait_until
 from weightrelay import segments
 from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.local.probe import Probe
 
 # The client warns of the completions route, which every engine has and RL depends on.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -120,6 +121,7 @@ def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) 
             _models,
             _errors,
             _costly_bodies,
+            _slow_bodies,
             _other_routes,
             _minimum_version,
         ):
@@ -195,6 +197,23 @@ def _costly_bodies(lab: Lab) -> None:
         assert status_with(b"[%b]" % b",".join([item] * count)) == 400
     assert status_with(json.dumps([[150_000] * 4096] * 128).encode()) == 200
     assert status_with(json.dumps('[{"\\' * 1_200_000).encode()) == 200
+
+
+def _slow_bodies(lab: Lab) -> None:
+    """Each has no Content-Length, and is still arriving when the next begins."""
+    tls, headers = lab.local.rollout_credentials()
+    with ExitStack() as stack:
+        probe = Probe(lab.local.address(WORKER), tls)
+        clients = [stack.enter_context(closing(probe.connect(timeout_s=60))) for _ in range(40)]
+        for client in clients:
+            client.putrequest("POST", "/v1/completions")
+            for header in (headers | {"Transfer-Encoding": "chunked"}).items():
+                client.putheader(*header)
+            client.endheaders(b"1\r\n{\r\n")
+        assert lab.assert_sound([lab.ask()]) == 1
+        for client in clients:
+            client.send(b'f\r\n"prompt": "hi"}\r\n0\r\n\r\n')
+            assert client.getresponse().status == 200
 
 
 def _other_routes(lab: Lab) -> None:

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 from aiohttp import web
 
@@ -32,7 +32,12 @@ async def send_blocks(
         return response
 
 
-async def read_body(request: web.Request, limit_bytes: int, stalled_s: float = 60.0) -> bytes:
+async def read_body(
+    request: web.Request,
+    limit_bytes: int,
+    stalled_s: float = 60.0,
+    take_room: Callable[[int], None] = lambda _: None,
+) -> bytes:
     """aiohttp's own copies a large one three times, and keeps one that is cut short in a cycle."""
     blocks, size_bytes = list[bytes](), 0
     try:
@@ -41,6 +46,7 @@ async def read_body(request: web.Request, limit_bytes: int, stalled_s: float = 6
                 blocks.append(block)
                 if (size_bytes := size_bytes + len(block)) > limit_bytes:
                     raise web.HTTPRequestEntityTooLarge(limit_bytes, size_bytes)
+                take_room(len(block))
                 deadline.reschedule(asyncio.get_running_loop().time() + stalled_s)
         return b"".join(blocks)
     except TimeoutError:

@@ -7,7 +7,7 @@ so no path or header of a client's can reach the engine's other routes.
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Callable, Iterator
 from functools import partial
 from typing import Annotated, NoReturn
 
@@ -88,9 +88,9 @@ class Gateway:
             raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
 
     async def _complete(self, route: Route, http: web.Request) -> web.StreamResponse:
-        with self._room_for(min(http.content_length or _BODY_BYTES, _BODY_BYTES)):
-            sent = await _read(http)
-        with self._room_for(_parsed_bytes(sent)):
+        with self._room() as take_room:
+            sent = await _read(http, take_room)
+            take_room(_parsing_bytes(sent))
             body, asked = _parse(sent)
             self._check_model(asked.model)
             choice_count = _count_choices(route, body, asked)
@@ -115,17 +115,25 @@ class Gateway:
             return reply.response
 
     @contextlib.contextmanager
-    def _room_for(self, size_bytes: int) -> Iterator[None]:
-        is_full = self._request_count >= self._settings.max_requests
-        if is_full or self._bodies_bytes + size_bytes > _ALL_BODIES_BYTES:
+    def _room(self) -> Iterator[Callable[[int], None]]:
+        """A place for one request. It takes bytes as they come, whatever it says of its size."""
+        taken_bytes = 0
+
+        def take(size_bytes: int) -> None:
+            nonlocal taken_bytes
+            if self._bodies_bytes + size_bytes > _ALL_BODIES_BYTES:
+                raise Unavailable("the requests that are here fill its memory: try another worker")
+            taken_bytes += size_bytes
+            self._bodies_bytes += size_bytes
+
+        if self._request_count >= self._settings.max_requests:
             raise Unavailable(f"{self._request_count} requests are here: try another worker")
         self._request_count += 1
-        self._bodies_bytes += size_bytes
         try:
-            yield
+            yield take
         finally:
             self._request_count -= 1
-            self._bodies_bytes -= size_bytes
+            self._bodies_bytes -= taken_bytes
 
     async def _generate(
         self, turn: Turn, request: Request, tally: Tally, reply: "_Whole | _Stream"
@@ -224,15 +232,15 @@ def _headers(load: Load, content_type: str) -> dict[str, str]:
     }
 
 
-async def _read(http: web.Request) -> bytes:
+async def _read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
     try:
-        return await read_body(http, _BODY_BYTES)
+        return await read_body(http, _BODY_BYTES, take_room=take_room)
     except web.HTTPRequestEntityTooLarge:
         raise Rejected(f"send at most {_BODY_BYTES >> 20} MiB") from None
 
 
-def _parsed_bytes(sent: bytes) -> int:
-    """About what it will take once it is parsed. Raises Rejected if parsing would cost too much."""
+def _parsing_bytes(sent: bytes) -> int:
+    """About how much more it takes once parsed. Raises Rejected if that would cost too much."""
     unescaped = sent.replace(b"\\\\", b"").replace(b'\\"', b"")
     objects, values = unescaped.count(b'"') // 2, 0
     if objects <= _MOST_OBJECTS:
@@ -244,7 +252,7 @@ def _parsed_bytes(sent: bytes) -> int:
             f"send at most {_MOST_VALUES:,} values, of which {_MOST_OBJECTS:,} may be lists,"
             " objects or strings"
         )
-    return len(sent) + values * _VALUE_BYTES + objects * _OBJECT_BYTES
+    return values * _VALUE_BYTES + objects * _OBJECT_BYTES
 
 
 def _parse(sent: bytes) -> tuple[Json, _Asked]:
