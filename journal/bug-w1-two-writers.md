@@ -14,7 +14,9 @@ simulation now fails if two threads had the same chunk to write at one time. Wit
 `roles`, so the schedules had been reaching the case all along. It is among the planted bugs now.
 
 **Why the campaign missed it.** Its lease of 4 s has a worker hear of a new fence within a third of a second, which is about what a new trainer needs
-to fetch its base and code a delta. The first attempt's pieces must also still be waiting behind a pin, and its pins last 4 s at most.
+to fetch its base and code a delta. The first attempt's pieces must also still be waiting behind a pin, and its pins last 4 s at most. Those times are unchanged, so
+`test_a_trainer_that_is_replaced_under_a_long_rollout_leaves_no_wrong_chunk` plays the case on real processes with the default lease. The hashing before a swap
+would now repair such a mixture unseen, so that test and the campaign also fail if a worker finds wrong bits that no fault had put there.
 
 **Tests.** `test_a_chunk_that_two_attempts_want_has_the_hash_of_what_it_holds` stops a real thread between hashing and noting.
 `test_a_failed_attempt_and_its_retry_never_write_one_chunk_at_once` plays the whole case on virtual time. Neither depends on the hashing before a swap.

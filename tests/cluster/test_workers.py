@@ -274,6 +274,29 @@ def test_a_pin_on_a_replaced_version_is_revoked(
     assert answer["tokens"] == trainer.expected_tokens(1, "long", len(answer["tokens"]))
 
 
+def test_a_trainer_that_is_replaced_under_a_long_rollout_leaves_no_wrong_chunk(
+    launch: Launch, train: Train
+) -> None:
+    """With the default lease, a worker is slow to hear that the first attempt has failed."""
+    local = launch(settings=Settings(drain_s=600, pin_limit_s=600))
+    first = train(local)
+    first.assert_served(first.publish().number)
+
+    def attempts() -> set[Path]:
+        return {path.parent for path in local.data_dir("us-relay-1").glob("attempts/3-*/manifest")}
+
+    with ThreadPoolExecutor() as pool:
+        with weightrelay.attach(local.config_path, WORKER).pin():
+            first.assert_served(first.publish().number)
+            doomed = pool.submit(first.publish)
+            wait_until(lambda: attempts() or doomed.done())
+            earlier, second = attempts(), train(local, seed=2)
+            retry = pool.submit(second.publish)
+            wait_until(lambda: attempts() - earlier or retry.done())
+        second.assert_served(retry.result().number)
+    assert metric(local, WORKER, "weightrelay_bad_chunks_total") == 0
+
+
 def test_a_reader_that_dies_lets_go_of_its_pin(launch: Launch, train: Train) -> None:
     local = launch(settings=Settings(cutoff_s=3.0, drain_s=600, pin_limit_s=600))
     trainer = train(local)

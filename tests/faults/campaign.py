@@ -24,6 +24,7 @@ from tests.faults.schedule import Episode, Strike, draw, plan
 from weightrelay.errors import WeightRelayError
 
 _CRASH = re.compile(r"Traceback \(most recent call last\)|^Fatal Python error|^panic: ", re.M)
+_ROT = re.compile(r"has rotted in memory|changed in memory before the swap")
 _MOMENT_TIMEOUT_S = 4.0
 _TRIES = 3  # A fault may miss: a partition may part two nodes that have nothing to say.
 _AUDIT_EVERY_S = 15
@@ -158,7 +159,14 @@ def carry_out(order: Order) -> Outcome:
             outcome.violations.append(f"{log.stem} logged a traceback, {len(crashes)} in all")
     if not (histories := list(folder.glob("*.jsonl"))):  # The cluster never started.
         return outcome
-    report = checker.check(history.read(histories))
+    recorded = history.read(histories)
+    # A worker repairs its own wrong writes as it does rot, and then no client would see them.
+    rotted = {worker for fault in recorded.of(history.Fault) for worker in fault.rotted}
+    for log in sorted(folder.glob("logs/*.log")):
+        is_unharmed = log.stem in FLEET.having("worker") and log.stem not in rotted
+        if is_unharmed and _ROT.search(log.read_text(errors="replace")):
+            outcome.violations.append(f"{log.stem} found wrong bits that no fault had put there")
+    report = checker.check(recorded)
     outcome.violations += map(str, report.violations)
     outcome.counts, outcome.vacuous = dict(report.counts), list(report.vacuous)
     outcome.recovery_s = dict(report.recovery_s)
