@@ -10,6 +10,8 @@ is dangerous. Under a live pin it would be zeros with a valid tag, and even unde
 is full. So a reader holds a lock for as long as it is inside a pin's block, and no hole is punched under that. The kernel keeps the lock, so it outlasts the
 worker. A file that only other programs hold is left alone.
 
+The first version of this waited with `time.sleep`, which raises under libfaketime. The campaign's `kill_worker` found that, as a worker that died at its start.
+
 **Still open.** A reader that is paused *inside* a pin's block keeps its buffer's memory until it wakes or dies. Without room for a third buffer, the worker
 waits and says why. Freeing that memory could kill the reader when it wakes. Reusing the file would help after a crash, but not after a stop, which must free it.
 

@@ -20,6 +20,7 @@ import errno
 import fcntl
 import mmap
 import os
+import select
 import time
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -143,7 +144,7 @@ def delete_mapped(paths: Iterable[Path]) -> None:
         deadline_s = time.monotonic() + _UNMAP_S
         for file, pins in opened:
             while (is_mapped := _is_locked(file)) and time.monotonic() < deadline_s:
-                time.sleep(0.02)
+                select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
             if is_mapped and not _is_locked(pins):
                 _libc.fallocate(file.fileno(), _PUNCH_HOLE, 0, os.fstat(file.fileno()).st_size)
 
