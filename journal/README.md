@@ -157,3 +157,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-s4-costly-body](bug-s4-costly-body.md): S4, one request body froze a worker and took a gigabyte
 - [bug-t7-full-drain](bug-t7-full-drain.md): T7, a full drain before a slow load missed the 30 s
 - [bug-x-bodies-of-no-length](bug-x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused
+- [bug-h11-close](bug-h11-close.md): H11, `close` hung a racing `publish`, and dropped the last version at exit

@@ -1,6 +1,10 @@
 """The publish that doesn't block."""
 
+import asyncio
 import logging
+import subprocess
+import sys
+import threading
 import weakref
 from concurrent.futures import ThreadPoolExecutor, wait
 
@@ -12,6 +16,7 @@ import weightrelay
 from tests.cluster.kit import QUICK, Train, files_of, pieces_stuck, served_by
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.errors import BadConfig
 
 
 def test_a_delta_gives_the_tensors_back_before_any_piece_is_stored(
@@ -72,3 +77,43 @@ def test_a_late_failure_is_in_the_future_and_the_log_and_the_next_is_a_delta(
     version = trainer.publish()
     assert version.number == 2 and version.size_bytes < version.raw_bytes / 10
     trainer.assert_served(2)
+
+
+def test_a_call_that_begins_during_close_is_refused(launch: Launch) -> None:
+    publisher = weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path)
+    is_closing, may_close = threading.Event(), threading.Event()
+
+    async def close_when_told() -> None:
+        is_closing.set()
+        await asyncio.to_thread(may_close.wait)
+
+    refusals: list[BadConfig] = []
+
+    def publish() -> None:
+        try:
+            publisher.publish({"w": np.ones(9)})
+        except BadConfig as error:
+            refusals.append(error)
+
+    publisher._resources.push_async_callback(close_when_told)
+    threading.Thread(target=publisher.close, daemon=True).start()
+    is_closing.wait()
+    (caller := threading.Thread(target=publish, daemon=True)).start()
+    caller.join(0.5)  # It can't end yet, and either order after this must do.
+    may_close.set()
+    wait_until(lambda: refusals, "the refusal")
+
+
+@pytest.mark.parametrize("last_words", ["", "atexit.register(publisher.close)"])
+def test_the_end_of_the_process_waits_for_the_last_version(launch: Launch, last_words: str) -> None:
+    trainer = f"""
+import atexit, sys, numpy, weightrelay
+publisher = weightrelay.Publisher(sys.argv[1])
+{last_words}
+for _ in range(2):  # The second has to wait for its turn to commit.
+    future = publisher.submit({{"w": numpy.random.default_rng().random(3_000_000)}})
+future.add_done_callback(lambda it: print(it.exception() or it.result().number))
+"""
+    command = [sys.executable, "-c", trainer, str(launch(regions=0).config_path)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, check=True)
+    assert done.stdout == "2\n" and "Traceback" not in done.stderr, done.stderr

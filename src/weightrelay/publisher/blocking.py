@@ -6,6 +6,7 @@ import itertools
 import os
 import sys
 import threading
+import weakref
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import Future
 from dataclasses import replace
@@ -58,10 +59,14 @@ class Publisher:
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time = asyncio.Lock()
         self._calls = itertools.count(1)
+        self._calling = threading.RLock()  # held by whichever thread is giving the loop work
+        self._is_closing = False
+        self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(report_loop_error)
         self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
         self._thread.start()
+        _PUBLISHERS.add(self)
         try:
             _wait_for(self._start(partial(self._open, ranks, threads or _threads(ranks))))
         except BaseException:
@@ -123,11 +128,16 @@ class Publisher:
         return future
 
     def close(self) -> None:
-        if not self._loop.is_closed():
-            _wait_for(self._start(self._close))
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            self._thread.join()
-            self._loop.close()
+        """Waits for the version that is on its way. The end of the process does so too."""
+        if os.getpid() != self._pid:
+            return
+        self._is_closing = True
+        with self._calling:
+            if not self._loop.is_closed():
+                _wait_for(self._start(self._close))
+                self._loop.call_soon_threadsafe(self._loop.stop)
+                self._thread.join()
+                self._loop.close()
 
     def __enter__(self) -> Self:
         return self
@@ -138,8 +148,17 @@ class Publisher:
     def _submit(
         self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
     ) -> Future[Version]:
-        if self._loop.is_closed():
-            raise BadConfig("this publisher is closed: open another")
+        if os.getpid() != self._pid:
+            raise BadConfig("this publisher was opened before a fork: call it from that process")
+        with self._calling:
+            if self._is_closing:
+                raise BadConfig("this publisher is closed: open another")
+            return self._hand_over(weights, dtype, files, options)
+
+    def _hand_over(
+        self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
+    ) -> Future[Version]:
+        """Returns once the tensors are no longer read."""
         start = partial(self._start_call, next(self._calls))
         try:
             tensors = tensors_of(weights, dtype)
@@ -160,6 +179,15 @@ class Publisher:
             self._start(partial(asyncio.sleep, 0)).result()
             raise
         return future
+
+    def _close_at_exit(self) -> None:
+        """A daemon thread that is stuck in a call must not keep the process alive."""
+        timeout_s = self._cluster.settings.publish_timeout_s
+        if os.getpid() == self._pid and self._calling.acquire(timeout=timeout_s):
+            try:
+                self.close()
+            finally:
+                self._calling.release()
 
     async def _open(self, ranks: Ranks, threads: int) -> None:
         cluster, enter = self._cluster, self._resources.enter_async_context
@@ -189,6 +217,17 @@ class Publisher:
                 return await work()
 
         return asyncio.run_coroutine_threadsafe(alone(), self._loop)
+
+
+def _close_all() -> None:
+    for publisher in list(_PUBLISHERS):
+        publisher._close_at_exit()
+
+
+_PUBLISHERS = weakref.WeakSet[Publisher]()
+# Python shuts thread pools down through this hook, before `atexit` and before it joins threads. So
+# no other hook comes early enough to finish a version.
+threading._register_atexit(_close_all)  # type: ignore[attr-defined]
 
 
 def _recorded(labels: Mapping[str, str] | None, step: int | None) -> dict[str, str]:
