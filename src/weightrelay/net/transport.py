@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import os
 import socket
+import weakref
 from collections.abc import AsyncIterator, Callable
 from functools import partial
 
@@ -111,9 +112,21 @@ def bind(address: str, stack: contextlib.ExitStack) -> list[socket.socket]:
             f"can't listen on {address}: {reason}; free that port, or change the address"
         ) from None
     for listener in listeners:
+        _LISTENERS.add(listener)
         listener.setblocking(False)
         listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _UNSENT_BYTES)
         # CUBIC, the usual default, all but stops on a long link that loses one packet in 1,000.
         with contextlib.suppress(OSError):  # `doctor` says how to allow it.
             listener.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     return listeners
+
+
+def _close_listeners() -> None:
+    """A trainer's forked children would keep its port from being used again."""
+    for listener in _LISTENERS:
+        if (fd := listener.detach()) >= 0:  # The event loop would put off a plain `close`.
+            os.close(fd)
+
+
+_LISTENERS = weakref.WeakSet[socket.socket]()
+os.register_at_fork(after_in_child=_close_listeners)

@@ -4,6 +4,9 @@ It is known for each chunk which bits it holds. Those that aren't the head's are
 delta is coded, so a failed publish or a flipped bit can cost bytes, but can't make a wrong delta.
 """
 
+import contextlib
+import mmap
+import weakref
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple
@@ -15,8 +18,10 @@ from weightrelay.codec.chunk import Capture, capture_chunks, checksum
 from weightrelay.errors import Unavailable
 from weightrelay.publisher.tensors import Readable
 from weightrelay.storage.rebuild import Slot
-from weightrelay.weights.layout import Chunk, ChunkKey
+from weightrelay.weights.layout import CHUNK_BYTES, Chunk, ChunkKey
 
+_SLAB_BYTES = 64 * CHUNK_BYTES
+_MADV_WIPEONFORK = 18  # of Linux, which Python doesn't name
 _SPARE_SIZES = 8  # Fresh memory costs a page fault for every 4 kB. Most models have few sizes.
 _SAMPLE_SIZE = 480  # numpy keeps the GIL for under 500 elements, which saves two handovers.
 
@@ -27,12 +32,40 @@ class _Held(NamedTuple):
     checksum: int  # several times cheaper to check than the hash
 
 
+class _Slabs:
+    """Memory for whole chunks that a forked child doesn't get.
+
+    Otherwise a data loader's idle workers would hold on to an old copy of the model. A mapping for
+    each chunk would be more than the kernel allows.
+    """
+
+    def __init__(self) -> None:
+        self._free: list[tuple[mmap.mmap, int]] = []
+
+    def take(self) -> memoryview:
+        try:
+            slab, start = self._free.pop()
+        except IndexError:
+            slab, start = mmap.mmap(-1, _SLAB_BYTES, mmap.MAP_PRIVATE), 0
+            with contextlib.suppress(OSError):
+                slab.madvise(_MADV_WIPEONFORK)
+            self._free += [(slab, at) for at in range(_SLAB_BYTES - CHUNK_BYTES, 0, -CHUNK_BYTES)]
+        bits = np.frombuffer(slab, np.uint8, CHUNK_BYTES, start)
+        weakref.finalize(bits, self._give_back, slab, start).atexit = False
+        return bits.data
+
+    def _give_back(self, slab: mmap.mmap, start: int) -> None:
+        slab.madvise(mmap.MADV_DONTNEED, start, CHUNK_BYTES)
+        self._free.append((slab, start))
+
+
 class Base:
     """Threads may work on different chunks at once."""
 
     def __init__(self) -> None:
         self._chunks: dict[ChunkKey, _Held] = {}
         self._spares: dict[int, list[memoryview]] = {}  # by size
+        self._slabs = _Slabs()
 
     def keep_only(self, hashes: Mapping[ChunkKey, bytes | None]) -> None:
         """The chunks with these keys, and where a hash is given, with that hash."""
@@ -107,4 +140,6 @@ class Base:
         try:
             return self._spares[chunk.size_bytes].pop()
         except LookupError:
+            if chunk.size_bytes == CHUNK_BYTES:
+                return self._slabs.take()
             return np.empty(chunk.size_bytes, np.uint8).data
