@@ -159,3 +159,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-bodies-of-no-length](bug-x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused
 - [bug-h11-close](bug-h11-close.md): H11, `close` hung a racing `publish`, and dropped the last version at exit
 - [bug-h10-forks](bug-h10-forks.md): H10, a forked child kept the publisher's port and memory, and hung in its calls
+- [bug-h9-one-rank-hangs-the-others](bug-h9-one-rank-hangs-the-others.md): H9, one rank hung the others

@@ -1,11 +1,12 @@
 import gc
 import subprocess
 import sys
+import threading
 import weakref
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, TypeVar
 
 import numpy as np
 import pytest
@@ -17,6 +18,8 @@ from tests.ports import reserved_port
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.publisher.tensors import Box, Lazy
+from weightrelay.weights.dtypes import DType
 
 T = TypeVar("T")
 
@@ -138,6 +141,52 @@ def test_replicas_that_differ_in_one_element_are_refused(launch: Launch) -> None
         return [*numbers, publisher.publish(alike, dtype="bfloat16").number]
 
     assert on_two_ranks(launch(settings=QUICK), train) == [[1, 2]] * 2
+
+
+def test_a_rank_whose_read_hangs_does_not_hang_the_other(launch: Launch) -> None:
+    device_works = threading.Event()
+
+    class OnHungDevice(Lazy):
+        shape, array_name = (1000,), "float32"
+
+        def fetch(self, box: Box, dtype: DType) -> Any:
+            assert device_works.wait(60), "rank 0 still waits"
+            return np.ones(1000, np.float32)[box]
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> int:
+        weights = {"b": OnHungDevice()} if rank else {"a": np.ones(9)}
+        with pytest.raises(weightrelay.Unavailable, match="a read of its tensors hangs"):
+            publisher.publish(weights)
+        device_works.set()
+        both_have_raised.wait(60)
+        return publisher.publish(weights).number
+
+    both_have_raised = threading.Barrier(2)
+    local = launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=6.0))
+    assert on_two_ranks(local, train) == [1, 1]
+
+
+def test_no_rank_enters_a_collective_that_another_stays_away_from(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    torch = pytest.importorskip("torch")
+    from weightrelay.publisher.torch import state
+
+    exchanged: list[str] = []
+    own = state._own
+
+    def as_if_by_a_collective(name: str, value: Any) -> object:
+        exchanged.append(name)
+        return own(name, value)
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> None:
+        norm = torch.ones(8, device="meta" if rank else "cpu")
+        with pytest.raises(BadWeights, match="'norm' is on the meta device"):
+            publisher.publish({"w": torch.ones(8, 8), "norm": norm})
+
+    monkeypatch.setattr(state, "_own", as_if_by_a_collective)
+    on_two_ranks(launch(regions=0, settings=QUICK), train)
+    assert exchanged == []
 
 
 def test_running_statistics_are_all_the_first_ranks(launch: Launch) -> None:

@@ -17,7 +17,7 @@ from typing import Any, NoReturn, Protocol, Self, TypeVar
 import uvloop
 
 from weightrelay.config import load_cluster
-from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.publisher.casting import casts_to_fp16
@@ -28,7 +28,7 @@ from weightrelay.publisher.metrics import measured
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
-from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors
+from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
@@ -159,16 +159,28 @@ class Publisher:
         self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
     ) -> Future[Version]:
         """Returns once the tensors are no longer read."""
-        start = partial(self._start_call, next(self._calls))
+        meeting, publishing = next(self._calls), next(self._calls)
+        due = meeting  # the call that the other ranks are waiting for
+
+        def meet() -> None:
+            """Nothing can end a collective that a rank stays away from, so none may come first."""
+            nonlocal due
+            if due == meeting:
+                due = publishing
+                if self._group.followers:
+                    _wait_for(self._start(partial(self._group.call, meeting, self._group.meet)))
+
         try:
-            tensors = tensors_of(weights, dtype)
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
                 options = replace(options, files=contents_of(files))
-        except BadWeights as error:  # The other ranks are to hear of it too.
-            return start(partial(_fail, error))
-        future = start(partial(self._role.publish, tensors, options))
+            tensors = Timed(tensors_of(weights, dtype, meet))
+            meet()
+        except WeightRelayError as error:  # The other ranks are to hear of it too.
+            return self._start_call(due, partial(_fail, error))
+        publish = partial(self._role.publish, tensors, options)
+        future = self._start_call(publishing, publish, tensors.stuck_s)
         # A call that fails early never reads them.
         future.add_done_callback(lambda _: tensors.released.set())
         try:
@@ -204,10 +216,15 @@ class Publisher:
         await self._resources.aclose()
         await cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
-    def _start_call(self, number: int, work: Callable[[], Awaitable[Version]]) -> Future[Version]:
+    def _start_call(
+        self,
+        number: int,
+        work: Callable[[], Awaitable[Version]],
+        stuck_s: Callable[[], float] = lambda: 0.0,
+    ) -> Future[Version]:
         async def call() -> Version:
             await self._keys.renew_now()  # So no key that was replaced before the call signs it.
-            return await self._group.call(number, work)
+            return await self._group.call(number, work, stuck_s)
 
         return self._start(partial(measured, call))
 
@@ -239,7 +256,8 @@ def _threads(ranks: Ranks) -> int:
     return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
-def tensors_of(weights: Any, dtype: object) -> Tensors:
+def tensors_of(weights: Any, dtype: object, meet: Callable[[], None] = lambda: None) -> Tensors:
+    """If it may need a collective, it first checks what it can alone, and calls `meet`."""
     if isinstance(weights, TensorFiles):
         if dtype is not None:
             raise BadWeights("files are published as they are: leave out dtype")
@@ -248,7 +266,7 @@ def tensors_of(weights: Any, dtype: object) -> Tensors:
         return Arrays(weights, dtype)
     from weightrelay.publisher.torch.state import state_of
 
-    state = state_of(weights, casts_to_fp16(dtype))
+    state = state_of(weights, casts_to_fp16(dtype), meet)
     return Arrays(state.tensors, dtype, state.uncast, state.statistics)
 
 
@@ -259,7 +277,7 @@ def _wait_for(future: Future[T]) -> T:
         future.cancel()  # after a KeyboardInterrupt
 
 
-async def _fail(error: BadWeights) -> NoReturn:
+async def _fail(error: WeightRelayError) -> NoReturn:
     raise error
 
 

@@ -15,6 +15,7 @@ import numpy.typing as npt
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import Cast, convert, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
+from weightrelay.runtime.clock import now_s
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
@@ -50,6 +51,32 @@ class Tensors(Readable):
     def release(self) -> None:
         """They will not be read again."""
         self.released.set()
+
+
+class Timed(Tensors):
+    """A copy from a device may never return, while the rest of the process goes on answering."""
+
+    def __init__(self, tensors: Tensors) -> None:
+        super().__init__(tensors.holdings)
+        self._tensors = tensors
+        self._began_s: dict[int, float] = {}  # by thread
+
+    def view(self, chunk: Chunk) -> memoryview | None:
+        return self._tensors.view(chunk)
+
+    def read(self, chunk: Chunk, out: memoryview) -> None:
+        self._began_s[thread := threading.get_ident()] = now_s()
+        try:
+            self._tensors.read(chunk, out)
+        finally:
+            del self._began_s[thread]
+
+    def stuck_s(self) -> float:
+        return now_s() - min(self._began_s.copy().values(), default=math.inf)
+
+    def release(self) -> None:
+        self._tensors.release()
+        super().release()
 
 
 class OnDisk(Tensors):

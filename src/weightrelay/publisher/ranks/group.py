@@ -29,10 +29,11 @@ from weightrelay.publisher.ranks.messages import Ending
 from weightrelay.publisher.ranks.place import ALONE, LEADER, Ranks
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.retries import retry
-from weightrelay.runtime.tasks import cancel
+from weightrelay.runtime.tasks import cancel, first_of
 from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
+V = TypeVar("V", bound=Version | None)
 
 _LINGER_S = 2.0
 _UNREAD_MESSAGES = 4  # from each rank, apart from those that are being waited for
@@ -44,6 +45,7 @@ class _Call:
     """One call of `publish`, as this rank sees it."""
 
     number: int
+    stuck_s: Callable[[], float] = lambda: 0.0
     # Messages that have come or are due, by sender and topic.
     unread: dict[int, dict[str, bytes]] = field(default_factory=lambda: defaultdict(dict))
     awaited: set[tuple[int, str]] = field(default_factory=set)
@@ -72,9 +74,17 @@ class Group:
         """Enters once every rank has come."""
         return self._meeting.joined(self) if self.followers else nullcontext()
 
-    async def call(self, number: int, work: Callable[[], Awaitable[Version]]) -> Version:
-        """Runs this rank's side of a publish, and lets those who watch it know how that ended."""
-        call = self._call = _Call(number)
+    async def call(
+        self,
+        number: int,
+        work: Callable[[], Awaitable[V]],
+        stuck_s: Callable[[], float] = lambda: 0.0,
+    ) -> V:
+        """Runs this rank's side of a publish, and lets those who watch it know how that ended.
+
+        `stuck_s` says for how long its oldest read of the tensors has gone on.
+        """
+        call = self._call = _Call(number, stuck_s)
         self._changes.announce()
         watches = [asyncio.create_task(self._watch(call, rank)) for rank in self._watched]
         ending = Ending(None, Uncertain.__name__, "its publish was interrupted")
@@ -90,12 +100,33 @@ class Group:
             finally:
                 await cancel(watches)
 
+    async def meet(self) -> None:
+        """The work of a call that ends well once every rank has made it."""
+
+        async def come() -> None:
+            if self.rank == LEADER:
+                for rank in self.followers:
+                    await self.receive(rank)
+            else:
+                await self.send(LEADER, b"here")
+                await asyncio.Event().wait()
+
+        try:
+            await first_of(self._watched_ending(), come())
+        except Uncertain as error:  # Nothing has been sent to a store.
+            raise Unavailable(str(error)) from None
+
     async def ending(self) -> Version:
         """Waits until the call has ended for a rank that this one watches, and ends the same."""
+        version = await self._watched_ending()
+        assert version is not None
+        return version
+
+    async def _watched_ending(self) -> Version | None:
         endings = self._call.endings
         await self._changes.until(lambda: endings)
         rank, ending = next(iter(endings.items()))
-        if ending.version:
+        if not ending.error:
             return ending.version
         blame = "" if ending.reason.startswith("rank ") else f"rank {rank}: "
         raise getattr(errors, ending.error, Uncertain)(blame + ending.reason)
@@ -151,6 +182,7 @@ class Group:
         if len(self._endings) > _ENDINGS_KEPT:
             del self._endings[min(self._endings)]
         call.unread.clear()
+        call.stuck_s = lambda: 0.0  # It would keep the trainer's tensors alive.
         self._changes.announce()
         await self._changes.until(
             lambda: all(rank in call.told or rank in call.endings for rank in self._watched),
@@ -184,6 +216,8 @@ class Group:
         """Empty while the call goes on."""
         number, sender = await self._await_call(request)
         if not await self._changes.until(lambda: self._has_ended(number), HOLD_S):
+            if self._call.stuck_s() > self._timeout_s / 2:  # It then counts as frozen.
+                raise Unavailable("a read of its tensors hangs")
             return web.Response()
         if number == self._call.number:
             self._call.told.add(sender)

@@ -67,7 +67,7 @@ class Uploaded(msgspec.Struct, array_like=True):
 
 
 class Ending(msgspec.Struct, frozen=True, array_like=True):
-    """How one rank's call ended: with a version, or else with an error."""
+    """How one rank's call ended: with a version or an error, or with neither if it only met."""
 
     version: Version | None
     error: str = ""  # the name of its class

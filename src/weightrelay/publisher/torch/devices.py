@@ -35,13 +35,17 @@ class Computed(Lazy):
         return _as_array(self._name, host)
 
 
-def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
+def check_has_values(name: str, tensor: Any) -> None:
     if tensor.is_meta:
         raise BadWeights(f"{name!r} is on the meta device, and has no values: load it first")
     if tensor.layout != torch.strided or tensor.is_nested:
         raise BadWeights(f"{name!r} is not a dense tensor: convert it")
     if type(tensor).__name__ == "ShardedTensor":
         raise BadWeights(f"{name!r} is a ShardedTensor: use FSDP2, or pass a full state dict")
+
+
+def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
+    check_has_values(name, tensor)
     tensor = tensor.detach()
     if type(tensor) is torch.Tensor and tensor.device.type == "cpu":
         return _as_array(name, tensor.resolve_conj().resolve_neg())

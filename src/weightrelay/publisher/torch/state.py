@@ -2,7 +2,7 @@
 
 import re
 import sys
-from collections.abc import Container, Hashable, Mapping
+from collections.abc import Callable, Container, Hashable, Mapping
 from dataclasses import replace
 from typing import Any, NamedTuple
 
@@ -10,7 +10,12 @@ import torch
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
-from weightrelay.publisher.torch.devices import check_has_memory, readable, wait_for_devices
+from weightrelay.publisher.torch.devices import (
+    check_has_memory,
+    check_has_values,
+    readable,
+    wait_for_devices,
+)
 from weightrelay.publisher.torch.shards import is_sharded, own_part
 
 # What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
@@ -24,11 +29,12 @@ class State(NamedTuple):
     statistics: set[str]  # buffers such as a running mean, which differ from rank to rank
 
 
-def state_of(weights: Any, to_fp16: bool) -> State:
+def state_of(weights: Any, to_fp16: bool, meet: Callable[[], None] = lambda: None) -> State:
     if isinstance(weights, torch.nn.Module):
-        state, uncast = _of_module(weights, to_fp16)
+        state, uncast = _of_module(weights, to_fp16, meet)
     elif isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_memory(weights)
+        meet()
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state, uncast = _untied(_renamed(weights, {""} if is_parallel else set())), set()
     else:
@@ -59,10 +65,13 @@ def _check_memory(state: Mapping[str, Any]) -> None:
     for name, value in state.items():
         value = value.array if isinstance(value, Rows) else value
         if torch.is_tensor(value) and type(value).__name__ != "ShardedTensor":
-            check_has_memory(name, value.to_local() if is_sharded(value) else value)
+            check_has_values(name, local := value.to_local() if is_sharded(value) else value)
+            check_has_memory(name, local)
 
 
-def _of_module(module: Any, to_fp16: bool) -> tuple[dict[str, Any], set[str]]:
+def _of_module(
+    module: Any, to_fp16: bool, meet: Callable[[], None]
+) -> tuple[dict[str, Any], set[str]]:
     """Returns its tensors, and the names of those that keep their dtype."""
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
@@ -73,6 +82,7 @@ def _of_module(module: Any, to_fp16: bool) -> tuple[dict[str, Any], set[str]]:
     state = _renamed(module.state_dict(keep_vars=True), parallel)
     state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
     _check_memory(state)
+    meet()
     uncast = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
     if "peft" in sys.modules:
         from weightrelay.publisher.torch.lora import merged
