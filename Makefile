@@ -18,7 +18,7 @@ CANDIDATES := python3 python3.11 python3.12 python3.13 python3.14 python
 SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
-.PHONY: help demo example dist test test-bench test-checker test-deploy test-engines test-verl \
+.PHONY: help demo example dist test test-bench test-checker test-deploy test-engines test-known test-verl \
 	simulate faults lint fuzz bench-codec bench-fleet bench-fanout bench-gateway bench-link \
 	setup etcd engines deploy-tools peers
 
@@ -31,6 +31,7 @@ help:
 	@echo 'make test-checker  shows that the history checker catches systems broken on purpose'
 	@echo 'make test-deploy   what needs outside programs, such as promtool, and the long drills'
 	@echo 'make test-engines  real vLLM, SGLang, transformers and trainers, on the CPU (installs 3.5 GB)'
+	@echo 'make test-known    shows each known issue, as a test that is expected to fail'
 	@echo 'make test-verl     the checkpoint engine, under verl and Ray'
 	@echo 'make simulate      seeded fault schedules on virtual time; ARGS=--help lists the options'
 	@echo 'make faults        every kind of fault, on real processes under load; SEED=n, ARGS=--help'
@@ -61,6 +62,9 @@ test-bench: setup
 
 test-checker: setup
 	$(BIN)/python -m pytest -n auto tests/faults/broken_systems.py $(ARGS)
+
+test-known: setup
+	PATH="$$PATH:$(CURDIR)/$(BIN)" $(BIN)/python -m pytest -n auto -rxX $(or $(ARGS),tests/known)
 
 test-deploy: deploy-tools
 	PATH="$$PATH:$(CURDIR)/$(BIN)" $(BIN)/python -m pytest -n auto $(or $(ARGS),tests/deploy)

@@ -1,0 +1,59 @@
+"""The README's known issues. Each script in `scripts/` shows one on real or simulated nodes.
+
+A script exits with 1 while its bug shows, with 0 once the system behaves, and with 2 if it has
+failed by itself, which fails the test. The fix of a bug replaces its script with a quick test.
+"""
+
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+SCRIPTS = Path(__file__).parent / "scripts"
+
+
+class BugShows(Exception):
+    pass
+
+
+def bug(name: str, script: str, *, always_shows: bool = True, needs_root: bool = False) -> Any:
+    marks = [
+        pytest.mark.xfail(strict=always_shows, raises=BugShows, reason=name),
+        pytest.mark.skipif(needs_root and os.geteuid() != 0, reason="shaping a link needs root"),
+    ]
+    return pytest.param(script, id=f"{name}-{script}", marks=marks)
+
+
+BUGS = [
+    bug("T5", "a_lying_relay_drips_pieces_to_its_honest_sibling", always_shows=False),
+    bug("T1", "parted_relays_both_download_every_version", needs_root=True),
+    bug(
+        "T2",
+        "a_woken_relay_sends_old_deltas_ahead_of_the_new_one",
+        always_shows=False,
+        needs_root=True,
+    ),
+    bug("T3", "a_starved_connection_makes_pieces_cross_twice", always_shows=False, needs_root=True),
+    bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
+    bug("T4", "a_restarted_relay_owns_pieces_that_it_does_not_fetch"),
+    bug("T6", "a_region_whose_relays_restarted_catches_up_a_stall_at_a_time"),
+    bug("T6", "a_paused_worker_pulls_old_deltas_over_the_link"),
+    bug("T8", "a_short_lease_makes_workers_refuse_while_a_relay_is_frozen"),
+    bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
+    bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
+]
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.parametrize("script", BUGS)
+def test_the_system_keeps_its_promise(script: str) -> None:
+    command = [sys.executable, f"{SCRIPTS}/{script}.py"]
+    done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
+    # Python itself exits with 1 if a script can't even be imported, but then nothing is printed.
+    if done.returncode == 1 and done.stdout:
+        raise BugShows(done.stdout.splitlines()[-1])
+    assert done.returncode == 0, done.stdout + done.stderr
