@@ -19,7 +19,7 @@ SUITS := import sys, ensurepip; sys.exit(sys.version_info < (3, 11))
 PYTHON ?= $(shell for p in $(CANDIDATES); do $$p -c '$(SUITS)' 2>/dev/null && echo $$p && break; done)
 
 .PHONY: help demo example dist test test-bench test-checker test-deploy test-engines test-known test-verl \
-	simulate faults lint fuzz bench-codec bench-fleet bench-fanout bench-gateway bench-link \
+	simulate faults audit lint fuzz bench-codec bench-fleet bench-fanout bench-gateway bench-link \
 	setup etcd engines deploy-tools peers
 
 help:
@@ -35,6 +35,7 @@ help:
 	@echo 'make test-verl     the checkpoint engine, under verl and Ray'
 	@echo 'make simulate      seeded fault schedules on virtual time; ARGS=--help lists the options'
 	@echo 'make faults        every kind of fault, on real processes under load; SEED=n, ARGS=--help'
+	@echo 'make audit         every promise, checked from outside under faults (needs root); ARGS=--help'
 	@echo 'make lint          ruff, strict mypy and import-linter'
 	@echo 'make fuzz          every decoder under libFuzzer and sanitizers (needs clang), then every route and field'
 	@echo 'make bench-codec   sizes and speeds of the codec and its peers; ARGS=--help lists the options'
@@ -83,6 +84,9 @@ simulate: $(VENV)/.installed-dev
 
 faults: setup
 	$(BIN)/python -m tests.faults --seed $(SEED) $(ARGS)
+
+audit: setup $(VENV)/.installed-deploy-test
+	$(BIN)/python -m tests.audit $(ARGS)
 
 lint: $(VENV)/.installed-deploy-test
 	$(BIN)/ruff check

@@ -75,6 +75,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 
 - [checker](checker.md): holding recorded histories to the promises
 - [faults](faults.md): the campaign, on real processes
+- [audit](audit.md): every promise checked from outside, run by run
 - [failover](failover.md): one node failing in mid-transfer
 - [simulation](simulation.md): seeded faults on virtual time
 - [supervision](supervision.md): one address that ended a region, and why no message can now

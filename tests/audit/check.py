@@ -1,0 +1,1020 @@
+"""Judges a record by docs/promises.md. It imports nothing of the project.
+
+A breach needs evidence. A worker is late only if a request that was *sent* after the deadline still found it behind,
+so a slow client can't make a breach. A slow machine can, but only of a promise that has a time in it: those carry
+the stall that was measured, and are called starved if it could explain them.
+"""
+
+import itertools
+import json
+from collections import Counter, defaultdict
+from dataclasses import dataclass, field
+
+from tests.audit.history import HEADERS, NEVER, History
+
+DUE_S, LEASE_S, CATCH_UP_S, DRAIN_S, PIN_LIMIT_S, ROT_S = 30, 15 * 1.02, 90, 10, 60, 20
+CONTROL_BYTES_PER_S = 5000  # for each relay
+LOST_S = 3  # of the link, for each fault
+
+_BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off behind says_stale once once_in_faults paused
+relay_crash quick small keyframes -"""
+_DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
+available catch_up pins quiet_link copies - nothing_old disk two_buffers - memory_rot disk_rot layout - - - - minimum gateway - - -
+alive drain status doors - rotation - - - - - - - - -"""
+PROMISES = {
+    f"{letter}{n}": name.strip("-")
+    for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS)]
+    for n, name in enumerate(names.split(), 1)
+}
+ID_OF = {name: promise for promise, name in PROMISES.items() if name}
+
+
+@dataclass
+class Breach:
+    t: float  # since the scenario began, as in its scenario.log
+    who: str
+    text: str
+    by: float = 0  # how much, for the order in which they are shown
+    stall: float | None = None
+    starved: bool = False
+
+    def __str__(self):
+        stall = (
+            ""
+            if self.stall is None
+            else f" [machine stalled {self.stall:.1f} s{': STARVED' * self.starved}]"
+        )
+        return f"t={self.t:.1f} {self.who} {self.text}{stall}"
+
+
+@dataclass
+class Verdict:
+    name: str
+    exercised: Counter = field(default_factory=Counter)
+    broken: dict = field(default_factory=lambda: defaultdict(list))
+    facts: dict = field(default_factory=dict)
+    errors: list = field(default_factory=list)
+    truth: dict = field(default_factory=dict)  # what it took long to work out
+
+
+def load(path):
+    with open(path) as lines:
+        return [json.loads(line) for line in lines]
+
+
+def judge(record):
+    checker = Checker(record)
+    for name, check in vars(Checker).items():
+        if name.startswith("check_"):  # In order: the last ones build on what the first have found.
+            check(checker)
+    return checker.verdict
+
+
+class Checker(History):
+    def __init__(self, record):
+        super().__init__(record)
+        self.verdict = Verdict(
+            self.meta["scenario"], errors=[event["text"] for event in self.of["harness_error"]]
+        )
+        if not self.of["end"] and not self.verdict.errors:
+            self.verdict.errors.append("the scenario did not end")
+        self.facts, self.verdict.truth = (
+            self.verdict.facts,
+            {self.truth.start: self.truth.known[self.truth.start]},
+        )
+        self.facts |= {
+            "seconds": round(self.end - self.zero),
+            "faults": len(self.of["fault"]),
+            "publishes": len(self.calls),
+            "rollouts": len(self.of["roll"]),
+            "pins": len(self.of["pin"]),
+            "commands": len(self.of["cli"]),
+            "statuses": len(self.of["status"]) + len(self.of["ready"]),
+            "refused": sum(e["code"] != 200 and e["t0"] > self.zero for e in self.of["roll"]),
+            "machine stalled s": round(self.stall(self.zero, self.end), 1),
+        }
+        self.link = {region: self.ideal_link(region) for region in self.regions}
+
+    def expect(self, names, holds, t, who, text, by=0, during=None, excused_by=2.5):
+        """One case of these checks. With `during`, a stall of `excused_by` seconds in that time could explain a breach."""
+        for name in names.split():
+            self.verdict.exercised[ID_OF[name]] += 1
+            if not holds:
+                stall = during and self.stall(*during)
+                breach = Breach(
+                    t - self.zero,
+                    who,
+                    text() if callable(text) else text,
+                    by,
+                    stall,
+                    bool(stall and stall >= excused_by),
+                )
+                self.verdict.broken[ID_OF[name]].append(breach)
+
+    def breaches(self, names, a, b=NEVER, who=None):
+        found = (
+            breach for name in names.split() for breach in self.verdict.broken.get(ID_OF[name], ())
+        )
+        return [
+            breach
+            for breach in found
+            if a <= breach.t + self.zero <= b and (who is None or breach.who in who)
+        ]
+
+    def expect_none(self, names, found, t, who, text):
+        """A promise that is kept if others are, in some place and time."""
+        self.expect(names, not found, t, who, lambda: f"{text}: {found[0]}")
+        if found and all(breach.starved for breach in found):
+            self.verdict.broken[ID_OF[names]][-1].starved = True
+
+    # The bits and their tags.
+
+    def check_bits(self):
+        hashes, submitted, rotten = (
+            self.truth.hashes,
+            {v["tag"] for v in self.versions if v.get("how") == "submit"},
+            0,
+        )
+        for e in self.served:
+            at = e["t0"], e["w"]
+            if e["model"] is None:
+                self.expect(
+                    "exact hashed",
+                    False,
+                    *at,
+                    f"served {e['tag']} with a hash that no model has: {e['hash']}",
+                )
+                continue
+            if "tokens" in e:
+                right = self.truth.tokens[e["model"], e["prompt"], e["asked"]][: len(e["tokens"])]
+                exact, mistagged = e["tokens"] == right, e["tokens"][:1] != right[:1]
+            else:
+                exact = all(seen == hashes[e["model"]] for seen in e["seen"])
+                mistagged = (
+                    not exact and e["seen"][0] in hashes and e["seen"][0] != hashes[e["model"]]
+                )
+            what = f"a {'rollout' if 'tokens' in e else 'pin'} tagged {e['tag']}"
+            rots = [f for f in self.faults_of(e["w"], "memory_rot") if f["t0"] <= e["t"]]
+            if rots and not exact and rots[-1]["tag"] + rots[-1]["standby"] >= e["tag"]:
+                rotten += 1
+                early = (
+                    next((v["t"] for v in self.versions if v["tag"] == e["tag"]), 0) - rots[-1]["t"]
+                )
+                self.expect(
+                    "hashed",
+                    early <= 0,
+                    *at,
+                    f"{what} was not that version's bits: it was activated with a bit that had flipped {early:.1f} s before its publish returned",
+                )
+                self.expect(
+                    "memory_rot",
+                    e["t0"] < rots[-1]["t"] + ROT_S,
+                    *at,
+                    f"{what} saw rot after {e['t0'] - rots[-1]['t']:.0f} s",
+                    during=(rots[-1]["t"], e["t0"]),
+                    excused_by=e["t0"] - rots[-1]["t"] - ROT_S,
+                )
+                continue
+            also = " submit" * (e["tag"] in submitted) + " memory_rot" * bool(rots)
+            self.expect("exact" + also, exact, *at, f"{what} was not that version's bits")
+            self.expect("unmixed", exact or mistagged, *at, f"{what} saw a mixture")
+            self.expect(
+                "tagged",
+                not mistagged and not e.get("other_tags"),
+                *at,
+                f"{what} was of another version, or also tagged {e.get('other_tags')}",
+            )
+        if any(f["kind"] == "memory_rot" for f in self.faults):
+            self.facts["answers from rotten memory"] = rotten
+
+    def check_tags(self):
+        for e in self.of["roll"]:
+            if e["code"] == 200 and not (e["tag"] and e["hash"]):
+                self.expect("tagged", False, e["t0"], e["w"], "a rollout had no tag")
+        named = defaultdict(set)
+        for e in (
+            self.versions
+            + self.served
+            + [e for e in self.of["status"] if e.get("state") == "serving"]
+        ):
+            named[e["tag"]].add(e["hash"])
+            right = e["model"] is not None and e["hash"] == self.truth.hashes[e["model"]]
+            self.expect(
+                "hashed",
+                right,
+                e["t0"],
+                e.get("w") or e["by"],
+                f"the hash of version {e['tag']} is not that of the trainer's weights",
+            )
+        for tag, hashes in named.items():
+            self.expect(
+                "tagged",
+                len(hashes) == 1,
+                self.zero,
+                "",
+                f"number {tag} names {len(hashes)} sets of weights",
+            )
+
+    def check_forward(self):
+        for worker in self.workers:
+            serving = [
+                e
+                for e in self.admissions[worker] + self.reports[worker]
+                if e["code"] == 200 and e.get("tag") and e.get("state", "serving") == "serving"
+            ]
+            answered, best = sorted(serving, key=lambda e: -e["t1"]), defaultdict(int)
+            for e in sorted(serving, key=lambda e: e["t0"]):
+                while answered and answered[-1]["t1"] <= e["t0"]:
+                    earlier = answered.pop()
+                    best[earlier["e"]] = max(best[earlier["e"]], earlier["tag"])
+                # An engine's status may lag a pin, but it admits nothing meanwhile.
+                before = max(
+                    (
+                        tag
+                        for kind, tag in best.items()
+                        if (kind, e["e"], self.meta["engine"]) != ("pin", "status", True)
+                    ),
+                    default=0,
+                )
+                self.expect(
+                    "forward",
+                    e["tag"] >= before,
+                    e["t0"],
+                    worker,
+                    f"{e['e']} gave version {e['tag']} after {before}",
+                )
+            for start in self.faults_of(worker, "down"):
+                head, later = (
+                    self.head(start["sure_until"]),
+                    [e for e in serving if e["t0"] > start["sure_until"] and e["e"] != "status"],
+                )
+                if later:
+                    oldest = min(e["tag"] for e in later)
+                    self.expect(
+                        "fresh_start",
+                        oldest >= head,
+                        start["until"],
+                        worker,
+                        f"started with the head at {head}, and served {oldest}",
+                    )
+
+    # Refusing.
+
+    def check_stale(self):
+        for worker in self.workers:
+            lost = [
+                (a, b, "cut_off")
+                for a, b in self.spans_of(self.maybe, lambda net: not net.connected(worker))
+            ]
+            lost += [
+                (f["t"], f["sure_until"], "bad_log") for f in self.faults if f["kind"] == "log"
+            ]
+            statuses = [e for e in self.reports[worker] if e.get("tag")]
+            for e in self.admissions[worker] + self.reports[worker]:
+                if not e["code"]:
+                    continue
+                at, is_report = (e["t0"], worker), e["e"] in ("status", "ready")
+                serves = e["code"] == 200 and e.get("state", "serving") == "serving"
+                for since, until, name in lost:
+                    if since + LEASE_S < e["t0"] and e["t1"] < until:
+                        self.expect(
+                            "says_stale" if is_report and name == "cut_off" else name,
+                            not serves,
+                            *at,
+                            f"{e['e']} served {e['t0'] - since:.1f} s after {'the cut' if name == 'cut_off' else 'the log went bad'}",
+                            by=e["t0"] - since,
+                        )
+                tag = e.get("tag") if serves else self.had(worker, e["t0"])
+                if (
+                    serves and e["e"] == "ready"
+                ):  # It names no version, but the next status bounds that.
+                    tag = next((s["tag"] for s in statuses if s["t0"] > e["t1"]), NEVER)
+                if tag and (behind := self.behind(tag, e["t0"])) > 3:
+                    self.expect(
+                        "says_stale" if is_report else "behind",
+                        not serves,
+                        *at,
+                        f"{e['e']} served version {tag}, {behind} behind",
+                        by=behind,
+                    )
+                if is_report and not serves:
+                    self.expect("says_stale", e["why"], *at, f"{e['e']} gave no reason")
+
+    def check_available(self):
+        for worker in self.workers:
+            rots, span, has_served = self.faults_of(worker, "memory_rot"), None, False
+            for e in self.admissions[worker]:
+                if span != (span := self.span_at(worker, e["t0"])):
+                    has_served = False
+                # What it was last told may be a lease old when it is reconnected.
+                is_settled = (
+                    span
+                    and has_served
+                    and max(span[0] + LEASE_S, self.zero) < e["t0"]
+                    and e["t1"] < span[1]
+                )
+                if (
+                    is_settled
+                    and not e.get("minimum")
+                    and not self.faults_in(e["t0"] - 45, e["t1"], rots)
+                ):
+                    if self.highest_possible(e["t1"]) - self.had(worker, e["t0"]) <= 3:
+                        self.expect(
+                            "available",
+                            e["code"] == 200,
+                            e["t0"],
+                            worker,
+                            lambda: f"{e['e']} got {e['code']} {e['why']}",
+                            during=(e["t0"] - LEASE_S, e["t1"]),
+                        )
+                has_served |= e["code"] == 200
+
+    # In time.
+
+    def check_timely(self):
+        slowest, excused = 0, 0
+        for worker in self.workers:
+            shown, link = self.versions_shown(worker), self.link[self.region(worker)]
+            for since, until in self.spans[worker]:
+                inside = [e for e in shown if e["t1"] <= until]
+                rots = self.faults_of(worker, "memory_rot")
+                for v in (v for v in self.versions if max(since, self.zero) <= v["t"] < until):
+                    ideal = max(link[v["tag"]], self.ideal_nic(worker, since, v["tag"])) - v["t"]
+                    limit = DUE_S if ideal <= DUE_S else ideal + DUE_S
+                    lacking = (
+                        max((e["t0"] for e in inside if e.get("tag", 0) < v["tag"]), default=0)
+                        - v["t"]
+                    )
+                    if self.got(worker, v["tag"]) <= until or lacking > limit:
+                        took = self.got(worker, v["tag"]) - v["t"]
+                        self.expect(
+                            "timely",
+                            lacking <= limit,
+                            v["t"],
+                            worker,
+                            f"still lacked version {v['tag']} {lacking:.1f} s after its publish, and had it at {took:.1f} s; due at {limit:.0f} s, "
+                            f"as an ideal link needs {ideal:.1f} s"
+                            + f"; connected {v['t'] - since:.0f} s before" * (since > self.zero)
+                            + "; its memory had rotted" * bool(rots),
+                            by=lacking - limit,
+                            during=(v["t"], v["t"] + lacking),
+                            excused_by=lacking - limit,
+                        )
+                        slowest, excused = (
+                            max(slowest, took * (limit == DUE_S)),
+                            excused + (limit > DUE_S),
+                        )
+                if since > self.zero and (head := self.head(since)):
+                    limit = max(
+                        CATCH_UP_S,
+                        max(link[head], self.ideal_nic(worker, since, head)) - since + DUE_S,
+                    )
+                    asked = [
+                        e for e in self.admissions[worker] if since <= e["t0"] and e["t1"] <= until
+                    ]
+                    served = min(
+                        (e["t1"] for e in asked if e["code"] == 200 and (e["tag"] or 0) >= head),
+                        default=NEVER,
+                    )
+                    lacking = (
+                        max((e["t0"] for e in asked if e["t1"] < served), default=since) - since
+                    )
+                    if served < NEVER or lacking > limit:
+                        self.expect(
+                            "catch_up",
+                            lacking <= limit,
+                            since,
+                            worker,
+                            f"did not serve version {head} for {lacking:.0f} s after it came back",
+                            by=lacking - limit,
+                            during=(since, since + lacking),
+                            excused_by=lacking - limit,
+                        )
+                        self.facts["slowest return s"] = round(
+                            max(
+                                self.facts.get("slowest return s", 0),
+                                min(served - since, lacking + 1),
+                            ),
+                            1,
+                        )
+        self.facts |= {
+            "slowest activation s": round(min(slowest, 999), 1),
+            "activations excused": excused,
+        }
+
+    def check_pins(self):
+        for e in self.served:
+            at, disturbed = (
+                (e["t0"], e["w"]),
+                self.faults_in(e["t0"], e["t"], self.faults_of(e["w"])),
+            )
+            disturbed += self.faults_in(
+                e["t0"] - ROT_S, e["t"], self.faults_of(e["w"], "memory_rot")
+            )
+            if (
+                "tokens" in e
+                and e["finished"] != (len(e["tokens"]) == e["asked"])
+                and e.get("finish") != "abort"
+            ):
+                self.expect(
+                    "pins",
+                    False,
+                    *at,
+                    f"finished is {e['finished']} with {len(e['tokens'])} of {e['asked']} tokens",
+                )
+            if not e["finished"] and not disturbed:
+                replaced = min(
+                    (c["t0"] for c in self.calls if self.highest_possible(c["t0"]) > e["tag"]),
+                    default=NEVER,
+                )
+                self.expect(
+                    "pins",
+                    e["t"] >= replaced + DRAIN_S,
+                    *at,
+                    f"{e['e']} on {e['tag']} was cut {e['t'] - replaced:.1f} s after the next publish began",
+                )
+            if (held := e["t"] - self.got(e["w"], e["tag"] + 1)) > DRAIN_S and not disturbed:
+                self.expect(
+                    "pins",
+                    held < PIN_LIMIT_S + 2,
+                    *at,
+                    f"{e['e']} on {e['tag']} lasted {held:.0f} s after it was replaced",
+                    during=(e["t"] - 5, e["t"]),
+                    excused_by=held - PIN_LIMIT_S - 2,
+                )
+            if e.get("minimum"):
+                self.expect(
+                    "minimum",
+                    e["tag"] >= e["minimum"],
+                    *at,
+                    f"asked for {e['minimum']} or later, and got {e['tag']}",
+                )
+            if "finish" in e:
+                right = e["finish"] == "abort" or (
+                    e["finish"] == "length" and len(e["tokens"]) == e["asked"]
+                )
+                self.expect(
+                    "gateway",
+                    right and not e["other_tags"],
+                    *at,
+                    f"ended with {e['finish']} after {len(e['tokens'])} tokens, with other tags {e['other_tags']}",
+                )
+
+    # The links.
+
+    def is_quiet(self, region, t):
+        """Nothing that was published before is still on its way."""
+
+        def is_over(call):
+            if "tag" in call:
+                return self.reached(region, call["tag"]) < t
+            later = self.highest_possible(call["t0"]) + 1
+            return call["t"] < t and (
+                not call["bytes"] or call["t"] < t - 30 or self.reached(region, later) < t
+            )
+
+        return all(is_over(call) for call in self.calls if call["t0"] < t)
+
+    def check_links(self):
+        samples = [s for s in self.of["bytes"] if s["t0"] > self.zero]
+        before_calls = [[s for s in samples if s["t"] < call["t0"]][-1:] for call in self.calls]
+        marks = sorted(
+            {
+                s["t0"]: s for s in itertools.chain(samples[:1], *before_calls, samples[-1:])
+            }.values(),
+            key=lambda s: s["t0"],
+        )
+        send_every, ratios = self.settings.get("send_keyframe_every", 200), []
+        keyframe = (
+            HEADERS * self.versions[0]["size"] * 1.03
+        )  # Updates make the weights a little less orderly.
+        for region in self.regions:
+            relays, workers = (self.sure[0][2].named(role, region) for role in ("relay", "worker"))
+            wipes = [
+                [f for f in self.faults_of(relay, "down") if f["disk"] == "empty"]
+                for relay in relays
+            ]
+            both_lost = [
+                max(f["t0"], g["t0"])
+                for f, g in itertools.product(*wipes)
+                if self.faults_in(f["t0"], f["until"], [g])
+            ]
+            for_keyframes = 0
+            for a, b in itertools.pairwise(s for s in marks if self.is_quiet(region, s["t"])):
+                calls = [call for call in self.calls if a["t"] < call["t0"] < b["t"]]
+                used, size, seconds = (
+                    b["links"][region][0] - a["links"][region][0],
+                    sum(call["bytes"] for call in calls),
+                    b["t"] - a["t0"],
+                )
+                faults = self.faults_in(
+                    a["t0"] - 15, b["t"], [f for f in self.faults if self.concerns(f, region)]
+                )
+                losses = [
+                    f
+                    for f in faults
+                    if self.role(f.get("node") or f.get("these", ["store-1"])[0])
+                    in ("store", "relay")
+                    and (f["t0"] > a["t0"] - 15 or f["until"] < b["t"])
+                ]
+                allowed = (
+                    HEADERS * size
+                    + CONTROL_BYTES_PER_S * len(relays) * seconds
+                    + len(losses) * LOST_S * self.rate(region, a["t"])
+                )
+                drawn = min(
+                    max(0, used - allowed),
+                    self.highest_possible(b["t"]) // send_every * keyframe - for_keyframes,
+                )
+                for_keyframes += drawn
+                names = "once_in_faults" if faults else "once"
+                names += " nothing_old" * any(a["t0"] - 30 < t < b["t"] for t in both_lost)
+                tags = [call.get("tag", "a failed one") for call in calls]
+                self.expect(
+                    names,
+                    used <= allowed + drawn + 1,
+                    a["t"],
+                    region,
+                    f"versions {tags}, of {size:,} bytes, cost the link {used:,} ({used / max(size, 1):.2f} times) in {seconds:.0f} s; {allowed:,.0f} are allowed",
+                    by=used - allowed,
+                    during=(a["t0"], b["t"]),
+                )
+                ratios += [used / max(size, 1)] * (
+                    size > 10 * CONTROL_BYTES_PER_S * len(relays) * seconds and not drawn
+                )
+                for relay in relays if len(workers) >= 8 and size and not faults else ():
+                    sent = b["sent"][relay] - a["sent"][relay]
+                    self.expect(
+                        "copies",
+                        sent <= 4 * HEADERS * size + 2000 * len(workers) * seconds,
+                        a["t"],
+                        relay,
+                        f"sent {sent / size:.1f} copies of versions {tags}",
+                        by=sent / size,
+                        during=(a["t0"], b["t"]),
+                    )
+                    self.facts["most copies"] = round(
+                        max(self.facts.get("most copies", 0), sent / size), 1
+                    )
+            if self.head(self.end) >= send_every + 10:
+                self.expect(
+                    "keyframes",
+                    for_keyframes > 0.7 * keyframe,
+                    self.end,
+                    region,
+                    f"only {for_keyframes:,.0f} bytes of a keyframe of {keyframe / HEADERS:,.0f} were sent",
+                )
+                self.expect_none(
+                    "keyframes",
+                    self.breaches("timely", self.zero),
+                    self.zero,
+                    region,
+                    "a version was late",
+                )
+            for (calls, quiet), group in itertools.groupby(
+                samples,
+                lambda s: (
+                    sum(c["t0"] < s["t"] for c in self.calls),
+                    self.is_quiet(region, s["t0"] - 2) and self.is_quiet(region, s["t"]),
+                ),
+            ):
+                a, *_, b = [*group] * 2
+                if (
+                    quiet
+                    and b["t0"] - a["t"] > 10
+                    and not self.faults_in(a["t0"] - 30, b["t"])
+                    and self.head(b["t"]) < send_every
+                ):
+                    each = (
+                        max(
+                            y - x
+                            for x, y in zip(a["links"][region], b["links"][region], strict=False)
+                        )
+                        / (b["t"] - a["t0"])
+                        / len(relays)
+                    )
+                    self.expect(
+                        "quiet_link",
+                        each <= CONTROL_BYTES_PER_S,
+                        a["t"],
+                        region,
+                        f"an idle link carried {each:,.0f} bytes a second for each relay",
+                        by=each,
+                    )
+        if ratios:
+            self.facts["link over size, worst"] = round(max(ratios), 2)
+
+    def concerns(self, fault, region):
+        place = (
+            fault.get("region")
+            or self.hosts.get(fault.get("node") or fault.get("these", [None])[0], [None, None])[1]
+        )
+        return place in (None, region)
+
+    # Publishing.
+
+    def could_publish(self, call):
+        """The same two stores and two members of etcd were in reach throughout, and the trainer ran."""
+        nets, host = self.nets(call["t0"], call["t"]), call["host"]
+        stores = set.intersection(*({s for s in net.stores if net.talks(host, s)} for net in nets))
+        members = set.intersection(*(net.members(host) for net in nets))
+        return (
+            len(stores) >= 2
+            and len(members) >= 2
+            and not self.faults_in(call["t0"], call["t"], self.faults_of(call["by"]))
+        )
+
+    def check_calls(self):
+        opens = [e for e in self.of["open"] if "error" not in e] + self.commands(
+            "rollback", "restore"
+        )
+        restored = {c["hash"] for c in self.commands("restore") if c["code"] == 0}
+        may_be_served = restored | {
+            self.truth.hashes[call["model"]]
+            for call in self.publishes
+            if "tag" in call or call in self.unsure
+        }
+        served_hashes, trainers = {e["hash"] for e in self.served}, set()
+        for call in self.publishes:
+            at, took, during = (
+                (call["t0"], call["by"]),
+                call["t"] - call["t0"],
+                (call["t0"], call["t"]),
+            )
+            outcome = (
+                f"gave version {call['tag']}"
+                if "tag" in call
+                else f"raised {call['error']} ({call.get('why')})"
+            )
+            mine = next(e for e in opens if e.get("by") == call["by"])
+            rivals = [
+                e for e in opens if e is not mine and e["t"] > mine["t0"] and e["t0"] < call["t"]
+            ]
+            loses_tensors = call["base"] is not None and any(
+                e["recipe"]["kind"] == "reshape"
+                for e in self.of["model"][call["base"] : call["model"]]
+            )
+            if any(
+                mine["t"] < e["t0"] and e["t"] < call["t0"] and not e.get("code") for e in rivals
+            ):
+                self.expect(
+                    "fenced",
+                    call.get("error") == "Fenced"
+                    or not ("tag" in call or self.could_publish(call)),
+                    *at,
+                    f"had been replaced, and its call {outcome}",
+                )
+            elif loses_tensors and not call.get("new_layout"):
+                self.expect(
+                    "layout",
+                    call.get("error") == "BadWeights",
+                    *at,
+                    f"dropped tensors without new_layout, and {outcome}",
+                )
+            elif not rivals and self.could_publish(call):
+                names = (
+                    "publishable"
+                    + " layout" * loses_tensors
+                    + " disk" * ("disk_limit_bytes" in self.settings)
+                )
+                self.expect(
+                    names,
+                    "tag" in call,
+                    *at,
+                    f"had two stores and a majority of etcd, and {outcome} after {took:.0f} s",
+                    during=during,
+                )
+                if "tag" in call and not call["whole"]:
+                    self.expect(
+                        "quick",
+                        took <= 45,
+                        *at,
+                        f"took {took:.0f} s",
+                        during=during,
+                        excused_by=took - 45,
+                    )
+            if any(
+                f["kind"] == "log" and f["t"] < call["t0"] and call["t"] < f["sure_until"]
+                for f in self.faults
+            ):
+                self.expect(
+                    "bad_log", "tag" not in call, *at, f"{outcome} on a log that had gone bad"
+                )
+            if "tag" not in call:
+                wrongly = self.truth.hashes[call["model"]] in served_hashes - may_be_served
+                self.expect(
+                    "unserved", not wrongly, *at, f"{outcome}, and yet those weights were served"
+                )
+                if call["error"] != "killed" and not self.faults_in(
+                    *during, self.faults_of(call["by"])
+                ):
+                    self.expect(
+                        "no_hang",
+                        took <= 75 and call["ours"],
+                        *at,
+                        f"{outcome} after {took:.0f} s",
+                        during=during,
+                        excused_by=max(1, took - 75),
+                    )
+            elif call["plain"] is not None and not call.get("keyframe"):
+                self.expect(
+                    "small",
+                    call["size"] <= 1.05 * call["plain"] + 64_000,
+                    *at,
+                    f"version {call['tag']} took {call['size']:,} bytes, and XOR in planes takes {call['plain']:,}",
+                )
+                if call["by"] not in trainers:
+                    self.expect("resumes", not call["whole"], *at, "began with a keyframe")
+            trainers |= {call["by"]} if "tag" in call else set()
+
+    def check_numbers(self):
+        for before, v in itertools.pairwise(self.versions):
+            skippable = sum(
+                call["t"] > before["t0"] and call["t0"] < v["t"] for call in self.unsure
+            )
+            most = NEVER if v["by"] == "restore" else 1 + skippable
+            self.expect(
+                "numbered",
+                1 <= v["tag"] - before["tag"] <= most and before["t0"] < v["t"],
+                v["t0"],
+                v["by"],
+                f"version {v['tag']} is next to {before['tag']}",
+            )
+
+    # The commands.
+
+    def check_commands(self):
+        hash_of = {
+            v["tag"]: self.truth.hashes[v["model"]] for v in self.versions if v["model"] is not None
+        }
+        for c in self.commands("export"):
+            exact = c.get("seen") == hash_of.get(c["version"], "") and c["tag"] == c["version"]
+            floor = max(
+                v["tag"]
+                for v in self.versions
+                if v["t0"] < c["t"] and (v.get("whole") or v["by"] == "restore")
+            )
+            kept = max(
+                floor,
+                self.highest_possible(c["t"])
+                - (
+                    2
+                    if "disk_limit_bytes" in self.settings
+                    else self.settings.get("keyframe_every", 20) - 1
+                ),
+            )
+            names = {None: "export", "power": "power survives", "disk_rot": "disk_rot export"}.get(
+                c["shows"], c["shows"]
+            )
+            self.expect(
+                names,
+                exact or (c["code"] and c["version"] < kept),
+                c["t0"],
+                "export",
+                f"of version {c['version']} "
+                + (f"failed: {c['why'].strip()}" if c["code"] else "gave other bits"),
+                during=(c["t0"], c["t"]) if c["code"] else None,
+                excused_by=10,
+            )
+            if c["shows"] in ("power", "survives"):
+                self.expect(
+                    "survives",
+                    all(self.got(w, c["version"]) < NEVER for w in self.workers),
+                    c["t0"],
+                    "",
+                    f"version {c['version']} never reached the workers",
+                )
+        for c in self.commands("rollback"):
+            right = (
+                c["code"] == 0
+                and c["hash"] == hash_of.get(c["version"])
+                and c["tag"] > self.head(c["t0"])
+            )
+            self.expect(
+                "rollback",
+                right,
+                c["t0"],
+                "rollback",
+                f"to {c['version']} gave {c.get('tag')} {c.get('hash')} {c['why']}",
+                during=(c["t0"], c["t"]),
+                excused_by=10,
+            )
+        for c in self.commands("restore"):
+            head = self.head(c["t0"])
+            last = next(v for v in self.versions if v["tag"] == head)
+            newest = {
+                hash_of[head],
+                *(
+                    self.truth.hashes[call["model"]]
+                    for call in self.publishes
+                    if last["t0"] < call["t0"] < c["t"]
+                ),
+            }
+            above = max([head, *(e["tag"] for e in self.served if e["t1"] < c["t0"])])
+            right = (
+                c["code"] == 0
+                and c["hash"] in newest
+                and c["tag"] > above
+                and all(self.got(w, c["tag"]) < NEVER for w in self.workers)
+            )
+            self.expect(
+                "restore",
+                right,
+                c["t0"],
+                "restore",
+                f"with the head at {head} gave {c.get('tag')} {c.get('hash')} {c['why']}",
+            )
+        for c in self.commands("wait"):
+            if c["arguments"][1] >= 100:
+                self.expect(
+                    "repaired",
+                    c["code"] == 0,
+                    c["t0"],
+                    "wait",
+                    f"gave up: {c['why']}",
+                    during=(c["t0"], c["t"]),
+                    excused_by=30,
+                )
+
+    def check_status(self):
+        for c in self.commands("status"):
+            at, during = (c["t0"], "status"), (c["t0"] - 5, c["t"])
+            if all(len(net.stores) >= 2 for net in self.nets(c["t0"] - 10, c["t"])):
+                self.expect(
+                    "status",
+                    self.head(c["t0"]) <= (c.get("head") or 0) <= self.highest_possible(c["t"]),
+                    *at,
+                    f"gave the head as {c.get('head')}, and it was {self.head(c['t0'])}: {c['why'][:120]}",
+                    during=during,
+                )
+            out = set.intersection(*(net.out for net in self.nets(c["t0"] - 3, c["t"], sure=False)))
+            out = {name for name in out if self.role(name) in ("store", "relay", "etcd")}
+            out |= {
+                w
+                for w in self.workers
+                if all(
+                    w not in net.out and not net.connected(w)
+                    for net in self.nets(c["t0"] - LEASE_S - 5, c["t"], sure=False)
+                )
+            }
+            if out:
+                self.expect(
+                    "status",
+                    c["code"] == 1,
+                    *at,
+                    f"exited with {c['code']} although {sorted(out)} were out or stale",
+                )
+            elif (
+                not self.faults_in(c["t0"] - 45, c["t"]) and "disk_limit_bytes" not in self.settings
+            ):
+                if all(self.had(w, c["t0"]) >= self.head(c["t"] - 12) for w in self.workers):
+                    self.expect(
+                        "status",
+                        c["code"] == 0,
+                        *at,
+                        f"exited with {c['code']} for a healthy fleet: {c['why']}",
+                        during=during,
+                    )
+
+    # Bounds, crashes, stops and doors.
+
+    def check_nodes(self):
+        for e in self.of["usage"]:
+            for name, used in e["disk"].items() if "disk_limit_bytes" in self.settings else ():
+                self.expect(
+                    "disk",
+                    used <= self.settings["disk_limit_bytes"],
+                    e["t"],
+                    name,
+                    f"keeps {used:,} bytes",
+                    by=used,
+                )
+            for name, used in e["shm"].items():
+                self.expect(
+                    "two_buffers",
+                    used <= 2 * max(self.truth.sizes) + 1e6,
+                    e["t"],
+                    name,
+                    f"holds {used:,} bytes of shared memory",
+                    by=used,
+                )
+        self.verdict.exercised[ID_OF["alive"]] += len(self.of["fault"])
+        for e in self.of["died"] + self.of["bug"]:
+            if self.role(e["node"]) != "etcd":
+                self.expect(
+                    "alive",
+                    False,
+                    e["t"],
+                    e["node"],
+                    f"{'died' if e['e'] == 'died' else 'logged'}: {e['text']}",
+                )
+        for e in self.of["roll"] + self.of["pin"] + self.of["status"] + self.of["ready"]:
+            if e["code"] not in (0, 200, 503) or (
+                e.get("hung") and not self.faults_in(e["t0"], e["t"], self.faults_of(e["w"]))
+            ):
+                self.expect(
+                    "alive",
+                    False,
+                    e["t0"],
+                    e["w"],
+                    f"{e['e']} got {e['code']} {e['why']}",
+                    during=(e["t0"], e["t"]),
+                    excused_by=20,
+                )
+        for e in self.of["stopped"]:
+            dropped = [
+                x
+                for x in self.admissions.get(e["node"], ())
+                if x["t0"] < e["t0"] - 0.5 < x["t"] - 0.5 and not x["code"]
+            ]
+            took = e["t"] - e["t0"]
+            self.expect(
+                "drain",
+                e["code"] == 0 and took <= 35 and not e["left"] and not dropped,
+                e["t0"],
+                e["node"],
+                f"exited with {e['code']} after {took:.1f} s, left {e['left']} and dropped {len(dropped)} rollouts",
+                during=(e["t0"], e["t"]),
+            )
+        rotations = self.commands("rotate")
+        for e in self.of["door"]:
+            self.expect(
+                "rotation" if rotations else "doors",
+                (200 <= e["code"] < 400) == e["may"] and e["code"] not in (400, 426),
+                e["t"],
+                e["node"],
+                f"answered {e['path']} for {e['who']} with {e['code']}",
+            )
+        for c in rotations:
+            self.expect(
+                "rotation",
+                c["code"] == 0,
+                c["t0"],
+                "rotate",
+                f"{c['arguments']} failed: {c['why']}",
+            )
+        if rotations:
+            self.expect_none(
+                "rotation",
+                self.breaches("available publishable", rotations[0]["t0"]),
+                rotations[0]["t0"],
+                "",
+                "during the rotation",
+            )
+
+    # Promises about one kind of fault, which are kept if the others are in its wake.
+
+    def check_aftermath(self):
+        for f in self.faults:
+            node, role = f.get("node"), self.role(f.get("node"))
+            if (
+                f["kind"] == "frozen"
+                and role == "worker"
+                and self.head(f["sure_until"]) - self.head(f["t"]) >= 15
+            ):
+                self.expect_none(
+                    "paused",
+                    self.breaches(
+                        "exact hashed unmixed tagged forward behind catch_up", f["t"], who=[node]
+                    ),
+                    f["until"],
+                    node,
+                    "after its pause",
+                )
+                self.expect(
+                    "paused",
+                    self.got(node, self.head(f["until"])) < NEVER,
+                    f["until"],
+                    node,
+                    "never caught up",
+                )
+            if f["kind"] == "down" and role == "relay":
+                region = self.region(node)
+                for v in (
+                    v
+                    for v in self.versions
+                    if v["t0"] < f["t"] < self.reached(region, v["tag"]) - 1
+                ):
+                    workers = [w for w in self.workers if self.region(w) == region]
+                    self.expect_none(
+                        "relay_crash",
+                        self.breaches("exact hashed unmixed catch_up", f["t"], who=workers),
+                        f["t"],
+                        node,
+                        "after its crash",
+                    )
+                    self.expect(
+                        "relay_crash",
+                        all(self.got(w, v["tag"]) < NEVER for w in workers),
+                        f["t"],
+                        node,
+                        f"version {v['tag']} never arrived",
+                    )
+            if f["kind"] == "disk_rot" and f["files"]:
+                self.expect_none(
+                    "disk_rot",
+                    self.breaches("exact", f["t"]),
+                    f["t"],
+                    node,
+                    "after its disk rotted",
+                )

@@ -1,0 +1,153 @@
+"""The two programs that a user writes: a trainer, and a reader on a worker's host.
+
+`clients.py trainer|reader RECORD CONFIG ...`. Each appends to the record itself, so a call that is
+killed has left its beginning there.
+"""
+
+import json
+import os
+import random
+import signal
+import sys
+import threading
+import time
+
+import ml_dtypes
+import numpy as np
+
+import weightrelay
+from tests.audit import weights
+
+now = time.monotonic  # One clock for all processes of the machine.
+DTYPE_OF = {numpy: name for name, numpy in weights.NUMPY.items()}
+
+
+class Record:
+    def __init__(self, path):
+        self._fd = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_CREAT, 0o644)
+
+    def __call__(self, e, **fields):
+        event = {"e": e, "t": now(), **fields}
+        os.write(self._fd, json.dumps(event).encode() + b"\n")
+        return event
+
+
+def failure(error):
+    return {
+        "error": type(error).__name__,
+        "why": str(error)[:300],
+        "ours": isinstance(error, weightrelay.WeightRelayError),
+    }
+
+
+def trainer(log, config, name, host, seed, size):
+    """Takes one JSON order a line, and gives one answer a line."""
+    model, publisher = weights.Model(int(seed), int(size)), None
+    for order in map(json.loads, sys.stdin):
+        t0, answer = now(), {}
+        if order["do"] == "open":
+            try:
+                publisher = weightrelay.Publisher(config, threads=4)
+            except Exception as error:
+                answer = failure(error)
+            log("open", t0=t0, by=name, host=host, **answer)
+        elif order["do"] == "prepare":
+            for recipe in order["recipes"][model.number :]:
+                model.update(**recipe)
+            mine = {key: t.data.copy() for key, t in model.tensors.items()}
+            arrays = {
+                key: mine[key]
+                .view(getattr(ml_dtypes, d := weights.NUMPY[t.dtype], d))
+                .reshape(t.shape)
+                for key, t in model.tensors.items()
+            }
+        else:
+            log(
+                "call",
+                id=order["id"],
+                by=name,
+                host=host,
+                model=model.number,
+                how=order["do"],
+                **order["options"],
+            )
+            try:
+                result = getattr(publisher, order["do"])(
+                    arrays, step=model.number, **order["options"]
+                )
+                if order["do"] == "submit":
+                    for data in mine.values():  # The optimiser steps at once.
+                        data ^= 0xA5
+                    result = result.result()
+                for pid in order["then_freeze"]:  # Nothing may be finished off after the return.
+                    os.kill(pid, signal.SIGSTOP)
+                answer = {
+                    "tag": result.number,
+                    "hash": result.hash,
+                    "size": result.size_bytes,
+                    "whole": result.keyframe,
+                }
+            except Exception as error:
+                answer = failure(error)
+            answer = log("return", id=order["id"], **answer)
+        print(json.dumps(answer), flush=True)
+
+
+def seen_hash(pinned):
+    return weights.hash_of(
+        {
+            name: weights.Tensor(
+                DTYPE_OF[array.dtype.name], array.shape, array.reshape(-1).view(np.uint8)
+            )
+            for name, array in pinned.tensors.items()
+        }
+    )
+
+
+def pin(log, worker, name, hold_s):
+    """Hashes every tensor as the pin begins and, if it is held, again as it ends."""
+    event = {"w": name, "t0": now(), "hold": hold_s}
+    try:
+        with worker.pin() as pinned:
+            event |= {
+                "t1": now(),
+                "code": 200,
+                "tag": pinned.version,
+                "hash": pinned.hash,
+                "seen": [seen_hash(pinned)],
+            }
+            while now() < event["t1"] + hold_s and not pinned.revoked:
+                time.sleep(0.2)
+            if hold_s and not pinned.revoked:
+                event["seen"].append(seen_hash(pinned))
+        event["finished"] = True
+    except weightrelay.Stale as error:
+        event |= {"t1": now(), "code": 503, "why": str(error)[:200]}
+    except weightrelay.PinRevoked:
+        event |= {"finished": False, "seen": []}
+    except Exception as error:
+        event |= {"t1": now(), "code": 500, "why": repr(error)[:200]}
+    log("pin", **event)
+
+
+def reader(log, config, seed, *names):
+    """Pins each worker every few seconds. An order asks for one more pin, which is held."""
+    workers = {name: weightrelay.attach(config, name) for name in names}
+
+    def again_and_again(name, rng):
+        while True:
+            time.sleep(rng.uniform(0.2, 0.8) * max(6, len(names)))
+            pin(log, workers[name], name, 0)
+
+    for name in names:
+        threading.Thread(
+            target=again_and_again, args=[name, random.Random(seed + name)], daemon=True
+        ).start()
+    for order in map(json.loads, sys.stdin):
+        threading.Thread(
+            target=pin, args=[log, workers[order["w"]], order["w"], order["hold"]], daemon=True
+        ).start()
+
+
+if __name__ == "__main__":
+    {"trainer": trainer, "reader": reader}[sys.argv[1]](Record(sys.argv[2]), *sys.argv[3:])

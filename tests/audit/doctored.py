@@ -1,0 +1,315 @@
+"""Shows that the checker can fail: for each promise, one lie is put into a true record, and must be caught.
+
+A lie takes the record's History and gives the events to add, or a function that changes each event.
+"""
+
+from tests.audit import check
+from tests.audit.history import History, Truth
+
+LIES = {}
+
+
+def lie(*names):
+    def register(function):
+        LIES.update(dict.fromkeys(names, function))
+        return function
+
+    return register
+
+
+def changed(which, **fields):
+    """Changes the event that has this one's kind and time."""
+    return lambda e: e | fields if e["e"] == which["e"] and e["t"] == which["t"] else e
+
+
+def last(events, condition=lambda e: True):
+    return [e for e in events if condition(e)][-1]
+
+
+def rollout(h, condition=lambda e: True):
+    return last(h.served, lambda e: len(e.get("tokens", ())) == 2 and condition(e))
+
+
+def answer(h, call):
+    return last(h.of["return"], lambda e: e["id"] == call["id"])
+
+
+def failed(h, call, error="Unavailable"):
+    which = answer(h, call)
+    return lambda e: (
+        {"e": "return", "id": e["id"], "t": e["t"], "error": error, "ours": True}
+        if e == which
+        else e
+    )
+
+
+def wrong_token(e):
+    return changed(e, tokens=[e["tokens"][0], e["tokens"][1] ^ 1])
+
+
+@lie("exact", "unmixed")
+def _(h):
+    return wrong_token(rollout(h, lambda e: not h.faults_of(e["w"], "memory_rot")))
+
+
+@lie("submit")
+def _(h):
+    return wrong_token(
+        rollout(
+            h, lambda e: any(v["tag"] == e["tag"] and v.get("how") == "submit" for v in h.versions)
+        )
+    )
+
+
+@lie("tagged")
+def _(h):  # A pin whose bits are the first version's.
+    return changed(last(h.served, lambda e: e.get("seen") and e["model"]), seen=[h.truth.hashes[0]])
+
+
+@lie("hashed")
+def _(h):
+    return changed(rollout(h), hash="0" * 64)
+
+
+@lie("forward", "behind")
+def _(h):
+    return [rollout(h, lambda e: e["tag"] == 1) | {"t0": h.end, "t1": h.end, "t": h.end}]
+
+
+@lie("fresh_start")
+def _(h):
+    worker = last(h.faults, lambda f: f["kind"] == "down" and f["node"] in h.workers)["node"]
+    return [
+        rollout(h, lambda e: e["tag"] == 1) | {"w": worker, "t0": h.end, "t1": h.end, "t": h.end}
+    ]
+
+
+@lie("timely")
+def _(h):
+    return [
+        last(h.of["status"], lambda e: e.get("tag") == 1)
+        | {"t0": h.end + 100, "t1": h.end + 100, "t": h.end + 100}
+    ]
+
+
+@lie("catch_up")
+def _(h):
+    worker = last(h.workers, lambda w: h.spans[w][-1][0] > h.zero)
+    late = [
+        {
+            "e": "roll",
+            "w": worker,
+            "t0": h.end + 200,
+            "t1": h.end + 200,
+            "t": h.end + 200,
+            "code": 503,
+            "why": "no",
+        }
+    ]
+    return lambda e: (
+        late[0]
+        if e["e"] == "end"
+        else None
+        if e.get("w") == worker and e["t0"] > h.spans[worker][-1][0] - 1
+        else e
+    )
+
+
+@lie("cut_off", "says_stale")
+def _(h):  # A cut that the workers did not notice.
+    return [
+        {"e": "fault", "id": -1, "kind": "cut", "region": h.regions[0], "t0": h.zero, "t": h.zero}
+    ]
+
+
+@lie("bad_log")
+def _(h):
+    return [{"e": "fault", "id": -1, "kind": "log", "t0": h.zero, "t": h.zero}]
+
+
+@lie("available", "rotation")
+def _(h):
+    return lambda e: (
+        e | {"code": 503, "why": "no"} if e["e"] == "roll" and e["prompt"][-1] == "0" else e
+    )
+
+
+@lie("once", "once_in_faults", "nothing_old", "quiet_link", "copies")
+def _(h):
+    def more(e):
+        extra = int((e["t"] - h.zero) * h.meta["nic"] / 80)  # The link is always full.
+        return e | {
+            "links": {r: [b + extra for b in both] for r, both in e["links"].items()},
+            "sent": {r: (b or 0) * 3 for r, b in e["sent"].items()},
+        }
+
+    return lambda e: more(e) if e["e"] == "bytes" else e
+
+
+@lie("keyframes")
+def _(h):
+    return lambda e: (
+        e | {"links": {region: [0, 0] for region in e["links"]}} if e["e"] == "bytes" else e
+    )
+
+
+@lie("paused")
+def _(h):
+    pause = max((f for f in h.faults if f["kind"] == "frozen"), key=lambda f: f["until"] - f["t"])
+    return wrong_token(rollout(h, lambda e: e["w"] == pause["node"]))
+
+
+@lie("relay_crash", "disk_rot")
+def _(h):
+    return lambda e: e | {"seen": ["0" * 64]} if e["e"] == "pin" and e["code"] == 200 else e
+
+
+@lie("memory_rot")
+def _(h):
+    rot = next(f for f in h.faults if f["kind"] == "memory_rot")
+    return wrong_token(rollout(h, lambda e: e["w"] == rot["node"]))
+
+
+@lie("survives", "power", "repaired", "export", "rollback", "restore")
+def _(h):
+    return lambda e: (
+        e | {"code": 1, "seen": None}
+        if e["e"] == "cli" and e["command"] in ("export", "rollback", "restore", "wait")
+        else e
+    )
+
+
+@lie("quick")
+def _(h):
+    return changed(last(h.of["call"], lambda e: e["t"] < h.zero + 5), t=h.zero - 50)
+
+
+@lie("small")
+def _(h):
+    return changed(last(h.of["return"], lambda e: "tag" in e), size=h.meta["size"])
+
+
+@lie("resumes")
+def _(h):
+    return lambda e: e | {"whole": True} if e["e"] == "return" and "tag" in e else e
+
+
+@lie("unserved", "publishable")
+def _(h):
+    return failed(h, h.publishes[1])
+
+
+@lie("no_hang")
+def _(h):
+    return changed(last(h.of["return"], lambda e: "error" in e), t=h.end + 100)
+
+
+@lie("numbered")
+def _(h):
+    return changed(answer(h, h.publishes[2]), tag=2)
+
+
+@lie("fenced")
+def _(h):  # Another publisher was opened, and this one went on.
+    return [{"e": "open", "by": "a rival", "t0": h.zero + 1, "t": h.zero + 1}]
+
+
+@lie("layout")
+def _(h):
+    return failed(h, last(h.publishes, lambda call: call.get("error") == "BadWeights"))
+
+
+@lie("pins")
+def _(h):
+    e = rollout(h, lambda e: e["tag"] == 1)
+    return changed(e, finished=False, tokens=e["tokens"][:1])
+
+
+@lie("minimum")
+def _(h):
+    return changed(rollout(h), minimum=10**6)
+
+
+@lie("gateway")
+def _(h):
+    return changed(rollout(h), other_tags=[[0, "0" * 64]])
+
+
+@lie("disk", "two_buffers")
+def _(h):
+    return changed(
+        h.of["usage"][-1], disk={"store-1": 1 << 50}, shm={h.workers[0]: 3 * h.meta["size"]}
+    )
+
+
+@lie("alive")
+def _(h):
+    return [{"e": "died", "node": "store-1", "t": h.end, "text": "Traceback"}]
+
+
+@lie("drain")
+def _(h):
+    return changed(h.of["stopped"][-1], code=-9)
+
+
+@lie("status")
+def _(h):
+    return lambda e: e | {"head": 1} if e["e"] == "cli" and e["command"] == "status" else e
+
+
+@lie("doors")
+def _(h):
+    return changed(last(h.of["door"], lambda e: not e["may"]), code=200)
+
+
+assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)
+
+
+def caught(path, verdict, promises):
+    """Those of the promises whose lie, put into this record, makes more breaches than it had."""
+    record, found = check.load(path), set()
+    Truth.known |= verdict.truth
+    history = History(record)
+    for promise in promises:
+        try:
+            told = LIES[check.PROMISES[promise]](history)
+        except (
+            IndexError,
+            StopIteration,
+            ValueError,
+        ):  # This record has nothing of the kind to lie about.
+            continue
+        doctored = check.judge(
+            [*filter(None, map(told, record))] if callable(told) else record + told
+        )
+        if len(doctored.broken[promise]) > len(verdict.broken.get(promise, ())):
+            found.add(promise)
+    return found
+
+
+def try_all(pool, verdicts):
+    """Gives the promises that the records exercised, and those whose check nothing made fail. `verdicts` are by path."""
+    cleanest = {
+        promise: sorted(
+            (path for path, v in verdicts.items() if v.exercised[promise]),
+            key=lambda path: (
+                len(verdicts[path].broken.get(promise, ())),
+                -verdicts[path].exercised[promise],
+            ),
+        )
+        for promise in check.ID_OF.values()
+    }
+    tried = {promise for promise, paths in cleanest.items() if paths}
+    left = set(tried)
+    for turn in range(len(verdicts)):
+        work = {
+            path: mine
+            for path in verdicts
+            if (mine := [p for p in left if cleanest[p][turn : turn + 1] == [path]])
+        }
+        left -= set().union(
+            *pool.map(caught, work, [verdicts[path] for path in work], work.values())
+        )
+    return tried, sorted(
+        promise for promise in left if not any(v.broken.get(promise) for v in verdicts.values())
+    )
