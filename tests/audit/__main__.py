@@ -15,7 +15,7 @@ import zlib
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 
-from tests.audit import check, doctored
+from tests.audit import check, doctored, incidents  # noqa: F401 (it adds its scenarios)
 from tests.audit.rig import Rig
 from tests.audit.scenarios import SCENARIOS
 
@@ -36,7 +36,7 @@ def run(name, options):
     began = time.monotonic()
     with (
         tempfile.TemporaryDirectory(prefix="audit-") as tmp,
-        open(out / "scenario.log", "w") as log,
+        (out / "scenario.log").open("w") as log,
     ):
         # In a mount namespace of its own, so that no disk image stays mounted however it ends.
         command = [

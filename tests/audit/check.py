@@ -9,6 +9,7 @@ import itertools
 import json
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from pathlib import Path
 
 from tests.audit.history import HEADERS, NEVER, History
 
@@ -19,8 +20,8 @@ LOST_S = 3  # of the link, for each fault
 _BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off behind says_stale once once_in_faults paused
 relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
-available catch_up pins quiet_link copies - nothing_old disk two_buffers - memory_rot disk_rot layout - - - - minimum gateway - - -
-alive drain status doors - rotation - - - - - - - - -"""
+available catch_up pins quiet_link copies - nothing_old disk two_buffers no_space memory_rot disk_rot layout - - ranks - minimum gateway - - -
+alive drain status doors - rotation - - - bucket - - - - -"""
 PROMISES = {
     f"{letter}{n}": name.strip("-")
     for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS)]
@@ -58,7 +59,7 @@ class Verdict:
 
 
 def load(path):
-    with open(path) as lines:
+    with Path(path).open() as lines:
         return [json.loads(line) for line in lines]
 
 
@@ -571,7 +572,7 @@ class Checker(History):
                     region,
                     "a version was late",
                 )
-            for (calls, quiet), group in itertools.groupby(
+            for (_, quiet), group in itertools.groupby(
                 samples,
                 lambda s: (
                     sum(c["t0"] < s["t"] for c in self.calls),
@@ -616,11 +617,14 @@ class Checker(History):
     def could_publish(self, call):
         """The same two stores and two members of etcd were in reach throughout, and the trainer ran."""
         nets, host = self.nets(call["t0"], call["t"]), call["host"]
-        stores = set.intersection(*({s for s in net.stores if net.talks(host, s)} for net in nets))
+        stores = set.intersection(
+            *({s for s in net.stores - net.spoiled if net.talks(host, s)} for net in nets)
+        )
         members = set.intersection(*(net.members(host) for net in nets))
         return (
             len(stores) >= 2
             and len(members) >= 2
+            and not any("bucket" in net.out for net in nets)
             and not self.faults_in(call["t0"], call["t"], self.faults_of(call["by"]))
         )
 
@@ -743,6 +747,21 @@ class Checker(History):
 
     # The commands.
 
+    def may_fail(self, command):
+        """The scenario killed it, or it refused clearly while two stores had failed ("Words", in the promises)."""
+        if command.get("interrupted"):
+            return command["code"] == -9
+        nets = self.nets(command["t0"], command["t"])
+        two_failed = any(
+            len(set(net.named("store")) & (net.out | net.spoiled)) >= 2 for net in nets
+        )
+        return (
+            command.get("may_refuse")
+            and two_failed
+            and command["code"] > 0
+            and "Traceback" not in command["why"]
+        )
+
     def check_commands(self):
         hash_of = {
             v["tag"]: self.truth.hashes[v["model"]] for v in self.versions if v["model"] is not None
@@ -785,6 +804,8 @@ class Checker(History):
                     f"version {c['version']} never reached the workers",
                 )
         for c in self.commands("rollback"):
+            if self.may_fail(c):
+                continue
             right = (
                 c["code"] == 0
                 and c["hash"] == hash_of.get(c["version"])
@@ -800,6 +821,8 @@ class Checker(History):
                 excused_by=10,
             )
         for c in self.commands("restore"):
+            if self.may_fail(c):
+                continue
             head = self.head(c["t0"])
             last = next(v for v in self.versions if v["tag"] == head)
             newest = {
@@ -1018,3 +1041,87 @@ class Checker(History):
                     node,
                     "after its disk rotted",
                 )
+
+    def check_full_disks(self):
+        full = [
+            f for f in self.faults if f.get("how") == "full" and self.role(f["node"]) == "store"
+        ]
+        for call in self.publishes:
+            faults = [f for f in full if f["t"] < call["t0"] and call["t"] < f["sure_until"]]
+            if len(faults) >= 2 and "tag" not in call:
+                at = call["t0"], call["by"]
+                self.expect(
+                    "no_space",
+                    call["error"] == "NoSpace",
+                    *at,
+                    f"found the disks full, and raised {call['error']} ({call.get('why')})",
+                )
+                self.expect_none(
+                    "no_space",
+                    self.breaches("available export publishable", call["t0"]),
+                    *at,
+                    "after the disks had filled",
+                )
+
+    def check_ranks(self):
+        """The bits and the hash are checked as any trainer's are."""
+        calls = {call["id"]: call for call in self.publishes}
+        for e in self.of["rank_return"]:
+            call = calls[e["id"]]
+            at, took = (call["t0"], call["by"]), e["t"] - call["t0"]
+            mine, leader = (
+                {key: it[key] for key in ("tag", "hash", "error") if key in it} for it in (e, call)
+            )
+            if "tag" in e:
+                agree = mine == leader or call in self.unsure
+            else:
+                is_served = "tag" in call or (
+                    call in self.unsure
+                    and any(s["hash"] == self.truth.hashes[call["model"]] for s in self.served)
+                )
+                agree = e["ours"] and (e["error"] == "Uncertain" or not is_served)
+            self.expect("ranks", agree, *at, f"rank {e['rank']} got {mine}, and rank 0 {leader}")
+            if not [
+                f
+                for f in self.faults_in(call["t0"], e["t"], self.faults_of(call["by"]))
+                if f.get("rank") == e["rank"]
+            ]:
+                self.expect(
+                    "ranks",
+                    took <= 75,
+                    *at,
+                    f"rank {e['rank']} took {took:.0f} s",
+                    during=(call["t0"], e["t"]),
+                    excused_by=max(1, took - 75),
+                )
+
+    def check_bucket(self):
+        """What the bucket alone keeps is checked by `export` and `restore`."""
+        for f in self.faults_of("bucket", "down", "frozen"):
+            for call in (
+                call
+                for call in self.publishes
+                if f["t"] < call["t0"] and call["t"] < f["sure_until"]
+            ):
+                self.expect(
+                    "bucket",
+                    "tag" not in call,
+                    call["t0"],
+                    call["by"],
+                    f"gave version {call.get('tag')} while the bucket was out",
+                )
+            self.expect_none(
+                "bucket",
+                self.breaches("available", f["t"], f["until"]),
+                f["t"],
+                "bucket",
+                "while it was out",
+            )
+        if "bucket" in self.hosts and self.commands("restore"):
+            self.expect_none(
+                "bucket",
+                self.breaches("restore", self.zero),
+                self.zero,
+                "bucket",
+                "a restore from it went wrong",
+            )

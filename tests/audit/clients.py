@@ -40,14 +40,34 @@ def failure(error):
     }
 
 
-def trainer(log, config, name, host, seed, size):
-    """Takes one JSON order a line, and gives one answer a line."""
+def shard(array, rank, count):
+    """A matrix is cut by rows, in the middle of chunks. Every rank has all of anything else."""
+    if count == 1 or array.ndim != 2 or len(array) < 2 * count:
+        return array
+    start, stop = (len(array) * n * n // count**2 for n in (rank, rank + 1))
+    return weightrelay.Rows(array[start:stop], start=start, total=len(array))
+
+
+def trainer(record, config, host, seed, size, rank="0", count="1"):
+    """Takes one JSON order a line, and gives one answer a line.
+
+    Rank 0 speaks for the trainer. Another's events are recorded as `rank_open` and so on.
+    """
     model, publisher = weights.Model(int(seed), int(size)), None
+    rank, count = int(rank), int(count)
+
+    def log(e, **fields):
+        return record(f"rank_{e}", rank=rank, **fields) if rank else record(e, **fields)
+
     for order in map(json.loads, sys.stdin):
         t0, answer = now(), {}
         if order["do"] == "open":
+            name = order["name"]
+            ranks = {"ranks": weightrelay.Ranks(rank, count, order["leader"])} if count > 1 else {}
             try:
-                publisher = weightrelay.Publisher(config, threads=4)
+                if publisher:
+                    publisher.close()
+                publisher = weightrelay.Publisher(config, threads=4, **ranks)
             except Exception as error:
                 answer = failure(error)
             log("open", t0=t0, by=name, host=host, **answer)
@@ -61,6 +81,7 @@ def trainer(log, config, name, host, seed, size):
                 .reshape(t.shape)
                 for key, t in model.tensors.items()
             }
+            arrays = {key: shard(array, rank, count) for key, array in arrays.items()}
         else:
             log(
                 "call",

@@ -170,7 +170,7 @@ def _(h):
     return wrong_token(rollout(h, lambda e: e["w"] == rot["node"]))
 
 
-@lie("survives", "power", "repaired", "export", "rollback", "restore")
+@lie("survives", "power", "repaired", "export", "rollback", "restore", "bucket")
 def _(h):
     return lambda e: (
         e | {"code": 1, "seen": None}
@@ -217,6 +217,16 @@ def _(h):  # Another publisher was opened, and this one went on.
 @lie("layout")
 def _(h):
     return failed(h, last(h.publishes, lambda call: call.get("error") == "BadWeights"))
+
+
+@lie("no_space")
+def _(h):
+    return failed(h, last(h.publishes, lambda call: call.get("error") == "NoSpace"))
+
+
+@lie("ranks")
+def _(h):
+    return changed(last(h.of["rank_return"], lambda e: "tag" in e), hash="0" * 64)
 
 
 @lie("pins")

@@ -23,6 +23,7 @@ class Net:
         self.out = {
             f["node"] for f in faults if f["kind"] in ("down", "frozen") + ("doubtful",) * sure
         }
+        self.spoiled = {f["node"] for f in faults if f["kind"] == "disk"}
         self.cut = {f["region"] for f in faults if f["kind"] == "cut"}
         self.parted = {
             frozenset(pair)

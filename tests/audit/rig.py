@@ -21,6 +21,7 @@ import time
 import traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest.mock import patch
 
 import aiohttp
 
@@ -38,6 +39,8 @@ NIC_OVER_LINK = 10  # so that a NIC is never the excuse
 ROUND_TRIPS_S = (0.04, 0.15, 0.09)
 STORES, ETCD = [f"store-{n}" for n in (1, 2, 3)], [f"etcd-{n}" for n in (1, 2, 3)]
 EXT4_SHUTDOWN, NO_LOG_FLUSH = 0x8004587D, 2
+FIFREEZE, FITHAW = 0xC0045877, 0xC0045878
+READS = "read,pread64,readv,preadv,preadv2"
 CLIENTS = [sys.executable, "-m", "tests.audit.clients"]
 
 
@@ -58,13 +61,14 @@ class Fault:
 
 
 class Trainer:
-    def __init__(self, name, host, process):
-        self.name, self.host, self.process = name, host, process
+    def __init__(self, host, ranks):
+        self.name, self.host, self.ranks, self.process = None, host, ranks, ranks[0]
 
     async def ask(self, do, **order):
-        """None if it has died."""
-        self.process.stdin.write(json.dumps({"do": do, **order}).encode() + b"\n")
-        line = await self.process.stdout.readline()
+        """Rank 0's answer, once every rank has given one. None if it has died."""
+        for process in self.ranks:
+            process.stdin.write(json.dumps({"do": do, **order}).encode() + b"\n")
+        line, *_ = await together(*(process.stdout.readline() for process in self.ranks))
         return json.loads(line) if line else None
 
 
@@ -84,6 +88,7 @@ class Rig:
         long_rollouts=True,
         own_disks=False,
         slow_uploads=False,
+        bucket=False,
         settings=None,
     ):
         self.name, self.seed, self.tmp, self.out = name, seed, Path(tmp), Path(out)
@@ -108,12 +113,15 @@ class Rig:
             Settings(**self.settings),
             self.net,
             engine=EngineSettings(kind="standin") if engine else None,
+            bucket="local" if bucket else None,
         )
         self.c.hosts["trainer-2"] = Host("trainer-2", "trainer")
         self.regions, self.config = self.c.regions, str(self.c.config_path)
         self.ids, self.recipes, self.head, self.has = itertools.count(1), [], 0, {}
         self.off, self.blocks, self.tasks, self.children, self.mounted = set(), [], set(), [], set()
         self.began, self.blocking, self.stopping, self.reader = now(), asyncio.Lock(), set(), None
+
+        self.hung = set()
 
     def workers(self, region=None):
         return [
@@ -208,6 +216,8 @@ class Rig:
         await self.versions(2)
 
     async def _finish(self):
+        for name in list(self.hung):  # Nothing can kill a process that waits for such a disk.
+            self._thaw(name)
         for task in list(self.tasks):
             task.cancel()
         for child in self.children:
@@ -229,7 +239,7 @@ class Rig:
         shutil.copytree(self.c.dir / "logs", self.out / "logs", dirs_exist_ok=True)
 
     async def _child(self, prefix, kind, *arguments):
-        with open(self.c.dir / "logs" / f"{kind}.log", "ab") as errors:
+        with (self.c.dir / "logs" / f"{kind}.log").open("ab") as errors:
             child = await asyncio.create_subprocess_exec(
                 *prefix,
                 *CLIENTS,
@@ -255,13 +265,31 @@ class Rig:
 
     # The trainer.
 
-    async def new_trainer(self, host="trainer"):
-        name = f"trainer#{next(self.ids)}"
-        process = await self._child(
-            self.c.placements[host].prefix, "trainer", name, host, str(self.seed), str(self.size)
-        )
-        self.trainer = trainer = Trainer(name, host, process)
-        while "error" in await trainer.ask("open"):
+    async def start_trainer(self, host="trainer", ranks=1):
+        """Its processes, which have opened nothing yet. Ranks take turns on the two hosts."""
+        hosts = itertools.cycle([host, "trainer-2" if host == "trainer" else "trainer"])
+        arguments = [host, str(self.seed), str(self.size)]
+        processes = [
+            await self._child(
+                self.c.placements[next(hosts)].prefix, "trainer", *arguments, str(rank), str(ranks)
+            )
+            for rank in range(ranks)
+        ]
+        return Trainer(host, processes)
+
+    async def open_trainer(self, trainer):
+        """One try at a new `Publisher`, which has a new name in the record. Says whether it opened."""
+        number = next(self.ids)
+        trainer.name = f"trainer#{number}"
+        leader = f"{self.c.placements[trainer.host].ip}:{20_000 + number % 1000}"
+        if "error" in await trainer.ask("open", name=trainer.name, leader=leader):
+            return False
+        self.trainer = trainer
+        return True
+
+    async def new_trainer(self, host="trainer", ranks=1):
+        trainer = await self.start_trainer(host, ranks)
+        while not await self.open_trainer(trainer):
             await sleep(2)
         return trainer
 
@@ -332,8 +360,10 @@ class Rig:
     async def kill_trainer(self, trainer=None):
         trainer, t0 = trainer or self.trainer, now()
         self.off.add(trainer.name)
-        trainer.process.kill()
-        await trainer.process.wait()
+        for process in trainer.ranks:
+            if process.returncode is None:
+                process.kill()
+                await process.wait()
         await Fault(self, t0, None, "killed", node=trainer.name).heal()
 
     async def freeze_trainer(self, trainer):
@@ -343,6 +373,19 @@ class Rig:
         t0 = now()
         trainer.process.send_signal(signal.SIGSTOP)
         return Fault(self, t0, undo, "frozen", node=trainer.name)
+
+    async def strike_rank(self, rank, how):
+        """`how` is "freeze" or "kill". After a kill the trainer has to be replaced."""
+
+        async def undo():
+            process.send_signal(signal.SIGCONT)
+
+        t0, process = now(), self.trainer.ranks[rank]
+        if how == "kill":
+            self.off.add(self.trainer.name)
+        process.send_signal(signal.SIGSTOP if how == "freeze" else signal.SIGKILL)
+        kind, undo = ("frozen", undo) if how == "freeze" else ("killed", None)
+        return Fault(self, t0, undo, kind, node=self.trainer.name, rank=rank)
 
     # The command line.
 
@@ -395,7 +438,7 @@ class Rig:
             event["seen"] = await thread(
                 lambda: weights.hash_of(weights.read_safetensors(arguments[1]))
             )
-            os.unlink(arguments[1])
+            Path(arguments[1]).unlink()
         if command != "status":
             self.say(
                 f"{command} {arguments[-1:]}: exit {event['code']} in {now() - t0:.1f} s {errors[-200:].strip()}"
@@ -662,7 +705,7 @@ class Rig:
         await thread(self.c.pause, name)
         return Fault(self, t0, lambda: thread(self.c.resume, name), "frozen", node=name)
 
-    async def kill(self, name, disk="own", *, silently=False, since=None):
+    async def kill(self, name, disk="own", *, silently=False, since=None, cut=True):
         """`disk` is what it has when it is back: "own", "old" (see keep_disk), "empty", or "synced" (see own_disks).
 
         A machine that goes `silently` resets no connection.
@@ -672,12 +715,12 @@ class Rig:
         self.has.pop(name, None)
         if silently:
             await self._set_blocks(add=[dark])
-        if disk == "synced":
+        if disk == "synced" and cut:
             self.cut_power(name)
         await thread(self.c.wipe if disk == "empty" else self.c.kill, name)
         if disk == "old":
             await thread(shutil.rmtree, self.c.data_dir(name), True)
-            os.rename(self.tmp / f"old-{name}", self.c.data_dir(name))
+            (self.tmp / f"old-{name}").rename(self.c.data_dir(name))
         if disk == "synced":
             await thread(subprocess.run, ["umount", self.c.data_dir(name)], check=True)
             await thread(self._mount, name)
@@ -791,7 +834,7 @@ class Rig:
         return Fault(self, now(), None, kind, **what)
 
     def _flip(self, path):
-        with contextlib.suppress(FileNotFoundError), open(path, "r+b") as file:
+        with contextlib.suppress(FileNotFoundError), path.open("r+b") as file:
             size = os.fstat(file.fileno()).st_size
             at = self.rng.randrange(size // 4, size)
             os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, at)[0] ^ 4]), at)
@@ -834,11 +877,13 @@ class Rig:
     # Disks that can lose power: an ext4 image each, which is shut down without a flush.
 
     def _give_disks(self):
-        self.off.update(ETCD + STORES)
-        for name in STORES + ETCD:
+        roles = ("etcd", "store") if self.own_disks is True else self.own_disks
+        names = [host.name for host in self.c.hosts.values() if host.role in roles]
+        self.off.update(names)
+        for name in names:
             self.c.kill(name)
-        for name in ETCD + STORES:
-            with open(self.tmp / f"{name}.img", "wb") as image:
+        for name in names:
+            with (self.tmp / f"{name}.img").open("wb") as image:
                 image.truncate(int(max(600e6, 8 * self.size)))
             subprocess.run(
                 [
@@ -875,18 +920,93 @@ class Rig:
         shutil.rmtree(folder / "lost+found", ignore_errors=True)
         folder.chmod(0o700)
 
-    def cut_power(self, name):
+    def _control(self, name, request, argument=0):
         folder = os.open(self.c.data_dir(name), os.O_RDONLY)
         try:
+            is_loop = os.major(os.fstat(folder).st_dev) == 7
             if (
                 name not in self.mounted
-                or os.major(os.fstat(folder).st_dev) != 7
+                or not is_loop
                 or not os.path.ismount(self.c.data_dir(name))
             ):
                 raise RuntimeError(f"{name} is not on a loop device of ours")
-            fcntl.ioctl(folder, EXT4_SHUTDOWN, struct.pack("I", NO_LOG_FLUSH))
+            fcntl.ioctl(folder, request, struct.pack("I", argument))
         finally:
             os.close(folder)
+
+    def cut_power(self, name):
+        self._control(name, EXT4_SHUTDOWN, NO_LOG_FLUSH)
+
+    def _thaw(self, name):
+        self._control(name, FITHAW)
+        self.hung.discard(name)
+
+    def _fill(self, name):
+        """With a file that has no name, and so goes when it is closed."""
+        ballast, size, step = os.open(self.c.data_dir(name), os.O_TMPFILE | os.O_WRONLY), 0, 1 << 28
+        while step >= 4096:
+            try:
+                os.posix_fallocate(ballast, size, step)
+                size += step
+            except OSError:
+                step //= 2
+        return ballast
+
+    async def spoil_disk(self, name, how):
+        """Under a running node. "failing": it gives errors, until a reboot. "hung": no write ends. Or "full"."""
+        t0 = now()
+        # A member of etcd can do nothing without its disk.
+        doubt = self.note_fault("doubtful", node=name) if name in ETCD else None
+        if how == "full":
+            ballast = await thread(self._fill, name)
+        elif how == "hung":
+            self.hung.add(name)
+            await thread(self._control, name, FIFREEZE)
+        else:
+            self.cut_power(name)
+
+        async def undo():
+            if how == "full":
+                os.close(ballast)
+            elif how == "hung":
+                self._thaw(name)
+            if how == "failing" or not self.c.running(name):
+                await heal(
+                    await self.kill(name, "synced" if how == "failing" else "own", cut=False)
+                )
+            if doubt:
+                await sleep(3)
+                await doubt.heal()
+
+        return Fault(self, t0, undo, "disk", node=name, how=how)
+
+    async def fail_reads(self, name):
+        """Reads of the files that it has now give EIO for a while. The disk loses nothing."""
+        t0, paths = now(), [path for path in self.c.data_dir(name).rglob("*") if path.is_file()]
+        tracer = await asyncio.create_subprocess_exec(
+            "strace",
+            "-qf",
+            "-o/dev/null",
+            f"-p{self.c.pid(name)}",
+            f"-einject={READS}:error=EIO",
+            *(f"-P{path}" for path in paths),
+        )
+        self.children.append(tracer)
+
+        async def undo():
+            tracer.terminate()
+            await tracer.wait()
+
+        return Fault(self, t0, undo, "disk", node=name, how="failing reads")
+
+    async def bucket_takes_uploads(self):
+        return await thread(self.c.bucket_takes_uploads)
+
+    async def start_unadmitted(self, member):
+        """With no data and its old name, as a supervisor would. Nobody has removed it and added it again."""
+        with patch.object(self.c, "_readmit"):
+            await thread(self.c.start, member, False)
+        self.off.discard(member)
 
 
 async def heal(*faults):
