@@ -1047,8 +1047,10 @@ class Checker(History):
             f for f in self.faults if f.get("how") == "full" and self.role(f["node"]) == "store"
         ]
         for call in self.publishes:
-            faults = [f for f in full if f["t"] < call["t0"] and call["t"] < f["sure_until"]]
-            if len(faults) >= 2 and "tag" not in call:
+            stores = {
+                f["node"] for f in full if f["t"] < call["t0"] and call["t"] < f["sure_until"]
+            }
+            if len(stores) >= 2 and "tag" not in call:
                 at = call["t0"], call["by"]
                 self.expect(
                     "no_space",

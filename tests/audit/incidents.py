@@ -109,10 +109,11 @@ async def each_disk(r, how):
     store, worker = r.rng.choice(STORES), r.rng.choice(r.workers())
     spoiling = r.spawn(r.hold(r.spoil_disk(store, how), 75))
     await r.versions(4)
-    await together(r.export(r.head), r.new_trainer())
+    exporting = r.spawn(r.export(r.head))
+    await r.new_trainer()
     await r.versions(2)
     async with r.training():
-        await spoiling
+        await together(spoiling, exporting)
         await r.cli("wait", "--timeout", 100)
         relays = [r.rng.choice(r.relays(region)) for region in r.regions]
         await together(*(r.hold(r.spoil_disk(name, how), 50, 55) for name in relays))
@@ -142,10 +143,30 @@ async def full_disks(r):
     await each_disk(r, "full")
     await r.cli("wait", "--timeout", 100)
     faults = [await r.spoil_disk(name, "full") for name in STORES]
-    await r.publish("dense", 0.1)
+    await r.publish("dense", 0.1)  # The stores give up their older chain for it.
+    await sleep(6)
+    faults += [await r.spoil_disk(name, "full") for name in STORES]
+    await r.publish("dense", 0.05)
     await r.publish()
     await r.export(r.head)
     await heal(*faults)
+    await r.versions(3)
+
+
+@scenario(200, regions=2, workers=2, megabytes=28, speed=4, own_disks=("relay",))
+async def dark_region(r):
+    """One region loses power, with its relays and workers, and in the other one relay does. The trainer then rests."""
+    dark, other = r.rng.sample(r.regions, 2)
+    await r.versions(5)
+    await r.settle()
+    relays = [*r.relays(dark), r.rng.choice(r.relays(other))]
+    faults = await together(
+        *(r.kill(name, "synced", silently=True) for name in relays),
+        *(r.kill(name, "empty", silently=True) for name in r.workers(dark)),
+    )
+    await r.rest(2, 5)
+    await heal(*faults)
+    await r.settle(100)
     await r.versions(3)
 
 
@@ -218,6 +239,7 @@ async def hard_restores(r):
     asleep = await r.kill(lagging)
     await r.versions(2)
     await r.settle()
+    await r.kill_trainer()  # or it would still send the lagging store what that has missed
     bad_log, doubt = await lose_log(r), r.note_fault("doubtful", node=lost)
     await heal(asleep, await r.kill(lost, "empty"))
     first, dead = await together(

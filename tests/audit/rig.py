@@ -266,12 +266,11 @@ class Rig:
     # The trainer.
 
     async def start_trainer(self, host="trainer", ranks=1):
-        """Its processes, which have opened nothing yet. Ranks take turns on the two hosts."""
-        hosts = itertools.cycle([host, "trainer-2" if host == "trainer" else "trainer"])
+        """Its processes, which have opened nothing yet. Ranks share a host: a rank takes any 127.x to be its own."""
         arguments = [host, str(self.seed), str(self.size)]
         processes = [
             await self._child(
-                self.c.placements[next(hosts)].prefix, "trainer", *arguments, str(rank), str(ranks)
+                self.c.placements[host].prefix, "trainer", *arguments, str(rank), str(ranks)
             )
             for rank in range(ranks)
         ]
@@ -907,11 +906,13 @@ class Rig:
 
     def _mount(self, name):
         folder = self.c.data_dir(name)
+        # A store's journal is committed only when it asks. A relay never asks, and gets ext4's default.
+        commit_s = 5 if name in self.relays() else 600
         subprocess.run(
             [
                 "mount",
                 "-o",
-                "loop,discard,noinit_itable,commit=600",
+                f"loop,discard,noinit_itable,commit={commit_s}",
                 self.tmp / f"{name}.img",
                 folder,
             ],
