@@ -24,6 +24,7 @@ LONGEST_S = 720
 
 def play(name, options):
     """In the scenario's own process."""
+    signal.signal(signal.SIGINT, signal.default_int_handler)  # A background job ignores it.
     function, _, settings = SCENARIOS[name]
     seed = zlib.crc32(f"{options.seed} {name}".encode())
     asyncio.run(
