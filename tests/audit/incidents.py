@@ -177,6 +177,7 @@ async def failed_reads(r):
     faults = [await r.kill(lagging)]
     await r.versions(2)
     await r.settle()
+    await r.kill_trainer()  # or it would still send the lagging store what that has missed
     faults.append(await r.kill(lost, "empty"))
     doubt = r.note_fault("doubtful", node=lost)
     await r.hold(r.fail_reads(last), 14, 16)
