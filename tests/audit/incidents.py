@@ -32,7 +32,7 @@ async def carry_on(r, bad_log):
 # Trainers.
 
 
-@scenario(200, regions=1, workers=6, megabytes=14, speed=40, long_rollouts=False)
+@scenario(200, regions=1, workers=6, megabytes=2, speed=400, long_rollouts=False)
 async def replaced_trainer(r):
     """Again and again a trainer is replaced after its upload, while long pins keep the standby buffers.
 
@@ -49,6 +49,8 @@ async def replaced_trainer(r):
         if await r.open_trainer(spare):
             await r.publish("step", 0.01, meanwhile=pin_all)
 
+    await r.publish("many")
+    await r.versions(1)
     spare = await r.start_trainer("trainer-2")
     for _ in range(24):
         doomed = r.trainer
@@ -153,7 +155,7 @@ async def full_disks(r):
     await r.versions(3)
 
 
-@scenario(200, regions=2, workers=2, megabytes=28, speed=4, own_disks=("relay",))
+@scenario(330, regions=2, workers=2, megabytes=28, speed=4, own_disks=("relay",))
 async def dark_region(r):
     """One region loses power, with its relays and workers, and in the other one relay does. The trainer then rests."""
     dark, other = r.rng.sample(r.regions, 2)
