@@ -125,7 +125,7 @@ def seen_hash(pinned):
     )
 
 
-def pin(log, worker, name, hold_s):
+def pin(log, worker, name, hold_s, released=None):
     """Hashes every tensor as the pin begins and, if it is held, again as it ends."""
     event = {"w": name, "t0": now(), "hold": hold_s}
     try:
@@ -138,7 +138,8 @@ def pin(log, worker, name, hold_s):
                 "seen": [seen_hash(pinned)],
             }
             while now() < event["t1"] + hold_s and not pinned.revoked:
-                time.sleep(0.2)
+                if (released or threading.Event()).wait(0.2):
+                    break
             if hold_s and not pinned.revoked:
                 event["seen"].append(seen_hash(pinned))
         event["finished"] = True
@@ -152,7 +153,7 @@ def pin(log, worker, name, hold_s):
 
 
 def reader(log, config, seed, *names):
-    """Pins each worker every few seconds. An order asks for one more pin, which is held."""
+    """Pins each worker every few seconds. An order asks for one more pin, which is held, or ends those."""
     workers = {name: weightrelay.attach(config, name) for name in names}
 
     def again_and_again(name, rng):
@@ -164,10 +165,15 @@ def reader(log, config, seed, *names):
         threading.Thread(
             target=again_and_again, args=[name, random.Random(seed + name)], daemon=True
         ).start()
+    released = {name: threading.Event() for name in names}
     for order in map(json.loads, sys.stdin):
-        threading.Thread(
-            target=pin, args=[log, workers[order["w"]], order["w"], order["hold"]], daemon=True
-        ).start()
+        name = order["w"]
+        if "hold" in order:
+            arguments = [log, workers[name], name, order["hold"], released[name]]
+            threading.Thread(target=pin, args=arguments, daemon=True).start()
+        else:
+            released[name].set()
+            released[name] = threading.Event()
 
 
 if __name__ == "__main__":

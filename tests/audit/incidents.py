@@ -36,26 +36,36 @@ async def carry_on(r, bad_log):
 async def replaced_trainer(r):
     """Again and again a trainer is replaced after its upload, while long pins keep the standby buffers.
 
-    The pins end one by one, once both attempts at the number have arrived.
+    The pins end one by one, as the second attempt arrives, and before the workers know that the first has failed.
     """
 
     async def pin_all():
-        await sleep(3)  # That is 2 s before the commit.
-        for place, worker in enumerate(r.rng.sample(r.workers(), len(r.workers()))):
-            r.pin(worker, 4.5 + 0.4 * place)
+        for worker in r.rng.sample(r.workers(), len(r.workers())):
+            await sleep(0.12)
+            r.end_pins(worker)
+        await sleep(2)
+        for worker in r.workers():  # on the version that this call is about to replace
+            r.pin(worker, 9)
 
     async def take_over():
         await r.rest(0.5, 1.2)
         if await r.open_trainer(spare):
             await r.publish("step", 0.01, meanwhile=pin_all)
 
-    await r.publish("many")
+    await r.publish("many", 250)
     await r.versions(1)
     spare = await r.start_trainer("trainer-2")
     for _ in range(24):
         doomed = r.trainer
         await r.publish("step", 0.03, meanwhile=take_over)
         spare = doomed
+
+
+@scenario(50, regions=1, workers=2, megabytes=2, speed=20)
+async def small_tensors(r):
+    """A thousand tensors of 4 kB each, so that whatever a chunk costs adds up."""
+    await r.publish("many", 1000)
+    await r.versions(3)
 
 
 @scenario(150, regions=1, workers=2, megabytes=42, slow_uploads=True)

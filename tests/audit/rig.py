@@ -550,6 +550,9 @@ class Rig:
     def pin(self, worker, hold=0):
         self.reader.stdin.write(json.dumps({"w": worker, "hold": hold}).encode() + b"\n")
 
+    def end_pins(self, worker):
+        self.reader.stdin.write(json.dumps({"w": worker}).encode() + b"\n")
+
     async def _load(self, worker, rng):
         """A frozen worker is asked too, though less often: those requests wait in its socket."""
 

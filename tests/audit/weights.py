@@ -99,10 +99,10 @@ class Model:
         for dtype in ("F16", "U8", "F8_E4M3"):
             self.tensors[f"added.{self.number}.{dtype}"] = self._random(dtype, (101, 333))
 
-    def _many(self, _):
-        """A thousand small tensors come, so that a piece has many chunks."""
-        for index in range(1000):
-            self.tensors[f"small.{self.number}.{index:03}"] = self._normal((2048,))
+    def _many(self, count):
+        """So many small tensors come, of 4 MB in all, and a piece then has many chunks."""
+        for index in range(count):
+            self.tensors[f"small.{self.number}.{index:03}"] = self._normal((2_048_000 // count,))
 
     def _reshape(self, _):
         """One tensor goes, one grows, and one changes its shape."""
