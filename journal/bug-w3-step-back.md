@@ -12,7 +12,11 @@ head when it judges how far behind it is, and doesn't activate it. One that has 
 Refusing to sign an unconfirmed head would have been simpler. But a fast trainer spends most of its time waiting to commit, so the loss of two stores
 would then nearly always have stopped the fleet. A relay or a worker that gets such an answer tries its next source, every few seconds.
 
-**Tests.** `test_a_store_that_missed_one_commit_of_a_lost_log_costs_no_version`, which allowed one before, and
+The new tier `amnesia` then found a relative, in 2 seeds of 50. A store on an old disk and one that had lagged agreed with each other, although the third
+was up and knew better. So a store that starts now takes in the mark of each other store that answers, before it counts, and of the rest once they do. Beside a
+frozen store, that delays its start by 2 s.
+
+**Tests.** `test_a_store_on_an_old_disk_takes_in_the_marks_that_are_in_reach`, `test_a_store_that_missed_one_commit_of_a_lost_log_costs_no_version`, which allowed one before, and
 `test_workers_serve_on_and_activate_nothing_that_only_one_store_has_saved`. The simulation's ledger has lost its excuses for a lost commit, and
 demands two saved marks for whatever is returned or activated.
 

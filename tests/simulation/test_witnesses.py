@@ -92,6 +92,32 @@ def test_an_empty_store_is_no_witness_until_it_has_heard_from_all_the_others() -
     assert play(_return_empty_beside_a_store_that_lagged) == [0, 1, True]
 
 
+def _return_on_an_old_disk_beside_a_store_that_lagged(fleet: RealFleet) -> list[int | None]:
+    """The two agree on the log that went back. The third knows better, but only briefly is up."""
+    world, (old, holder, lagging) = fleet.world, STORES
+    world.run(2)
+    backup, copy = fleet.log_history[-1], fleet.copy_disk(old)
+    fleet.kill(lagging)
+    assert _publishes_within(fleet, 30)
+    for name in (TRAINERS[0], old, *fleet.relays, *fleet.workers):
+        fleet.kill(name)
+    fleet.replace_disk(old, copy)
+    fleet.lose_log(backup, survivors=0)
+    fleet.start(old)
+    world.run(1)
+    fleet.kill(holder)
+    for name in fleet.workers:
+        fleet.replace_disk(name, None)
+    for name in (lagging, *fleet.relays, *fleet.workers):
+        fleet.start(name)
+    world.run(30)
+    return _admitted(fleet)
+
+
+def test_a_store_on_an_old_disk_takes_in_the_marks_that_are_in_reach() -> None:
+    assert play(_return_on_an_old_disk_beside_a_store_that_lagged) == [None, None]
+
+
 def _replace_two_stores(fleet: RealFleet) -> list[bool]:
     fleet.world.run(2)
     fleet.kill(TRAINERS[0])

@@ -26,8 +26,13 @@ def test_a_slow_read_of_a_log_that_went_back_is_not_vouched_for(tmp_path: Path) 
     async def second_mark(**_: str) -> Mark:
         return Mark("other", old, caught_up=True)
 
+    async def marks_in_reach(**_: object) -> list[Mark]:
+        return []
+
     async def overtake() -> LogState:
-        others: Any = SimpleNamespace(read=read, second_mark=second_mark)
+        others: Any = SimpleNamespace(
+            read=read, second_mark=second_mark, marks_in_reach=marks_in_reach
+        )
         reader = Reader(
             "store", Settings(), others, HighWaterMark("test", tmp_path), others, others
         )

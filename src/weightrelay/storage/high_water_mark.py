@@ -10,7 +10,7 @@ import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
-from weightrelay.errors import BadConfig, Corrupt, Unavailable
+from weightrelay.errors import BadConfig, BadLog, Corrupt, Unavailable
 from weightrelay.protocol import messages
 from weightrelay.protocol.log import LogState, check_follows, gone_backwards
 from weightrelay.runtime.logging import logger
@@ -50,6 +50,14 @@ class HighWaterMark:
 
     def note_caught_up(self) -> None:
         self.caught_up, self._saved = True, None
+
+    def adopt(self, mark: LogState) -> None:
+        """Another store's, if it is further along the same log."""
+        if mark.is_after(self.seen):
+            with contextlib.suppress(BadLog):
+                check_follows(mark, self.seen)
+                self.seen = mark
+                self.changes.announce()
 
     def note_bucket_mark(self, mark: LogState, version: int) -> None:
         """`version` is above the mark's own if a later mark is damaged."""

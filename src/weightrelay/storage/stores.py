@@ -9,7 +9,7 @@ import contextlib
 import math
 import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from functools import reduce
 from typing import Any
 
@@ -175,6 +175,19 @@ class Stores:
             marks.append(mark.seen)
 
         await gather_or_cancel(*(ask(it) for it in self._client.cluster.stores if it.name != but))
+        return marks
+
+    async def marks_in_reach(self, *, but: Collection[str]) -> list[Mark]:
+        """Of the stores that answer, but for those of these names."""
+        marks: list[Mark] = []
+
+        async def ask(store: StoreNode) -> None:
+            with contextlib.suppress(WeightRelayError):
+                marks.append(await self._ask_mark(store.address))
+
+        await gather_or_cancel(
+            *(ask(it) for it in self._client.cluster.stores if it.name not in but)
+        )
         return marks
 
     async def second_mark(self, *, but: str) -> Mark:

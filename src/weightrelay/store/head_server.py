@@ -73,7 +73,7 @@ class HeadServer:
         return web.Response(body=messages.encode(Mark(self._name, state, caught_up=True)))
 
     async def get_mark(self, _: web.Request) -> web.Response:
-        seen, caught_up = self._high_water.seen, self._high_water.caught_up
+        seen, caught_up = self._high_water.seen, self._reader.has_caught_up
         mark = Mark(self._name, seen, caught_up, self._reader.is_confirmed(seen))
         return web.Response(body=messages.encode(mark))
 

@@ -141,6 +141,7 @@ class Store:
         disk, replicator = self._disk, self._replicator
         await gather_or_cancel(
             forever("read the log", self._reader.poll),
+            forever("compare marks", self._reader.compare_marks),
             forever("have the head confirmed", self._reader.confirm_the_head),
             self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
             forever("check deadlines", self._fetcher.tick),

@@ -52,6 +52,10 @@ class Reader:
         self._etcd_round = 0
         self._confirmed = Recent[int, str](OPEN_VERSIONS)  # each version's hash
         self._catching_up = SingleFlight[None, None]()
+        # A disk that has a mark may be an old one. One that has none must hear from all anyway.
+        self._has_compared = not high_water.caught_up
+        self._comparing = SingleFlight[None, None]()
+        self._compared = {name}  # the stores whose marks it has taken in since it started
         self._lack = "the other stores have not been asked yet"
         self._read_at_s = -math.inf
         self._trouble = "the log has not been read yet"
@@ -67,12 +71,23 @@ class Reader:
 
     async def catch_up(self) -> None:
         """Raises unless this store's mark is as good as any that it may have lost."""
+        await self._compare_first()
         if not self._high_water.caught_up:
             await self._catching_up.join(None, self._catch_up)
+
+    @property
+    def has_caught_up(self) -> bool:
+        return self._has_compared and self._high_water.caught_up
+
+    async def compare_marks(self) -> None:
+        """Once with each other store, as soon as that is in reach."""
+        await self._comparing.join(None, self._compare)
+        await asyncio.sleep(self._period_s)
 
     async def vouch(self) -> LogState:
         """Includes every commit that was confirmed before the call. It needs no disk."""
         asked_at_s = now_s()
+        await self._compare_first()
         state = await self._read()
         await self.catch_up()
         marks = await first_of(self._ask_a_second(), self._ask_etcd())
@@ -120,6 +135,17 @@ class Reader:
             raise Unavailable(self._trouble)
         if not self._high_water.caught_up:
             raise Unavailable(self._lack)
+
+    async def _compare_first(self) -> None:
+        if not self._has_compared:
+            await self._comparing.join(None, self._compare)
+
+    async def _compare(self) -> None:
+        for mark in await self._stores.marks_in_reach(but=self._compared):
+            if self._high_water.caught_up:
+                self._high_water.adopt(mark.seen)
+            self._compared.add(mark.store)
+        self._has_compared = True
 
     async def _catch_up(self) -> None:
         try:
