@@ -12,3 +12,7 @@ collectives, still holds the others until torch's own timeout: a collective can'
 Test: `test_no_rank_enters_a_collective_that_another_stays_away_from`.
 
 **Cost.** With several ranks, two more round trips for each publish. Not measured.
+
+**A race in a test.** `test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served` once saw a frozen rank 0 wake and commit.
+The others had stored their pieces and raised `Uncertain`, so that was allowed, and only its own timeouts usually came first. The test now
+keeps the stores from taking the manifest until that rank has heard, and asserts what it did before.

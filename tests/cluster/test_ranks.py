@@ -4,6 +4,7 @@ import asyncio
 import signal
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
 from typing import Any
 
 import pytest
@@ -144,8 +145,11 @@ def test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served(
         assert outcome.startswith(errors) and f"rank {victim} is lost" in outcome
     assert local.status("us-worker-1")["version"] == 1
     if fault == signal.SIGSTOP:
-        ranks[victim].signal(signal.SIGCONT)
-        assert ranks[victim].hear().startswith(("Unavailable", "Uncertain"))
+        # Rank 0 could now find every piece stored, and commit before it hears that the others have
+        # given up. They said Uncertain for that reason. So it wakes to stores that take nothing.
+        with pieces_stuck(local) if victim == 0 else nullcontext():
+            ranks[victim].signal(signal.SIGCONT)
+            assert ranks[victim].hear().startswith(("Unavailable", "Uncertain"))
     else:
         ranks = start(local, 3)
     assert is_small(publish(local, ranks, step=3, number=2), steps=2)
