@@ -276,3 +276,21 @@ def test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export(
     wait_until(lambda: f"disk has finished no {call}" in str(local.status("store-3")["reason"]))
     assert cli("export", "--config", local.config_path, "-o", local.dir / "out").returncode == 0
     assert (local.dir / "out").read_bytes().endswith(trainer.history[2].tobytes())
+
+
+def test_the_last_good_version_outlasts_the_compactions_of_a_run_that_diverges(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=replace(SETTINGS, keyframe_every=20))
+    trainer = train(local, size_bytes=500_000)
+    trainer.publish(2)
+    rng, data = np.random.default_rng(0), trainer.synth.data
+    for version in range(3, 6):
+        data[:] = rng.integers(0, 256, len(data), np.uint8)
+        noise = {f"noise{it}": rng.integers(0, 256, len(data), np.uint8) for it in range(version)}
+        trainer.publisher.publish({**trainer.synth.tensors, **noise})
+        said = f'version={version} msg="compacted a keyframe"'
+        wait_until(lambda said=said: any(said in local.log_path(s).read_text() for s in STORES))  # type: ignore[misc]
+    out = local.dir / "out"
+    assert cli("export", "--config", local.config_path, "--version", 2, "-o", out).returncode == 0
+    assert out.read_bytes().endswith(trainer.history[2].tobytes())

@@ -130,3 +130,15 @@ def test_a_model_of_no_bytes_is_compacted_no_more_often_than_another() -> None:
         assert begin_compaction(state, every=3) == state
         state = commit(state, TOKEN, Entry(Attempt(version, 1, 0), "", b"", 0), state.head)
     assert begin_compaction(state, every=3).compacting == state.head
+
+
+@pytest.mark.parametrize("apart", [1, 3, 7, 20])
+def test_the_last_versions_are_kept_however_often_they_are_compacted(apart: int) -> None:
+    state, every = log_of(1), 20
+    for version in range(2, 100):
+        state = commit(state, TOKEN, entry(version), state.head)
+        if version % apart == 1 % apart:
+            keyframe = Keyframe(entry(version), KEYFRAME_BYTES, compacted=True)
+            state = record_keyframe(begin_compaction(state, every=1), keyframe, every)
+        assert version - 3 * every < state.floor <= max(version - every + 1, 1)
+        assert len(state.keyframes) <= (2 if apart == every else 4)

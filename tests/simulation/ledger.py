@@ -43,6 +43,7 @@ class Ledger:
         self._in_use: set[Entry] = set()  # returned by `publish`, or activated
         self._erased: set[Entry] = set()  # commits that went with a lost log
         self.log_is_lost = False
+        self.kept_versions = 1  # that no compaction may release
         self.disk_harmed_s = -math.inf
         self.returned_s: dict[int, float] = {}
 
@@ -103,6 +104,11 @@ class Ledger:
         elif new.keyframes != old.keyframes:
             self.counts["compactions"] += 1
             self._keyframe_recorded_s = self._world.now_s
+            self._require(
+                new.floor <= max(old.floor, new.version - self.kept_versions + 1)
+                or len(new.keyframes) == 1,  # The disks are short of room.
+                "1: a compaction released one of the last versions",
+            )
             self._check_copies(self.chain()[:1], self._compaction_began_s)
 
     def log_lost(self, backup: LogState) -> None:

@@ -81,6 +81,7 @@ class RealFleet(Fleet):
     def __init__(self, world: World, shape: Shape, root: Path) -> None:
         super().__init__(world, shape)
         self._root = root
+        self.ledger.kept_versions = shape.keyframe_every
         self._wire = Wire(self, self._send)
         self._forger = Forger(self)
         self._loops: list[Loop] = []  # Those of the dead too, or the collector would unwind them.

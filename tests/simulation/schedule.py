@@ -315,7 +315,8 @@ class Schedule:
     def _stores_are_level(self) -> bool:
         fleet, state = self._fleet, self._ledger.state
         # Every version that is kept, but for those that a store short of room may have given up.
-        older = self._ledger.chain(0) if fleet.repairs_all and not fleet.limits_bytes else []
+        count = len(state.keyframes) if fleet.repairs_all and not fleet.limits_bytes else 0
+        older = [step for index in range(count) for step in self._ledger.chain(index)]
         room = len(self._ledger.chain(0)) + 1  # and for one attempt that might still commit
         return (
             state.version - state.keyframes[-1].version < fleet.shape.keyframe_every

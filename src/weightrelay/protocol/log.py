@@ -37,7 +37,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     fence: Natural = 0
     fence_holder: Natural = 0  # a random token, by which a publisher knows the fence as its own
     head: Entry | None = None
-    # Oldest first. The older of the two stays for whoever is still fetching it.
+    # Oldest first. There are usually two: see `record_keyframe`.
     keyframes: tuple[Keyframe, ...] = ()
     compacting: Entry | None = None  # the version that the stores are making a keyframe of
     restoring: bool = False
@@ -65,7 +65,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def is_older_chain_pinned(self) -> bool:
-        return self.pinned == self.floor and len(self.keyframes) > 1
+        return any(keyframe.version == self.pinned for keyframe in self.keyframes[:-1])
 
     def is_after(self, other: "LogState") -> bool:
         """Two heads share a revision if the log lost another change, and a commit made it up."""
@@ -130,11 +130,23 @@ def begin_compaction(state: LogState, every: int) -> LogState:
     return _changed(state, compacting=state.head)
 
 
-def record_keyframe(state: LogState, keyframe: Keyframe) -> LogState:
-    """Only once two machines hold it and the chain after it: this releases an older chain."""
+def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogState:
+    """Only once two machines hold it and the chain after it: this releases an older chain.
+
+    The keyframe before it stays for whoever is still fetching that. Large deltas are compacted
+    sooner than `every` versions, and they are what a rollback is for. So older keyframes stay too,
+    at that distance from each other, as far back as the last `every` versions need.
+    """
     if state.compacting != keyframe.entry or state.is_older_chain_pinned:
         return state
-    return _changed(state, keyframes=(state.keyframes[-1], keyframe), compacting=None)
+    kept: list[Keyframe] = []
+    for older in state.keyframes[:-1]:
+        if not kept or older.version - kept[-1].version >= every:
+            kept.append(older)
+    kept += [state.keyframes[-1], keyframe]
+    while len(kept) > 2 and kept[1].version <= state.version - every + 1:
+        del kept[0]
+    return _changed(state, keyframes=tuple(kept), compacting=None)
 
 
 def release_older_chain(state: LogState, newest: Keyframe) -> LogState:

@@ -32,11 +32,12 @@ def compaction_bytes(state: LogState, manifest: Manifest) -> int:
 
 
 def older_chain_bytes(state: LogState) -> int:
-    """What the head doesn't need: the older keyframe, and the deltas up to the newer."""
+    """What the head doesn't need: the older keyframes, and the deltas up to the newest."""
     if len(state.keyframes) < 2:
         return 0
-    older, newer = state.keyframes[0], state.keyframes[-1]
-    return older.size_bytes + newer.entry.total_bytes - older.entry.total_bytes
+    *older, newest = state.keyframes
+    deltas_bytes = newest.entry.total_bytes - older[0].entry.total_bytes
+    return sum(keyframe.size_bytes for keyframe in older) + deltas_bytes
 
 
 def is_sent(state: LogState, version: int, send_every: int) -> bool:

@@ -107,6 +107,9 @@ class Replicator:
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
             older = await find_route(self._cache, state.keyframes[0], head)
             steps = [step for step in older.steps if step not in route.steps]
+            for between in state.keyframes[1:-1]:
+                manifest = await named_manifest(self._cache, between.entry)
+                steps.append(Step(manifest, between.compacted))
             if missing := await durable.missing(steps):
                 durable.oldest_version = state.keyframes[-1].version
                 if durable.blobs is self._blobs:
@@ -137,7 +140,7 @@ class Replicator:
         state = await self._reader.read()
         if state.head is not None and state.compacting == keyframe.entry:
             await self._stores.replicate(Replicate(state.head.attempt, keyframe))
-            await self._log.change(lambda latest: record_keyframe(latest, keyframe))
+            await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
     async def make_room(self) -> None:
@@ -166,9 +169,11 @@ class Replicator:
 
     def _check_room_for_older(self, state: LogState, route: Route, missing: list[Item]) -> None:
         """The head doesn't need the older chain, so copying that is optional work."""
-        steps = {step.manifest.attempt: step for step in route.steps}
+        manifests = {step.manifest.attempt: step.manifest for step in route.steps}
         names = (item for item in missing if isinstance(item, PieceName))
-        size_bytes = sum(steps[name.attempt].size_bytes(name.index) for name in names)
+        size_bytes = sum(
+            Step(manifests[it.attempt], it.compacted).size_bytes(it.index) for it in names
+        )
         if self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
             raise NoSpace("the disk has no room to spare for the older chain")
 
