@@ -162,3 +162,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h10-forks](bug-h10-forks.md): H10, a forked child kept the publisher's port and memory, and hung in its calls
 - [bug-h9-one-rank-hangs-the-others](bug-h9-one-rank-hangs-the-others.md): H9, one rank hung the others
 - [bug-x-diverging-run](bug-x-diverging-run.md): a few large deltas released every good version
+- [bug-x-relays-power-cut](bug-x-relays-power-cut.md): after a power cut no worker of the region started again

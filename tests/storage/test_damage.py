@@ -167,3 +167,13 @@ def test_a_piece_is_announced_though_its_sender_hung_up_during_the_write(tmp_pat
     with patch("weightrelay.storage.disk.write_file", write_slowly):
         asyncio.run(send_and_hang_up())
     assert store.counts(FIRST)
+
+
+@pytest.mark.parametrize(("durable", "left"), [(True, b""), (False, b""), (False, bytes(700))])
+def test_what_a_power_cut_has_emptied_is_not_held_after_the_start(
+    folder: Path, durable: bool, left: bytes
+) -> None:
+    Store(folder).path(FIRST).write_bytes(left)
+    blobs = DiskBlobStore(folder, FULL_BYTES, durable=durable)
+    assert blobs.missing_items(Step(MANIFEST)) == [FIRST]
+    assert blobs.used_bytes == FULL_BYTES - len(FILES[FIRST])

@@ -148,6 +148,9 @@ class DiskBlobStore(BlobStore):
         self._writing_bytes = 0
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self._root)
+        for item in [item for attempt in self.attempts() for item in self.items(attempt)]:
+            if self._was_never_written(item):
+                self.discard(item)
         metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
         metrics.DISK_FREE_BYTES.set_function(self.free_bytes)
         metrics.DISK_LIMIT_BYTES.set(limit_bytes)
@@ -396,6 +399,18 @@ class DiskBlobStore(BlobStore):
             shutil.rmtree(doomed, ignore_errors=True)
             with self._lock:
                 self.used_bytes -= size_bytes
+
+    def _was_never_written(self, item: Item) -> bool:
+        """A power cut leaves a file that was not synced empty, or zeros. One at a time, as each is
+        asked for, a region would take minutes to find that out."""
+        with contextlib.suppress(OSError, Missing):
+            if self.length(item) <= envelope.TRAILER_BYTES:
+                return True
+            if not self.durable:
+                with self._path(item).open("rb", buffering=0) as file:
+                    file.seek(-envelope.CHECKSUM_BYTES, os.SEEK_END)
+                    return not any(file.read())
+        return False
 
     def _unlink(self, path: Path) -> bool:
         """Returns whether there was such a file."""
