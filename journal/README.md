@@ -163,3 +163,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h9-one-rank-hangs-the-others](bug-h9-one-rank-hangs-the-others.md): H9, one rank hung the others
 - [bug-x-diverging-run](bug-x-diverging-run.md): a few large deltas released every good version
 - [bug-x-relays-power-cut](bug-x-relays-power-cut.md): after a power cut no worker of the region started again
+- [bug-x-relays-foreign-folder](bug-x-relays-foreign-folder.md): a relay took another cluster's data for its own

@@ -94,7 +94,8 @@ class Fleet:
         for name in (STORE, RELAY, WORKER):
             held = {path.name for path in self.local.data_dir(name).iterdir()}
             history = set() if name == WORKER else {"history", "history.partial"}
-            assert held <= {"attempts", "partial", "seen", "seen.partial", *history}
+            owner = {"cluster"} if "relay" in name else set()
+            assert held <= {"attempts", "partial", "seen", "seen.partial", *history, *owner}
         assert {path.name for path in (self.local.dir / "data").iterdir()} == set(self.local.names)
         self.trainer.assert_served(self.trainer.publish().number)
 

@@ -11,7 +11,7 @@ import pytest
 from weightrelay.codec import packing
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, StoreNode
-from weightrelay.errors import Unavailable
+from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PendingVersion, Series
 from weightrelay.protocol.reports import Condition, RegistryReport, Report
@@ -110,3 +110,17 @@ def test_only_a_store_is_believed_about_a_pending_version(
     prefetcher = relay._prefetcher = Mock()
     relay._link.fetcher.on_message(source, PendingVersion(Attempt(9, 1, 1), None))
     assert prefetcher.fetch_pending_version.called == is_believed
+
+
+def test_a_relay_refuses_another_clusters_folder(tmp_path: Path) -> None:
+    node = RegionNode(name="relay", address="relay:1", region="us")
+
+    def start(name: str) -> None:
+        cluster = Cluster(cluster=name, etcd=[], stores=[], relays=[node], root_dir=str(tmp_path))
+        cluster.data_dir(node).mkdir(parents=True, exist_ok=True)
+        Relay(cluster, node, Mock(cluster=cluster))
+
+    start("old")
+    with pytest.raises(BadConfig, match="belongs to cluster 'old'"):
+        start("new")
+    start("old")

@@ -1,14 +1,17 @@
 """A relay's routes and loops. It holds what a new worker needs: a keyframe and the chain after it.
 
-Everything on its disk can be fetched again, so nothing is fsynced.
+Everything on its disk can be fetched again, so nothing is fsynced but the cluster's name.
 """
 
+import contextlib
 import math
+from pathlib import Path
 
 from aiohttp import web
 
 from weightrelay.codec.piece import Item
 from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
+from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net.access import Routes
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
@@ -28,6 +31,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
@@ -42,6 +46,7 @@ class Relay:
     def __init__(self, cluster: Cluster, node: RegionNode, client: Client) -> None:
         self._node, self._client = node, client
         settings = cluster.settings
+        _claim_folder(cluster.data_dir(node), cluster.cluster)
         self._watcher = HeadWatcher(cluster, node, client)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
         self._link = Link(cluster, node, client, self._keep)
@@ -139,3 +144,15 @@ class Relay:
                 self._open_requests.check_staying()
             answer = await self._watcher.answer(query)
         return web.Response(body=messages.encode(answer))
+
+
+def _claim_folder(folder: Path, cluster_name: str) -> None:
+    """Another cluster's versions would never be collected, and its history would pass for ours."""
+    path, owner = folder / "cluster", None
+    with contextlib.suppress(Corrupt, OSError):
+        owner = messages.unseal(path.read_bytes(), str, str(path))
+    if owner is None:
+        with contextlib.suppress(OSError):  # A relay passes pieces on even with a bad disk.
+            replace_file(path, messages.seal(cluster_name), durable=True)
+    elif owner != cluster_name:
+        raise BadConfig(f"{folder} belongs to cluster {owner!r}: empty it, or choose another")
