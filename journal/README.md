@@ -164,3 +164,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-diverging-run](bug-x-diverging-run.md): a few large deltas released every good version
 - [bug-x-relays-power-cut](bug-x-relays-power-cut.md): after a power cut no worker of the region started again
 - [bug-x-relays-foreign-folder](bug-x-relays-foreign-folder.md): a relay took another cluster's data for its own
+- [bug-x-relays-hung-disk](bug-x-relays-hung-disk.md): one relay's hung disk made its region stale

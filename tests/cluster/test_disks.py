@@ -251,6 +251,12 @@ def test_a_keyframe_of_the_head_that_only_one_store_has_room_for_gives_way_too(
     assert trainer.publisher.publish(trainer.synth.tensors).number == 5
 
 
+def hang_next_write(path: Path) -> None:
+    while not path.is_fifo():
+        with contextlib.suppress(FileExistsError):  # The node is writing it just now.
+            os.mkfifo(path)
+
+
 @pytest.mark.parametrize("call", ["read", "write"])
 def test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export(
     launch: Launch, train: Train, call: str
@@ -268,9 +274,8 @@ def test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export(
     for path in files_of(local, "store-3", 1, "p*") if call == "read" else []:
         os.mkfifo(folder / "pipe")
         (folder / "pipe").replace(path)
-    while call == "write" and not (folder / "seen.partial").is_fifo():
-        with contextlib.suppress(FileExistsError):  # The store is saving its mark just now.
-            os.mkfifo(folder / "seen.partial")
+    if call == "write":
+        hang_next_write(folder / "seen.partial")
     trainer.publish()
 
     wait_until(lambda: f"disk has finished no {call}" in str(local.status("store-3")["reason"]))
@@ -294,3 +299,17 @@ def test_the_last_good_version_outlasts_the_compactions_of_a_run_that_diverges(
     out = local.dir / "out"
     assert cli("export", "--config", local.config_path, "--version", 2, "-o", out).returncode == 0
     assert out.read_bytes().endswith(trainer.history[2].tobytes())
+
+
+def test_a_relay_whose_disk_hangs_leaves_its_share_to_the_other(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=Settings(cutoff_s=3.0))
+    trainer, (hung, well) = train(local), RELAYS
+    hang_next_write(local.data_dir(hung) / "history.partial")
+    trainer.assert_served(trainer.publish().number)
+    wait_until(lambda: "disk has finished no write" in str(local.status(hung)["reason"]))
+    wait_until(
+        lambda: f"can't reach a source: {local.address(hung)}" in local.log_path(well).read_text()
+    )
+    trainer.assert_served(trainer.publish().number)

@@ -20,7 +20,7 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import PeerList, PendingVersion
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
-from weightrelay.protocol.scheduler import worker_timing
+from weightrelay.protocol.scheduler import TIMING, worker_timing
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
@@ -28,6 +28,7 @@ from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.seeder import Seeder
 from weightrelay.runtime import metrics
+from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import gather_or_cancel
@@ -64,6 +65,7 @@ class Relay:
         self._prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
         held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
+        self._for_siblings.check_is_of_use = _check_disk
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._prefetcher.fetch_for_worker)
@@ -99,6 +101,7 @@ class Relay:
 
     async def check_ready(self) -> None:
         self._open_requests.check_staying()
+        _check_disk()
         # Reads of the head may queue behind pieces.
         if self._link.scheduler.oldest_crossing() == math.inf:
             self._watcher.check_ready()
@@ -144,6 +147,11 @@ class Relay:
                 self._open_requests.check_staying()
             answer = await self._watcher.answer(query)
         return web.Response(body=messages.encode(answer))
+
+
+def _check_disk() -> None:
+    """A relay whose disk hangs brings in nothing, so the others must not leave it its share."""
+    check_disk_moves(TIMING.stall_s)
 
 
 def _claim_folder(folder: Path, cluster_name: str) -> None:

@@ -22,7 +22,7 @@ from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_com
 from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.protocol.catchup import Step
 from weightrelay.runtime import metrics
-from weightrelay.runtime.disk_calls import READS
+from weightrelay.runtime.disk_calls import READS, WRITES
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import sync_folder, write_file
 from weightrelay.storage.checks import NAMING_BYTES, is_misnamed
@@ -292,6 +292,7 @@ class DiskBlobStore(BlobStore):
             return "raise disk_limit_bytes"
         return "free some space"
 
+    @WRITES.watched()  # Making its folder, or renaming it, may hang as well.
     def _write(self, item: Item, data: bytes | bytearray) -> None:
         with self._lock:
             if len(data) > self.free_bytes():

@@ -103,6 +103,8 @@ class Uploader:
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
         self._changes = Notifier()
         self._pending_version: PendingVersion | None = None
+        # While this raises, subscribers are turned away, and so take this node to be down.
+        self.check_is_of_use: Callable[[], None] = lambda: None
         held.listeners.append(self.announce)
         self._crossing.listeners.append(self.announce)
 
@@ -127,6 +129,7 @@ class Uploader:
 
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves one subscriber until it leaves, falls silent or breaks the protocol."""
+        self.check_is_of_use()
         response, subscriber = channel.new_response(), Subscriber(request.remote or "")
         async with channel.accept(request, response) as connection:
             self._subscribers[subscriber] = None
@@ -192,6 +195,7 @@ class Uploader:
                     self._check_may_owe(subscriber, 1)
                     subscriber.enqueue([message.series.item_at(message.position)])
                 elif isinstance(message, Ping):
+                    self.check_is_of_use()
                     subscriber.has_pinged = True
                     subscriber.send(message)
                 else:
