@@ -6,6 +6,8 @@ import json
 import os
 import re
 import shutil
+import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -382,3 +384,16 @@ def test_a_server_that_cannot_start_says_why(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options("--no-such-option"))
     with driving(subject, tmp_path) as driver, pytest.raises(Unavailable, match="no-such-option"):
         driver.load(subject.versions[0])
+
+
+def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) -> None:
+    in_process = {"VLLM_ENABLE_V1_MULTIPROCESSING": "0", "TORCHDYNAMO_DISABLE": "1"}
+    command = [sys.executable, "-m", "tests.engines.vllm_reloads", str(tmp_path)]
+    subprocess.run(command, env=os.environ | kit.ENVIRONMENT | in_process, check=True)
+    assert json.loads((tmp_path / "findings.json").read_text()) == {
+        "falcon_h1": True,  # It computes from a copy of its convolutions.
+        "phi": True,  # Its head's bias is made as it is loaded.
+        "gpt_oss": True,  # It writes its experts and sinks without their loaders.
+        "without sinks": "model.layers.1.attn.sinks is missing, or a part of it",
+        "with a copy": "vLLM's reload leaves copy at its random start",
+    }

@@ -5,6 +5,7 @@ steps, and looks at what each layer has been given before the last.
 """
 
 import contextlib
+import math
 from collections.abc import Iterator
 from typing import Any
 
@@ -14,11 +15,20 @@ from torch.utils._python_dispatch import TorchDispatchMode
 from vllm.config import set_current_vllm_config
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
-from vllm.model_executor.layers.vocab_parallel_embedding import VocabParallelEmbedding
+from vllm.model_executor.layers.vocab_parallel_embedding import (
+    ParallelLMHead,
+    VocabParallelEmbedding,
+)
 from vllm.model_executor.model_loader.reload import layerwise
-from vllm.model_executor.model_loader.reload.meta import SKIP_LOAD_TENSORS, get_numel_loaded
+from vllm.model_executor.model_loader.reload.meta import (
+    SKIP_LOAD_TENSORS,
+    get_numel_loaded,
+    materialize_layer,
+)
 from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
+
+from weightrelay.integrations.vllm.leftovers import Leftovers
 
 _SHOWN = 3  # faults, in one error
 
@@ -28,41 +38,81 @@ if torch.cpu._is_amx_tile_supported():
 
 
 class Rank:
-    """Becomes a base of vLLM's Worker, whence the attributes and the long name."""
+    """Becomes a base of vLLM's Worker, whence the attributes and the long names."""
+
+    weightrelay_reloader: "_Reloader | None" = None
 
     def weightrelay_load(self: Any, path: str) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
         if self.model_config.quantization and not _is_quantised(self.model_config):
             return "vLLM would quantize them: leave out --quantization, or publish them quantized"
+        if self.weightrelay_reloader is None:
+            self.weightrelay_reloader = _Reloader(self.get_model(), self.model_config)
         with safe_open(path, "pt") as file, set_current_vllm_config(self.vllm_config):
             # Views of the mapping, which goes with the last of them.
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
-            faults = _reload(self.get_model(), self.model_config, tensors)
+            faults = self.weightrelay_reloader.load(tensors)
         self.synchronize_device()
         more = f", and {len(faults) - _SHOWN} more" if len(faults) > _SHOWN else ""
         return ", ".join(faults[:_SHOWN]) + more
 
 
-def _reload(model: Any, model_config: Any, tensors: dict[str, Any]) -> list[str]:
-    ties, rounding = _ties(model), _Rounding(tensors, model_config.dtype)
-    with torch.no_grad(), rounding if rounding.watched else contextlib.nullcontext():
+class _Reloader:
+    def __init__(self, model: Any, model_config: Any) -> None:
+        self._model, self._config = model, model_config
+        self._leftovers = Leftovers(model)
+        # Parameters that the model writes itself. vLLM's reload sees only those that have a loader,
+        # and gives the others no memory to be written to. A first try shows which they are.
+        self._direct: set[str] = set()
+
+    def load(self, tensors: dict[str, Any]) -> list[str]:
+        """Returns what is wrong, if anything."""
+        _add_head_bias(self._model, tensors)
+        ties, rounding = _ties(self._model), _Rounding(tensors, self._config.dtype)
+        with torch.no_grad(), rounding if rounding.watched else contextlib.nullcontext():
+            known = len(self._direct)
+            missing = self._fill(tensors, ties)
+            if len(self._direct) > known:
+                missing = self._fill(tensors, ties)
+        faults = [f"{name} is missing, or a part of it" for name in missing]
+        faults += [
+            f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
+            for name, dtype in rounding.found.items()
+        ]
+        faults += [
+            f"{name} differs from {first}, to which the configuration ties it"
+            for name, first in ties.items()
+            if name in tensors and first in tensors and not tensors[name].equal(tensors[first])
+        ]
+        return faults or [
+            f"vLLM's reload leaves {name} at its random start"
+            for name in self._leftovers.find(self._model)
+        ]
+
+    def _fill(self, tensors: dict[str, Any], ties: dict[str, str]) -> list[str]:
+        """Returns the parameters that it couldn't."""
+        model = self._model
         _forget_expert_kernels(model)
         layerwise.initialize_layerwise_reload(model)
+        for name in self._direct:
+            materialize_layer(layer := _layer_of(model, name), layerwise.get_layerwise_info(layer))
+            model.get_parameter(name).fill_(math.nan)  # to show what is not written
         loaded = model.load_weights(iter(tensors.items()))
-        missing = [name for name in _unfilled(model, loaded) if name not in ties]
-        layerwise.finalize_layerwise_reload(model, model_config)
+        unfilled = [
+            name for name in _unfilled(model, loaded) if not _is_lone_tie(model, name, ties)
+        ]
+        written = {name for name in self._direct if not model.get_parameter(name).isnan().any()}
+        for layer in {_layer_of(model, name) for name in self._direct}:
+            if (waiting := layerwise.get_layerwise_info(layer)).can_load():
+                layerwise._layerwise_process(layer, waiting)
+        self._direct |= {
+            it for it in unfilled if it in (loaded or ()) and _had_no_loader(model, it)
+        }
+        layerwise.finalize_layerwise_reload(model, self._config)
         for name in ties:
-            _repack(model.get_submodule(name.rpartition(".")[0]))
-    faults = [f"{name} is missing, or a part of it" for name in missing]
-    faults += [
-        f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
-        for name, dtype in rounding.found.items()
-    ]
-    return faults + [
-        f"{name} differs from {first}, to which the configuration ties it"
-        for name, first in ties.items()
-        if name in tensors and first in tensors and not torch.equal(tensors[name], tensors[first])
-    ]
+            _repack(_layer_of(model, name))
+        _renew_convolutions(model)
+        return [name for name in unfilled if name not in written]
 
 
 class _Rounding(TorchDispatchMode):  # type: ignore[misc]
@@ -108,6 +158,38 @@ def _ties(model: Any) -> dict[str, str]:
     firsts = {id(parameter): name for name, parameter in model.named_parameters()}
     every = model.named_parameters(remove_duplicate=False)
     return {name: firsts[id(each)] for name, each in every if name != firsts[id(each)]}
+
+
+def _layer_of(model: Any, name: str) -> Any:
+    return model.get_submodule(name.rpartition(".")[0])
+
+
+def _is_lone_tie(model: Any, name: str, ties: dict[str, str]) -> bool:
+    """A tied weight needs no tensor. But beside a bias that is loaded, vLLM would blank it."""
+    return name in ties and len(list(_layer_of(model, name).parameters(recurse=False))) == 1
+
+
+def _had_no_loader(model: Any, name: str) -> bool:
+    parts = layerwise.get_layerwise_info(_layer_of(model, name)).loaded_weights
+    was_given = any(part == name.rpartition(".")[2] for part, _ in parts)
+    return not was_given and bool(model.get_parameter(name).is_floating_point())
+
+
+def _add_head_bias(model: Any, tensors: dict[str, Any]) -> None:
+    """A model that vLLM takes from transformers gets one only as it is loaded, and a reload would
+    take it away again."""
+    head = getattr(model, "lm_head", None)
+    if isinstance(head, ParallelLMHead) and head.bias is None and "lm_head.bias" in tensors:
+        with head.weight.device:
+            head._register_bias()
+
+
+def _renew_convolutions(model: Any) -> None:
+    """Mamba-2 computes from a view of its convolution. On a CPU, packing has parted the two."""
+    for layer in model.modules():
+        unpacked = getattr(getattr(layer, "conv1d", None), "_cpu_unpacked_conv_weight", None)
+        if unpacked is not None and hasattr(layer, "conv_weights"):
+            layer.conv_weights.copy_(unpacked)
 
 
 def _forget_expert_kernels(model: Any) -> None:

@@ -1,0 +1,65 @@
+"""Reloads layers that vLLM's own reload gets wrong, and compares them with a stock load.
+
+Servers take long to start, so these engines all run in this one process.
+"""
+
+import json
+import os
+import sys
+from pathlib import Path
+from typing import Any
+
+from vllm import LLM, SamplingParams
+
+from tests.engines import models
+from weightrelay.integrations.vllm import rank
+
+KINDS: dict[str, dict[str, Any]] = {
+    "falcon_h1": {"mamba_d_ssm": 256, "mamba_n_heads": 4, "mamba_d_state": 64},
+    "phi": {"num_key_value_heads": 4},
+    "gpt_oss": {"num_local_experts": 4},
+}
+
+
+def _start(folder: Path, **options: object) -> Any:
+    sizes = {"kv_cache_memory_bytes": 1 << 27, "max_num_seqs": 4, "max_model_len": 512}
+    return LLM(str(folder), enforce_eager=True, enable_prefix_caching=False, **sizes, **options)
+
+
+def _start_on_dummies(folder: Path) -> Any:
+    return _start(folder, load_format="dummy", worker_extension_cls=f"{rank.__name__}.Rank")
+
+
+def _load(engine: Any, folder: Path) -> str:
+    return str(engine.collective_rpc("weightrelay_load", args=(f"{folder}/model.safetensors",))[0])
+
+
+def _answer(engine: Any) -> object:
+    asked = SamplingParams(temperature=0, max_tokens=6, logprobs=0, ignore_eos=True)
+    [made] = engine.generate([{"prompt_token_ids": list(range(40, 80))}], asked)[0].outputs
+    return made.token_ids, made.cumulative_logprob
+
+
+def _findings(root: Path) -> dict[str, object]:
+    found: dict[str, object] = {}
+    for kind, config in KINDS.items():
+        first, second = (
+            models.save(models.tiny_model(seed, kind, **config), root / f"{kind}-{seed}")
+            for seed in (1, 2)
+        )
+        engine = _start_on_dummies(first)
+        fault = _load(engine, first) or _load(engine, second)
+        found[kind] = fault or _answer(engine) == _answer(_start(second))
+
+    less = models.edited(second, root / "less", lambda it: it.pop("model.layers.1.self_attn.sinks"))
+    found["without sinks"] = _load(engine, less)
+
+    engine = _start_on_dummies(folder := root / "falcon_h1-1")
+    engine.apply_model(lambda it: setattr(it, "copy", it.model.embed_tokens.weight.t().clone()))
+    found["with a copy"] = _load(engine, folder)
+    return found
+
+
+if __name__ == "__main__":
+    Path(sys.argv[1], "findings.json").write_text(json.dumps(_findings(Path(sys.argv[1]))))
+    os._exit(0)  # vLLM's engines are slow to shut down.
