@@ -1,6 +1,7 @@
 """A real SGLang server on a CPU, with torch's operations in place of its own kernels."""
 
 import contextlib
+import json
 import os
 import signal
 import socket
@@ -8,6 +9,7 @@ import subprocess
 import sys
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 from tests.waiting import wait_until
 
@@ -49,9 +51,13 @@ class Server:
 
     def forget_loads(self) -> None:
         """It then looks as if no worker had met it yet."""
+        self.post("/update_weight_version", {"new_version": "default"})
+
+    def post(self, route: str, body: object) -> Any:
         headers = {"Authorization": f"Bearer {API_KEY}", "Content-Type": "application/json"}
-        url, body = f"{self.url}/update_weight_version", b'{"new_version": "default"}'
-        urllib.request.urlopen(urllib.request.Request(url, body, headers), timeout=60).close()
+        request = urllib.request.Request(self.url + route, json.dumps(body).encode(), headers)
+        with urllib.request.urlopen(request, timeout=60) as reply:
+            return json.load(reply)
 
     def kill(self) -> None:
         if self._process is not None:

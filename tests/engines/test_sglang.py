@@ -18,7 +18,7 @@ from tests.engines.contract import (
     ids,
     prompt_ids,
 )
-from tests.engines.models import edited, greedy, save, tiny_model
+from tests.engines.models import EOS, edited, greedy, save, tiny_model
 from tests.engines.sglang_server import API_KEY, Server
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
@@ -94,6 +94,19 @@ class TestSglang(Contract):
         assert (text, len(tops), count) == (own_text, TOKENS, own_count)
         # Its own chat stream drops the logprobs of a token that is only part of a character.
         assert own_tops and own_tops == [top for top in tops if top in own_tops]
+
+    @pytest.mark.parametrize("max_tokens", [20, None], ids=["by ids", "whole"])
+    def test_a_chat_has_every_logprob(
+        self, driver: Driver, server: Server, max_tokens: int | None
+    ) -> None:
+        asked = {"messages": HELLO, "logprobs": True, "max_tokens": max_tokens, "min_tokens": 5}
+        asked |= {"logit_bias": {str(EOS): 100, "64": 50}, "temperature": 0, "ignore_eos": False}
+        load = driver.load(driver.subject.versions[0])
+        chunks = driver.ask(load, "chat/completions", return_token_ids=False, **asked)
+        own = server.post("/v1/chat/completions", asked)["choices"][0]["logprobs"]["content"]
+        found = [t for c in choices(chunks) for t in (c["logprobs"] or {}).get("content", ())]
+        assert len(own) == 6 and not ids(chunks)
+        assert [t["logprob"] for t in found] == pytest.approx([t["logprob"] for t in own], abs=1e-3)
 
     def test_what_sglang_would_ignore_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
         version = driver.subject.versions[0]

@@ -37,7 +37,9 @@ _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
 # For these the chat route does more than apply a template.
-_CHAT_ONLY = ("tools", "response_format")
+_CHAT_ONLY = ("tools", "response_format", "input_ids")
+# What a chat takes from generation_config.json, and a completion doesn't.
+_SAMPLING = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
 # SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
 _INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
 # It can't be asked which parameters it keeps in FP32, but these it does.
@@ -65,6 +67,8 @@ class SglangEngine:
         self._token: str | None = None  # A failed update leaves the server its old one.
         self._update: asyncio.Task[None] | None = None
         self._vocabulary_size = math.inf
+        self._chat_defaults: Json = {}
+        self._splits_reasoning = False
 
     async def check(self, load: Load) -> None:
         with contextlib.suppress(Unavailable):  # That is no fault of the version's.
@@ -75,7 +79,9 @@ class SglangEngine:
         # SGLang can't be told to stop an update, and two at once could finish in either order.
         if self._update is not None:
             await asyncio.wait([self._update])
-        config, folder_hash = await self._check(load)
+        config, server, folder_hash = await self._check(load)
+        self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
+        self._splits_reasoning = bool(server.get("reasoning_parser"))
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
         await asyncio.shield(self._update)
@@ -99,11 +105,7 @@ class SglangEngine:
         for option in _INDEXES:
             if not _is_below(request.body.get(option), self._vocabulary_size):
                 raise Rejected(f"this model has {self._vocabulary_size} tokens: check {option}")
-        if request.route == "chat/completions" and request.body.get("return_token_ids"):
-            chunks = self._chat_by_ids(request.body)
-        else:
-            chunks = self._stream(request.route, request.body)
-        async with contextlib.aclosing(chunks):
+        async with contextlib.aclosing(self._ask(request.route, request.body)) as chunks:
             first = await anext(chunks, None)
             if first is None or not await self.holds(request.token):
                 raise Unavailable("SGLang has been restarted, and has lost that version")
@@ -111,15 +113,16 @@ class SglangEngine:
             async for chunk in chunks:
                 yield chunk
 
-    async def _check(self, load: Load) -> tuple[Json, str]:
-        """Raises unless the version fits the server. Returns config.json and the folder's hash."""
+    async def _check(self, load: Load) -> tuple[Json, Json, str]:
+        """Raises unless the version fits. Returns config.json, the server's settings, and the
+        folder's hash."""
         config = await in_thread(None, _check_folder, load, self._model_dir)
         server, (_, last_hash) = await self._get("/server_info"), await self._held()
         folder_hash = await in_thread(
             None, check_unchanged, self._model_dir, last_hash, server.get("launch_command")
         )
         _check_precision(load, config, server)
-        return config, folder_hash
+        return config, server, folder_hash
 
     async def _held(self) -> tuple[str, str]:
         """The token of the server's last load, and the hash that its folder had then."""
@@ -153,6 +156,18 @@ class SglangEngine:
         async with posting(_NAME, self._session, route, body) as reply:
             return await reply.read()
 
+    def _ask(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
+        """SGLang's chat stream has no token ids, and no logprobs for a token that has no text."""
+        if route == "completions" or not (body.get("return_token_ids") or body.get("logprobs")):
+            return self._stream(route, body)
+        if body.get("return_token_ids") or (_is_plain(body) and not self._splits_reasoning):
+            return self._chat_by_ids(body)
+        return self._whole_chat(body)
+
+    async def _whole_chat(self, chat: Json) -> AsyncGenerator[Json, None]:
+        body = chat | {"stream": False, "stream_options": None}
+        yield msgspec.json.decode(await self._post("/v1/chat/completions", body))
+
     async def _stream(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
         async with posting(_NAME, self._session, f"/v1/{route}", streamed(body)) as reply:
             async for chunk in read_chunks(_NAME, reply):
@@ -160,28 +175,50 @@ class SglangEngine:
 
     async def _chat_by_ids(self, chat: Json) -> AsyncGenerator[Json, None]:
         """SGLang streams token ids for completions alone, so the chat is run as one."""
-        max_tokens = chat.get("max_completion_tokens") or chat.get("max_tokens")
-        if max_tokens is None or any(chat.get(option) for option in _CHAT_ONLY):
+        if not _is_plain(chat):
             raise Rejected(
-                f"a chat with return_token_ids needs max_tokens, and no {' or '.join(_CHAT_ONLY)}"
+                "a chat with return_token_ids needs max_tokens, only text, and no"
+                f" {' or '.join(_CHAT_ONLY)}"
             )
         if has_media(chat):
             raise Rejected("token ids can't hold an image or a sound: leave out return_token_ids")
         prompt = json.loads(await self._post("/v1/tokenize", chat))["tokens"]
         logprobs = (chat.get("top_logprobs") or 0) if chat.get("logprobs") else None
-        body = chat | {"prompt": prompt, "max_tokens": max_tokens, "logprobs": logprobs}
+        body = self._chat_defaults | {name: it for name, it in chat.items() if it is not None}
+        body |= {"prompt": prompt, "max_tokens": _max_tokens(chat), "logprobs": logprobs}
+        body["return_token_ids"] = True  # They mark a choice's first chunk.
         async with contextlib.aclosing(self._stream("completions", body)) as chunks:
             async for chunk in chunks:
-                yield _as_chat(chunk)
+                yield _as_chat(chunk, with_ids=bool(chat.get("return_token_ids")))
 
 
-def _as_chat(chunk: Json) -> Json:
+def _max_tokens(chat: Json) -> object:
+    return chat.get("max_completion_tokens") or chat.get("max_tokens")
+
+
+def _is_plain(chat: Json) -> bool:
+    """Whether a completion of its tokens is the same."""
+    if _max_tokens(chat) is None or any(chat.get(option) for option in _CHAT_ONLY):
+        return False
+    try:
+        contents = [message.get("content") for message in chat["messages"]]
+        return all(
+            it["type"] == "text" for parts in contents if isinstance(parts, list) for it in parts
+        )
+    except (AttributeError, KeyError, TypeError):
+        return False
+
+
+def _as_chat(chunk: Json, with_ids: bool) -> Json:
     for choice in chunk["choices"]:
         choice["delta"] = {"content": choice.pop("text")}
         if prompt_ids := choice.pop("prompt_token_ids", None):  # in each choice's first chunk
             chunk["prompt_token_ids"], choice["delta"]["role"] = prompt_ids, "assistant"
         if found := choice.get("logprobs"):
             choice["logprobs"] = {"content": _chat_logprobs(found)}
+        if not with_ids:
+            choice.pop("token_ids", None)
+            chunk.pop("prompt_token_ids", None)
     return chunk | {"object": "chat.completion.chunk"}
 
 
@@ -209,6 +246,14 @@ def _read_config(model_dir: Path) -> Json:
     except OSError as error:
         raise BadConfig(f"can't read {error.filename}: {error.strerror}; check model_dir") from None
     return config
+
+
+def _chat_defaults(model_dir: Path, server: Json) -> Json:
+    path = model_dir / "generation_config.json"
+    if server.get("sampling_defaults") != "model" or not path.is_file():
+        return {}
+    given = json.loads(path.read_bytes())
+    return {name: given[name] for name in _SAMPLING if given.get(name) is not None}
 
 
 def _check_files(load: Load, model_dir: Path) -> None:
