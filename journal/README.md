@@ -167,3 +167,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-relays-hung-disk](bug-x-relays-hung-disk.md): one relay's hung disk made its region stale
 - [bug-x-vllm-reloads](bug-x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
 - [bug-x-sglang-chat-logprobs](bug-x-sglang-chat-logprobs.md): a chat through SGLang lacked logprobs
+- [bug-x-no-tokenizer](bug-x-no-tokenizer.md): a version without a tokenizer was served with an empty one

@@ -201,6 +201,12 @@ def test_a_configuration_that_says_float32_makes_no_copy(start: Start, tmp_path:
     assert all(lies_in(load, tensor) for tensor in model_in(driver).parameters())
 
 
+def test_a_version_without_a_tokenizer_is_refused(start: Start, tmp_path: Path) -> None:
+    tiny_model(1).save_pretrained(tmp_path / "mute")
+    with pytest.raises(BadConfig, match="no tokenizer"):
+        start().load(tmp_path / "mute")
+
+
 def test_no_weight_is_rounded(start: Start, tmp_path: Path) -> None:
     version, norm = save(tiny_model(1), tmp_path / "plain"), 1 + torch.rand(256)
     with pytest.raises(BadConfig, match="would round bfloat16 weights to float16"):

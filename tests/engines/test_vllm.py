@@ -380,6 +380,13 @@ def test_a_dtype_that_would_round_is_refused(tmp_path: Path, arguments: tuple[st
         driver.load(subject.versions[0])
 
 
+def test_a_first_version_without_a_tokenizer_is_refused(tmp_path: Path) -> None:
+    subject = subject_in(tmp_path, kit.options())
+    (subject.versions[0] / "tokenizer.json").unlink()
+    with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="no tokenizer"):
+        driver.load(subject.versions[0])
+
+
 def test_a_server_that_cannot_start_says_why(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options("--no-such-option"))
     with driving(subject, tmp_path) as driver, pytest.raises(Unavailable, match="no-such-option"):

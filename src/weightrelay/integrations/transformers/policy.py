@@ -15,6 +15,7 @@ from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected
 from weightrelay.integrations.precision import beyond, dtype_for
+from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.transformers.batch import Batch, can_pad
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
@@ -111,6 +112,7 @@ class Policy:
 def _find_folder(load: Load, options: EngineOptions) -> Path:
     for folder in (load.folder, *([Path(options.model_dir)] if options.model_dir else [])):
         if (folder / "config.json").is_file():
+            check_has_tokenizer(os.listdir(folder))
             return folder
     raise BadConfig(
         f"version {load.version} carries no config.json: publish with files=, or set the engine's"

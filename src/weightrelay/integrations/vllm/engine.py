@@ -40,7 +40,7 @@ class VllmEngine:
     async def check(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
         if self._loaded is not None:
-            await in_thread(None, model.check_can_follow, self._loaded, self._options)
+            await in_thread(None, model.check_can_follow, self._loaded)
 
     async def load(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)

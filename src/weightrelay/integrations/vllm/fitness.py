@@ -9,12 +9,12 @@ from typing import Self
 
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.precision import dtype_for
+from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.vllm.server import Options
 from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load
 
-_TOKENIZER = re.compile(r"tokenizer\.json|tekken\.json|vocab\..*|.*\.model|.*\.tiktoken")
 # vLLM loads a checkpoint with these or without them.
 _OPTIONAL = re.compile(r"rotary_emb\.|(^|\.)mtp\.|\.(q|k|v|kv|prob)_scale$")
 # These say who wrote the configuration, and don't change the model's tensors.
@@ -48,17 +48,17 @@ class Model:
             config = {k: v for k, v in json.loads(text).items() if k not in _IRRELEVANT}
         except (ValueError, AttributeError, RecursionError):
             raise BadConfig("its config.json is not a JSON object: publish a whole one") from None
+        own_tokenizer = ("--tokenizer", "--skip-tokenizer")
+        if "config.json" in files and not any(
+            it.startswith(own_tokenizer) for it in options.arguments
+        ):
+            check_has_tokenizer(files)
         return cls(files, config, load.layout, dtype_for(load.layout, _given_dtype(options)))
 
-    def check_can_follow(self, loaded: Self, options: Options) -> None:
+    def check_can_follow(self, loaded: Self) -> None:
         """`loaded` filled vLLM's model, so it shows what its configuration calls for."""
         if all("lora_" in tensor.name for tensor in self.layout.tensors):
             raise BadWeights("it is only a LoRA adapter: publish the merged model")
-        has_own = any(
-            it.startswith(("--tokenizer", "--skip-tokenizer")) for it in options.arguments
-        )
-        if self._lacks_tokenizer() and not loaded._lacks_tokenizer() and not has_own:
-            raise BadConfig("it has a config.json but no tokenizer: publish both with files=")
         if self.config != loaded.config:
             return
         found = Difference.between(loaded.layout, self.layout)
@@ -68,9 +68,6 @@ class Model:
                 f"it {Difference(dropped, found.reshaped, [], added)}, with the same config.json:"
                 " publish the tensors that it describes"
             )
-
-    def _lacks_tokenizer(self) -> bool:
-        return "config.json" in self.files and not any(map(_TOKENIZER.fullmatch, self.files))
 
     def _matters(self, name: str) -> bool:
         may_be_tied = name.endswith("lm_head.weight") and self.config.get(
