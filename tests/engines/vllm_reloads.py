@@ -19,11 +19,14 @@ KINDS: dict[str, dict[str, Any]] = {
     "phi": {"num_key_value_heads": 4},
     "gpt_oss": {"num_local_experts": 4},
 }
+_STARTED: list[Any] = []  # The end of one would take the others' process groups with it.
 
 
 def _start(folder: Path, **options: object) -> Any:
     sizes = {"kv_cache_memory_bytes": 1 << 27, "max_num_seqs": 4, "max_model_len": 512}
-    return LLM(str(folder), enforce_eager=True, enable_prefix_caching=False, **sizes, **options)
+    engine = LLM(str(folder), enforce_eager=True, enable_prefix_caching=False, **sizes, **options)
+    _STARTED.append(engine)
+    return engine
 
 
 def _start_on_dummies(folder: Path) -> Any:

@@ -112,7 +112,7 @@ class Policy:
 def _find_folder(load: Load, options: EngineOptions) -> Path:
     for folder in (load.folder, *([Path(options.model_dir)] if options.model_dir else [])):
         if (folder / "config.json").is_file():
-            check_has_tokenizer(os.listdir(folder))
+            check_has_tokenizer(path.name for path in folder.iterdir())
             return folder
     raise BadConfig(
         f"version {load.version} carries no config.json: publish with files=, or set the engine's"
