@@ -168,3 +168,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-reloads](bug-x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
 - [bug-x-sglang-chat-logprobs](bug-x-sglang-chat-logprobs.md): a chat through SGLang lacked logprobs
 - [bug-x-no-tokenizer](bug-x-no-tokenizer.md): a version without a tokenizer was served with an empty one
+- [bug-x-fsdp1](bug-x-fsdp1.md): FSDP1 published tied weights twice

@@ -8,7 +8,7 @@ from typing import Any
 import torch
 from safetensors.torch import save_file
 from torch.distributed.device_mesh import init_device_mesh
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, StateDictType, fully_shard
 from torch.distributed.tensor import DTensor, Partial, Replicate, Shard, distribute_tensor
 from torch.distributed.tensor.parallel import ColwiseParallel, RowwiseParallel, parallelize_module
 
@@ -68,12 +68,18 @@ def _cases() -> Iterator[tuple[str, Any]]:
             for rows in (1, 5, 6)
         },
     )
+    for is_flat in (True, False):
+        options = {"device_id": torch.device("cpu"), "use_orig_params": not is_flat}
+        yield f"fsdp1-{is_flat}", (old := FullyShardedDataParallel(_model(), **options))
+    old.set_state_dict_type(old, StateDictType.SHARDED_STATE_DICT)
+    yield "fsdp1-shards", old.state_dict()
     yield "partial", {"w": DTensor.from_local(torch.ones(3), line, [Partial()])}
 
 
 def _whole(weights: Any) -> dict[str, Any]:
     """What the version should be, by torch's own gathering and rounding."""
-    weights = getattr(weights, "module", weights)
+    if not isinstance(weights, FullyShardedDataParallel):
+        weights = getattr(weights, "module", weights)
     state = weights if isinstance(weights, dict) else weights.state_dict()
     whole = {k: v.full_tensor() if isinstance(v, DTensor) else v for k, v in state.items()}
     return {
@@ -93,7 +99,7 @@ def _main(config: str, folder: Path) -> None:
             except BadWeights as error:
                 outcome = str(error)
             (folder / f"{case}.{ranks.rank}").write_text(outcome)
-            whole = _whole(weights)
+            whole = {} if case == "fsdp1-shards" else _whole(weights)
             if ranks.rank == 0:
                 save_file(whole, folder / f"{case}.safetensors")
     torch.distributed.destroy_process_group()

@@ -35,9 +35,11 @@ def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_pat
     def outcomes(case: str) -> set[str]:
         return {(tmp_path / f"{case}.{rank}").read_text() for rank in range(4)}
 
-    for case in ("ddp", "fsdp", "fsdp-state", "hsdp", "tensor-parallel", "placements"):
+    cases = "ddp", "fsdp", "fsdp-state", "hsdp", "tensor-parallel", "placements"
+    for case in (*cases, "fsdp1-True", "fsdp1-False"):
         assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
     assert all("partial sum" in outcome for outcome in outcomes("partial"))
+    assert all("ShardedTensor" in outcome for outcome in outcomes("fsdp1-shards"))
 
 
 def test_changing_nothing_or_nearly_everything_logs_the_likely_cause(

@@ -40,8 +40,6 @@ def check_has_values(name: str, tensor: Any) -> None:
         raise BadWeights(f"{name!r} is on the meta device, and has no values: load it first")
     if tensor.layout != torch.strided or tensor.is_nested:
         raise BadWeights(f"{name!r} is not a dense tensor: convert it")
-    if type(tensor).__name__ == "ShardedTensor":
-        raise BadWeights(f"{name!r} is a ShardedTensor: use FSDP2, or pass a full state dict")
 
 
 def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:

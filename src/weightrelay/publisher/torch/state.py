@@ -20,6 +20,7 @@ from weightrelay.publisher.torch.shards import is_sharded, own_part
 
 # What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
 _WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
+_ADAPTED = re.compile(r"\.(lora_|modules_to_save\.)")
 _PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
 
 
@@ -64,7 +65,9 @@ def _check_memory(state: Mapping[str, Any]) -> None:
     """Before anything is merged, exchanged or copied."""
     for name, value in state.items():
         value = value.array if isinstance(value, Rows) else value
-        if torch.is_tensor(value) and type(value).__name__ != "ShardedTensor":
+        if type(value).__name__ == "ShardedTensor":
+            raise BadWeights(f"{name!r} is a ShardedTensor: use FSDP2, or pass a full state dict")
+        if torch.is_tensor(value):
             check_has_values(name, local := value.to_local() if is_sharded(value) else value)
             check_has_memory(name, local)
 
@@ -84,6 +87,8 @@ def _of_module(
     _check_memory(state)
     meet()
     uncast = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
+    if any("_fsdp_wrapped_module" in path for path in modules):
+        state = _tied_again(state, layers)
     if "peft" in sys.modules:
         from weightrelay.publisher.torch.lora import merged
 
@@ -96,6 +101,19 @@ def _of_module(
 
         return as_saved(_unwrapped(model), state, uncast)
     return state, uncast
+
+
+def _tied_again(state: dict[str, Any], layers: dict[str, Any]) -> dict[str, Any]:
+    """FSDP1 gathers a copy for each name. Its layers still show which are one tensor."""
+    firsts: dict[int, Any] = {}
+    tied = {}
+    for name, gathered in state.items():
+        path, _, leaf = name.rpartition(".")
+        if _ADAPTED.search(name):  # Merging reads the layers, whose tensors are shards.
+            raise BadWeights(f"can't merge {name!r} under FSDP1: use FSDP2")
+        held = getattr(layers.get(path), leaf, gathered)
+        tied[name] = firsts.setdefault(id(held), gathered)
+    return tied
 
 
 def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) -> set[str]:
