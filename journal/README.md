@@ -169,3 +169,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-chat-logprobs](bug-x-sglang-chat-logprobs.md): a chat through SGLang lacked logprobs
 - [bug-x-no-tokenizer](bug-x-no-tokenizer.md): a version without a tokenizer was served with an empty one
 - [bug-x-fsdp1](bug-x-fsdp1.md): FSDP1 published tied weights twice
+- [bug-s5-requests-to-servers](bug-s5-requests-to-servers.md): S5, one request killed SGLang, or had vLLM killed

@@ -150,6 +150,20 @@ class TestSglang(Contract):
                 driver.ask(load, **options)
         driver.assert_serves(load, version)
 
+    def test_numbers_that_are_huge_or_in_quotes_cannot_kill_it(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        wrong: list[Json] = [{"prompt": [1, "999"]}, {"prompt": [["999"]]}, {"logprobs": "500"}]
+        wrong += [
+            {"stop_token_ids": ["999"], "min_tokens": 2},
+            {"top_k": 1 << 40, "temperature": 1},
+        ]
+        wrong += [{"logit_bias": {"1": 1e39}, "temperature": 1}, {"stop_regex": "(.*)*x"}]
+        for options in wrong:
+            with pytest.raises(Rejected):
+                driver.ask(load, **options)
+        assert ids(driver.ask(load, prompt=["1", "999"]), 1)
+        driver.assert_serves(load, version)
+
     def test_an_adapter_cannot_be_slipped_in(self, driver: Driver) -> None:
         with pytest.raises(Rejected, match="lora_path"):
             driver.ask(driver.load(driver.subject.versions[0]), lora_path="other")

@@ -302,6 +302,11 @@ class TestFailures:
         with pytest.raises(Rejected, match="kv_transfer_params"):
             driver.ask(load, kv_transfer_params={"do_remote_prefill": True})
 
+    def test_a_request_cannot_silence_it_with_long_options(self, driver: Driver) -> None:
+        load = driver.load(driver.subject.versions[0])
+        with pytest.raises(Rejected, match="KiB of options"):
+            driver.ask(load, bad_words=["a b " * (1 << 17)])
+
     def test_a_load_that_timed_out_cannot_finish_late(self, driver: Driver) -> None:
         first, second = driver.subject.versions
         held, late = driver.load(first), driver.offer(second)

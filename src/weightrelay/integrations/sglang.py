@@ -14,6 +14,7 @@ import re
 from collections.abc import AsyncGenerator
 from itertools import starmap, zip_longest
 from pathlib import Path
+from typing import Annotated, Any
 
 import aiohttp
 import msgspec
@@ -21,7 +22,13 @@ import msgspec
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.sglang_folder import check_unchanged
-from weightrelay.integrations.streams import broken_as_unavailable, posting, read_chunks, streamed
+from weightrelay.integrations.streams import (
+    broken_as_unavailable,
+    check_sizes,
+    posting,
+    read_chunks,
+    streamed,
+)
 from weightrelay.publisher.files import read_files
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
@@ -50,6 +57,28 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     model_dir: str  # the folder that the server is started on
     url: str = "http://127.0.0.1:30000"  # of the server itself, and not of a router
     api_key_file: str | None = None
+
+
+_Count = Annotated[int, msgspec.Meta(ge=-1, le=1 << 30)]
+
+
+class _Numbers(msgspec.Struct):
+    """SGLang would take these as strings too, and puts them unchecked into tensors of 32 bits."""
+
+    prompt: str | list[Any] | None = None
+    input_ids: list[int] | None = None
+    stop_token_ids: list[int] | None = None
+    logprobs: bool | int | None = None
+    top_logprobs: int | None = None
+    top_k: _Count | None = None
+    max_tokens: _Count | None = None
+    max_completion_tokens: _Count | None = None
+    min_tokens: _Count | None = None
+    routed_experts_start_len: _Count | None = None
+    n: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None
+    # One beyond FP32 would make the probabilities NaN.
+    logit_bias: dict[str, Annotated[float, msgspec.Meta(ge=-1e4, le=1e4)]] | None = None
+    repetition_penalty: Annotated[float, msgspec.Meta(ge=1e-3)] | None = None
 
 
 class SglangEngine:
@@ -102,9 +131,10 @@ class SglangEngine:
             raise Unavailable("SGLang does not hold that version")
         if used := [option for option in _FORBIDDEN if request.body.get(option) is not None]:
             raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
-        for option in _INDEXES:
-            if not _is_below(request.body.get(option), self._vocabulary_size):
-                raise Rejected(f"this model has {self._vocabulary_size} tokens: check {option}")
+        if request.body.get("stop_regex"):
+            raise Rejected("a stop_regex could stall everyone's rollouts: use stop")
+        check_sizes(request.body)
+        _check_numbers(request.body, self._vocabulary_size)
         async with contextlib.aclosing(self._ask(request.route, request.body)) as chunks:
             first = await anext(chunks, None)
             if first is None or not await self.holds(request.token):
@@ -298,6 +328,21 @@ def _check_precision(load: Load, config: Json, server: Json) -> None:
             )
     if server.get("quantization") and "quantization_config" not in config:
         raise BadConfig("SGLang would quantize the weights: start it without --quantization")
+
+
+def _check_numbers(body: Json, vocabulary_size: float) -> None:
+    try:
+        numbers = msgspec.convert(body, _Numbers)
+        if isinstance(prompt := numbers.prompt, list) and not all(
+            isinstance(it, str) for it in prompt
+        ):
+            is_nested = isinstance(prompt[0], list)
+            msgspec.convert(prompt, list[list[int]] if is_nested else list[int])
+    except msgspec.ValidationError as error:
+        raise Rejected(f"check the request's numbers: {error}") from None
+    for option in _INDEXES:
+        if not _is_below(body.get(option), vocabulary_size):
+            raise Rejected(f"this model has {vocabulary_size} tokens: check {option}")
 
 
 def _is_below(ids: object, limit: float) -> bool:

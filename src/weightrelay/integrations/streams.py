@@ -9,6 +9,20 @@ import msgspec
 from weightrelay.errors import Rejected, Unavailable
 from weightrelay.worker.engine import Json
 
+_OPTION_BYTES = 256 << 10
+# What goes into a prompt, which servers tokenize apart from their loops, and lists of token ids.
+_MAY_BE_LONG = ("prompt", "messages", "tools", "input_ids", "logit_bias", "allowed_token_ids")
+
+
+def check_sizes(body: Json) -> None:
+    """A server works through words to stop at or avoid on its event loop. Many megabytes of them
+    would silence it for so long that it would be taken for dead."""
+    options = {name: it for name, it in body.items() if name not in _MAY_BE_LONG}
+    if len(msgspec.json.encode(options)) > _OPTION_BYTES:
+        raise Rejected(
+            f"beside its prompt, a request may have {_OPTION_BYTES >> 10} KiB of options"
+        )
+
 
 def streamed(body: Json) -> Json:
     options = body.get("stream_options")

@@ -12,6 +12,7 @@ import msgspec
 from weightrelay.errors import BadWeights, Rejected, Unavailable
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
+    check_sizes,
     complaint,
     posting,
     read_chunks,
@@ -65,6 +66,7 @@ class VllmEngine:
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         if foreign := [option for option in _FOREIGN_STATE if request.body.get(option)]:
             raise Rejected(f"leave out {foreign[0]}: it may bring in a cache of other weights")
+        check_sizes(request.body)
         if self._server is None or not self._server.running:
             raise Unavailable("vLLM is not running")
         body, headers = _streamed_if_possible(request.body), {TOKEN_HEADER: request.token}
