@@ -15,9 +15,9 @@ from tests.engines import models
 from weightrelay.integrations.vllm import rank
 
 KINDS: dict[str, dict[str, Any]] = {
+    "gpt_oss": {"num_local_experts": 4},  # First, as only the first engine can have experts.
     "falcon_h1": {"mamba_d_ssm": 256, "mamba_n_heads": 4, "mamba_d_state": 64},
     "phi": {"num_key_value_heads": 4},
-    "gpt_oss": {"num_local_experts": 4},
 }
 _STARTED: list[Any] = []  # The end of one would take the others' process groups with it.
 
@@ -54,8 +54,9 @@ def _findings(root: Path) -> dict[str, object]:
         fault = _load(engine, first) or _load(engine, second)
         found[kind] = fault or _answer(engine) == _answer(_start(second))
 
-    less = models.edited(second, root / "less", lambda it: it.pop("model.layers.1.self_attn.sinks"))
-    found["without sinks"] = _load(engine, less)
+    sinks = "model.layers.1.self_attn.sinks"
+    less = models.edited(root / "gpt_oss-1", root / "less", lambda it: it.pop(sinks))
+    found["without sinks"] = _load(_STARTED[0], less)
 
     engine = _start_on_dummies(folder := root / "falcon_h1-1")
     engine.apply_model(lambda it: setattr(it, "copy", it.model.embed_tokens.weight.t().clone()))
