@@ -170,3 +170,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-no-tokenizer](bug-x-no-tokenizer.md): a version without a tokenizer was served with an empty one
 - [bug-x-fsdp1](bug-x-fsdp1.md): FSDP1 published tied weights twice
 - [bug-s5-requests-to-servers](bug-s5-requests-to-servers.md): S5, one request killed SGLang, or had vLLM killed
+- [bug-x-sglang-images](bug-x-sglang-images.md): SGLang answered from an older version's image embeddings

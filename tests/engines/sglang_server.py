@@ -32,7 +32,7 @@ class Server:
         }
         self._process: subprocess.Popen[bytes] | None = None
 
-    def start(self) -> None:
+    def start(self, **environment: str) -> None:
         """Without waiting."""
         command = [
             sys.executable,
@@ -43,7 +43,11 @@ class Server:
         ]
         with self._log_path.open("ab") as log:
             self._process = subprocess.Popen(
-                command, stdout=log, stderr=log, env=self._environment, process_group=0
+                command,
+                stdout=log,
+                stderr=log,
+                env=self._environment | environment,
+                process_group=0,
             )
 
     def wait(self) -> None:

@@ -164,6 +164,20 @@ class TestSglang(Contract):
         assert ids(driver.ask(load, prompt=["1", "999"]), 1)
         driver.assert_serves(load, version)
 
+    def test_an_image_needs_a_server_that_keeps_no_embeddings(
+        self, driver: Driver, server: Server
+    ) -> None:
+        version, image = driver.subject.versions[0], {"type": "image_url", "image_url": {"url": ""}}
+        asked = {"messages": [{"role": "user", "content": [image]}]}
+        with pytest.raises(Rejected, match="older version's embedding"):
+            driver.ask(driver.load(version), "chat/completions", return_token_ids=False, **asked)
+        server.kill()
+        server.start(SGLANG_VLM_CACHE_SIZE_MB="0", SGLANG_EXPOSE_OWN_ENV_VARS="1")
+        server.wait()
+        # That check now passes, and the next is met: a completion of its tokens would lose it.
+        with pytest.raises(Rejected, match="only text"):
+            driver.ask(driver.load(version), "chat/completions", **asked)
+
     def test_an_adapter_cannot_be_slipped_in(self, driver: Driver) -> None:
         with pytest.raises(Rejected, match="lora_path"):
             driver.ask(driver.load(driver.subject.versions[0]), lora_path="other")

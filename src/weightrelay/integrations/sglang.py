@@ -40,6 +40,7 @@ _NAME = "SGLang"
 _ANSWER_S = 10.0
 _IDLE_WAIT_S = 30
 _BEFORE_HASH = "+folder-"  # in a `weight_version`, after the token
+_MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
@@ -98,6 +99,7 @@ class SglangEngine:
         self._vocabulary_size = math.inf
         self._chat_defaults: Json = {}
         self._splits_reasoning = False
+        self._caches_media = True
 
     async def check(self, load: Load) -> None:
         with contextlib.suppress(Unavailable):  # That is no fault of the version's.
@@ -111,6 +113,7 @@ class SglangEngine:
         config, server, folder_hash = await self._check(load)
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
+        self._caches_media = _caches_media(server)
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
         await asyncio.shield(self._update)
@@ -133,6 +136,11 @@ class SglangEngine:
             raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
         if request.body.get("stop_regex"):
             raise Rejected("a stop_regex could stall everyone's rollouts: use stop")
+        if self._caches_media and _has_media(request.body):
+            raise Rejected(
+                "SGLang could answer from an older version's embedding of an image: send only"
+                f" text, or start it with {_MEDIA_CACHE}=0 and SGLANG_EXPOSE_OWN_ENV_VARS=1"
+            )
         check_sizes(request.body)
         _check_numbers(request.body, self._vocabulary_size)
         async with contextlib.aclosing(self._ask(request.route, request.body)) as chunks:
@@ -228,15 +236,23 @@ def _max_tokens(chat: Json) -> object:
 
 def _is_plain(chat: Json) -> bool:
     """Whether a completion of its tokens is the same."""
-    if _max_tokens(chat) is None or any(chat.get(option) for option in _CHAT_ONLY):
-        return False
+    has_more = any(chat.get(option) for option in _CHAT_ONLY) or _has_media(chat)
+    return _max_tokens(chat) is not None and not has_more
+
+
+def _has_media(body: Json) -> bool:
     try:
-        contents = [message.get("content") for message in chat["messages"]]
-        return all(
-            it["type"] == "text" for parts in contents if isinstance(parts, list) for it in parts
-        )
+        contents = [message.get("content") for message in body.get("messages", ())]
+        parts = [part for each in contents if not isinstance(each, str) for part in each or ()]
+        return any(part["type"] not in ("text", "thinking") for part in parts)
     except (AttributeError, KeyError, TypeError):
-        return False
+        raise Rejected("give messages as a list, each with a text or a list of parts") from None
+
+
+def _caches_media(server: Json) -> bool:
+    """It keeps the embeddings of images, and neither a flush nor a load drops them."""
+    sizes = [it.get("env_vars", {}).get(_MEDIA_CACHE) for it in server.get("internal_states", ())]
+    return set(sizes) != {"0"}
 
 
 def _as_chat(chunk: Json, with_ids: bool) -> Json:
