@@ -118,6 +118,13 @@ class TestSglang(Contract):
         with pytest.raises(BadConfig, match="chat_template"):
             driver.load(changed)
 
+    def test_a_tied_head_may_be_there_twice(self, driver: Driver, tmp_path: Path) -> None:
+        def add_head(tensors: Json) -> None:
+            tensors["lm_head.weight"] = tensors["model.embed_tokens.weight"].clone()
+
+        version = driver.subject.versions[1]
+        driver.assert_serves(driver.load(edited(version, tmp_path / "twice", add_head)), version)
+
     def test_a_version_that_has_dropped_a_file_fails(self, driver: Driver, tmp_path: Path) -> None:
         bare = shutil.copytree(driver.subject.versions[0], tmp_path / "bare")
         (bare / "generation_config.json").unlink()

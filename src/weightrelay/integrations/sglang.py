@@ -34,6 +34,7 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.segments import has_media
 from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 
 _NAME = "SGLang"
@@ -41,6 +42,7 @@ _ANSWER_S = 10.0
 _IDLE_WAIT_S = 30
 _BEFORE_HASH = "+folder-"  # in a `weight_version`, after the token
 _MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
+_HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte)\.weight$")
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
@@ -320,9 +322,10 @@ def _check_tensors(load: Load, model_dir: Path, config: Json) -> None:
     """SGLang keeps the old bits of a tensor that it isn't given."""
     with TensorFiles(model_dir) as started_on:
         wanted = {(tensor.name, tensor.shape) for tensor in started_on.layout.tensors}
-    if config.get("tie_word_embeddings"):
-        wanted = {(name, shape) for name, shape in wanted if name != "lm_head.weight"}
     given = {(tensor.name, tensor.shape) for tensor in load.layout.tensors}
+    if config.get("tie_word_embeddings"):
+        _check_tie(load)
+        wanted, given = ({it for it in each if it[0] != _HEAD} for each in (wanted, given))
     for problem, odd in (("lacks", wanted - given), ("has a stray", given - wanted)):
         if odd:
             name, shape = min(odd)
@@ -330,6 +333,17 @@ def _check_tensors(load: Load, model_dir: Path, config: Json) -> None:
                 f"version {load.version} {problem} {name} of shape {shape}: publish the tensors"
                 f" that {model_dir} has"
             )
+
+
+def _check_tie(load: Load) -> None:
+    """SGLang has one tensor for both, so a version that has two must have the same bits in them."""
+    tensors = {tensor.name: tensor for tensor in load.layout.tensors}
+
+    def hash_of(name: str) -> bytes:
+        return hash_chunk(load.data[load.layout.starts_bytes[name] :][: tensors[name].size_bytes])
+
+    if _HEAD in tensors and hash_of(_HEAD) not in map(hash_of, filter(_EMBEDDING.search, tensors)):
+        raise BadWeights(f"{_HEAD} differs from the embedding, to which config.json ties it")
 
 
 def _check_precision(load: Load, config: Json, server: Json) -> None:
