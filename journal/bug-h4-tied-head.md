@@ -6,7 +6,7 @@ Found by the review of the publisher.
 **Cause.** The head was published as a tensor of its own, and the callback's `config.json` still tied it.
 
 **Fix.** The callback unties the configuration when the head has its own weight or an adapter, as PEFT's
-own merge does. H4's other half, a `config.json` that vLLM can't start on, is not touched by this.
+own merge does.
 
 **Test.** `test_the_configuration_ties_a_head_only_if_it_is_left_out`.
 

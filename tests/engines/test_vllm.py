@@ -347,6 +347,18 @@ class TestFailures:
         with pytest.raises(Unavailable, match="failed to load"):
             driver.load(stray)
 
+    def test_the_check_tries_a_new_configuration(self, driver: Driver) -> None:
+        first, engine = driver.subject.versions[0], driver.engine
+        assert isinstance(engine, VllmEngine)
+        held, path = driver.load(first), edited(first, lambda _: None) / "config.json"
+        config = json.loads(path.read_text())
+        path.write_text(json.dumps(config | {"intermediate_size": 1024}))
+        with pytest.raises(BadWeights, match=r"mlp.* has another shape"):
+            driver.run(engine.check(driver.offer(path.parent)))
+        deeper = models.save(models.tiny_model(1, num_hidden_layers=3), path.parent)
+        driver.run(engine.check(driver.offer(deeper)))
+        driver.assert_serves(held, first)
+
     def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
         driver.load(driver.subject.versions[0])
         # The shapes are the same, so the old server would take it.

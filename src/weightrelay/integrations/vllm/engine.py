@@ -18,7 +18,7 @@ from weightrelay.integrations.streams import (
     read_chunks,
     streamed,
 )
-from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of
 from weightrelay.integrations.vllm.gate import DETOKENIZE, LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.stops import StopTrimmer
@@ -37,11 +37,18 @@ class VllmEngine:
         self._options = setup.options_as(Options)
         self._server: Server | None = None
         self._loaded: Model | None = None  # the last that fitted
+        self._shapes: tuple[list[Json], list[Shapes]] = [], []  # of the last new configuration
 
     async def check(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
-        if self._loaded is not None:
-            await in_thread(None, model.check_can_follow, self._loaded)
+        if (loaded := self._loaded) is None:
+            return
+        await in_thread(None, model.check_can_follow, loaded)
+        if model.config != loaded.config:
+            configs = [model.config, loaded.config]
+            if self._shapes[0] != configs:  # Later versions keep a bad configuration.
+                self._shapes = configs, await shapes_of(configs, self._options)
+            await in_thread(None, model.check_new_config, loaded, *self._shapes[1])
 
     async def load(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)

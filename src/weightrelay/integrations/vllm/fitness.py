@@ -1,6 +1,9 @@
 """What can be told about a version without giving it to vLLM, whose start takes minutes."""
 
+import asyncio
+import contextlib
 import json
+import os
 import re
 from dataclasses import dataclass
 from itertools import pairwise
@@ -19,6 +22,9 @@ from weightrelay.worker.engine import Json, Load
 _OPTIONAL = re.compile(r"rotary_emb\.|(^|\.)mtp\.|\.(q|k|v|kv|prob)_scale$")
 # These say who wrote the configuration, and don't change the model's tensors.
 _IRRELEVANT = ("transformers_version", "_name_or_path", "use_cache", "dtype", "torch_dtype")
+_NUMBER = re.compile(r"\d+")  # of a layer
+
+Shapes = dict[str, list[int]] | str  # by name, or why there are none
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,11 +75,56 @@ class Model:
                 " publish the tensors that it describes"
             )
 
+    def check_new_config(self, loaded: Self, own: Shapes, loadeds: Shapes) -> None:
+        """Takes what transformers makes of each configuration. vLLM spells some names otherwise and
+        has architectures of its own, so only a misfit that `loaded` didn't have counts."""
+        if isinstance(loadeds, str) or "quantization_config" in self.config:
+            return
+        is_alike = self.config.get("model_type") in (None, loaded.config.get("model_type"))
+        if isinstance(own, str):
+            if is_alike:
+                raise BadConfig(f"no model can be made from its config.json: {own}")
+            return
+        known = {_NUMBER.sub("", it) for it in loaded._misfits(loadeds, with_names=True)}
+        for misfit in self._misfits(own, with_names=is_alike):
+            if _NUMBER.sub("", misfit) not in known:
+                raise BadWeights(f"{misfit}: publish the tensors that its config.json describes")
+
+    def _misfits(self, wanted: dict[str, list[int]], with_names: bool) -> list[str]:
+        given = {tensor.name: list(tensor.shape) for tensor in self.layout.tensors}
+        found = [
+            f"{it} has another shape" for it in given if wanted.get(it, given[it]) != given[it]
+        ]
+        if with_names:
+            found += [f"{it} is missing" for it in wanted if it not in given and self._matters(it)]
+            found += [
+                f"{it} has no place" for it in given if it not in wanted and self._matters(it)
+            ]
+        return found
+
     def _matters(self, name: str) -> bool:
         may_be_tied = name.endswith("lm_head.weight") and self.config.get(
             "tie_word_embeddings", True
         )
         return not (may_be_tied or _OPTIONAL.search(name))
+
+
+async def shapes_of(configs: list[Json], options: Options) -> list[Shapes]:
+    """In another process, as the worker's environment may have no transformers."""
+    process = await asyncio.create_subprocess_exec(
+        *(options.python, "-m", "weightrelay.integrations.vllm.shapes"),
+        stdin=asyncio.subprocess.PIPE,
+        stdout=asyncio.subprocess.PIPE,
+        stderr=asyncio.subprocess.DEVNULL,
+        env=os.environ | options.environment,
+    )
+    try:
+        printed, _ = await process.communicate(json.dumps(configs).encode())
+    finally:
+        with contextlib.suppress(ProcessLookupError):
+            process.kill()
+    shapes: list[Shapes] = json.loads(printed.splitlines()[-1])
+    return shapes
 
 
 def _given_dtype(options: Options) -> str | None:
