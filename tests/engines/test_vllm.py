@@ -418,6 +418,7 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "falcon_h1": True,  # It computes from a copy of its convolutions.
         "phi": True,  # Its head's bias is made as it is loaded.
         "gpt_oss": True,  # It writes its experts and sinks without their loaders.
+        "deepseek_v3": True,  # Its router and its experts share a parameter.
         "without sinks": "model.layers.1.attn.sinks is missing, or a part of it",
         "with a copy": "vLLM's reload leaves copy at its random start",
     }

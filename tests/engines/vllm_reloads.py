@@ -15,8 +15,13 @@ from tests.engines import models
 from weightrelay.integrations.vllm import rank
 
 KINDS: dict[str, dict[str, Any]] = {
-    "gpt_oss": {"num_local_experts": 4},  # First, as only the first engine can have experts.
+    "gpt_oss": {"num_local_experts": 4},  # Only if the first has experts can any.
     "falcon_h1": {"mamba_d_ssm": 256, "mamba_n_heads": 4, "mamba_d_state": 64},
+    "deepseek_v3": {
+        **{"n_routed_experts": 4, "num_experts_per_tok": 2, "n_group": 1, "topk_group": 1},
+        **{"first_k_dense_replace": 1, "moe_intermediate_size": 128, "num_key_value_heads": 4},
+        **{"q_lora_rank": 64, "topk_method": "noaux_tc", "scoring_func": "sigmoid"},
+    },
     "phi": {"num_key_value_heads": 4},
 }
 _STARTED: list[Any] = []  # The end of one would take the others' process groups with it.

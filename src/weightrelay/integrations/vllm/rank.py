@@ -22,6 +22,7 @@ from vllm.model_executor.layers.vocab_parallel_embedding import (
 from vllm.model_executor.model_loader.reload import layerwise
 from vllm.model_executor.model_loader.reload.meta import (
     SKIP_LOAD_TENSORS,
+    SKIP_TENSORS,
     get_numel_loaded,
     materialize_layer,
 )
@@ -99,7 +100,7 @@ class _Reloader:
             model.get_parameter(name).fill_(math.nan)  # to show what is not written
         loaded = model.load_weights(iter(tensors.items()))
         unfilled = [
-            name for name in _unfilled(model, loaded) if not _is_lone_tie(model, name, ties)
+            name for name in _unfilled(model, loaded) if not _needs_no_tensor(model, name, ties)
         ]
         written = {name for name in self._direct if not model.get_parameter(name).isnan().any()}
         for layer in {_layer_of(model, name) for name in self._direct}:
@@ -164,9 +165,10 @@ def _layer_of(model: Any, name: str) -> Any:
     return model.get_submodule(name.rpartition(".")[0])
 
 
-def _is_lone_tie(model: Any, name: str, ties: dict[str, str]) -> bool:
-    """A tied weight needs no tensor. But beside a bias that is loaded, vLLM would blank it."""
-    return name in ties and len(list(_layer_of(model, name).parameters(recurse=False))) == 1
+def _needs_no_tensor(model: Any, name: str, ties: dict[str, str]) -> bool:
+    """A tied one doesn't. But if its layer has others to load, vLLM's reload would blank it."""
+    is_alone = len(list(_layer_of(model, name).parameters(recurse=False))) == 1
+    return name in ties and (is_alone or name.rpartition(".")[2] in SKIP_TENSORS)
 
 
 def _had_no_loader(model: Any, name: str) -> bool:
