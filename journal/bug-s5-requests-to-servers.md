@@ -7,9 +7,10 @@ of `bad_words` silenced vLLM until the worker killed it. Found by the reviews of
 event loop, and nothing but the gateway's 32 MiB limited them.
 
 **Fix.** The options that SGLang puts into tensors are parsed strictly, with bounds, and `stop_regex` is refused.
+So is `rid`: by its source, SGLang aborts every request whose id begins with that of one that is hung up on.
 For both servers, all options but the prompt and lists of ids may have 256 KiB together.
 
 **Tests.** `test_numbers_that_are_huge_or_in_quotes_cannot_kill_it` and
 `test_a_request_cannot_silence_it_with_long_options`.
 
-**Cost.** No `stop_regex` through SGLang, and no schema or grammar of over 256 KiB.
+**Cost.** No `stop_regex` or `rid` through SGLang, and no schema or grammar of over 256 KiB.

@@ -165,7 +165,7 @@ class TestSglang(Contract):
             {"top_k": 1 << 40, "temperature": 1},
         ]
         wrong += [{"logit_bias": {"1": 1e39}, "temperature": 1}, {"stop_regex": "(.*)*x"}]
-        for options in wrong:
+        for options in [*wrong, {"rid": "a"}]:
             with pytest.raises(Rejected):
                 driver.ask(load, **options)
         assert ids(driver.ask(load, prompt=["1", "999"]), 1)

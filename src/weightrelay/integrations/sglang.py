@@ -46,6 +46,8 @@ _HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
+# A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
+_HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
 _CHAT_ONLY = ("tools", "response_format", "input_ids")
 # What a chat takes from generation_config.json, and a completion doesn't.
@@ -136,8 +138,8 @@ class SglangEngine:
             raise Unavailable("SGLang does not hold that version")
         if used := [option for option in _FORBIDDEN if request.body.get(option) is not None]:
             raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
-        if request.body.get("stop_regex"):
-            raise Rejected("a stop_regex could stall everyone's rollouts: use stop")
+        if used := [option for option in _HARMFUL if request.body.get(option) is not None]:
+            raise Rejected(f"with {used[0]} a request could stop everyone's: leave it out")
         if self._caches_media and _has_media(request.body):
             raise Rejected(
                 "SGLang could answer from an older version's embedding of an image: send only"
