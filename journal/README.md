@@ -173,3 +173,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-images](bug-x-sglang-images.md): SGLang answered from an older version's image embeddings
 - [bug-x-sglang-tied-head](bug-x-sglang-tied-head.md): SGLang refused the checkpoint that it was started on
 - [bug-h4-bad-config](bug-h4-bad-config.md): H4, one configuration stopped every vLLM
+- [bug-x-reasoning-as-answer](bug-x-reasoning-as-answer.md): a swap turned a rollout's reasoning into its answer

@@ -3,6 +3,8 @@
 import asyncio
 from typing import Any
 
+import pytest
+
 from weightrelay import segments
 
 ASKED = [{"role": "user", "content": "hi"}]
@@ -76,3 +78,25 @@ def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
     by_text: Any = Scripted(*[{"message": {"content": "a"}}] * 2)
     asyncio.run(segments.chat(by_text, messages=seen, max_tokens=9, max_segments=2))
     assert by_text.asked[-1][1]["messages"][0] == seen[0]
+
+
+@pytest.mark.parametrize(
+    ("first", "rest", "end", "said"),
+    [
+        ({"reasoning": "a"}, ["b", "c"], "length", ("abc", "", "length")),
+        ({"reasoning": "a"}, ["b</th", "ink>c", "d"], "stop", ("ab", "cd", "stop")),
+        ({"reasoning": "a", "content": "b"}, ["</think>"], "stop", ("a", "b</think>", "stop")),
+        ({"reasoning": "a"}, ["b[/THINK]c"], "stop", ("ab[/THINK]c", "", "abort")),
+        ({}, ["a</think>b"], "stop", ("a", "b", "stop")),
+        ({}, ["a"], "stop", ("", "a", "stop")),
+    ],
+)
+def test_a_cut_does_not_turn_reasoning_into_the_answer(
+    first: dict[str, str], rest: list[str], end: str, said: tuple[str, str, str]
+) -> None:
+    choices: list[dict[str, Any]] = [{"message": {"content": ""} | first, "prompt_token_ids": [1]}]
+    choices += [{"text": text} for text in rest]
+    choices[-1]["finish_reason"] = end
+    rollout = Scripted(*(choice | {"token_ids": [2]} for choice in choices)).chat()
+    assert rollout.text == said[1]
+    assert (rollout.reasoning, rollout.text, rollout.finish_reason) == said

@@ -7,7 +7,7 @@ It goes on by token ids if the engine gives them, since text may be tokenized di
 time. Otherwise it goes on by text. Waiting out refusals is left to the client's `max_retries`.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -33,6 +33,7 @@ class Segment:
     text: str
     token_ids: list[int]  # empty if the engine gives none
     logprobs: list[float]  # of those tokens, if asked for
+    reasoning: str = ""  # what the engine's reasoning parser keeps out of `text`
 
 
 @dataclass(frozen=True)
@@ -44,6 +45,10 @@ class Rollout:
     @property
     def text(self) -> str:
         return "".join(segment.text for segment in self.segments)
+
+    @property
+    def reasoning(self) -> str:
+        return "".join(segment.reasoning for segment in self.segments)
 
     @property
     def token_ids(self) -> list[int]:
@@ -62,10 +67,38 @@ async def complete(
 
 
 async def chat(
-    client: "AsyncOpenAI", *, messages: list[Any], max_tokens: int, **options: Any
+    client: "AsyncOpenAI",
+    *,
+    messages: list[Any],
+    max_tokens: int,
+    reasoning_end: str = "</think>",
+    **options: Any,
 ) -> Rollout:
-    """`options` are as for `complete`."""
-    return await _roll_out(client, max_tokens, messages=messages, **options)
+    """`options` are as for `complete`. If the engine has a reasoning parser, `reasoning_end` is
+    what that parser takes for the end of the reasoning."""
+    rollout = await _roll_out(client, max_tokens, messages=messages, **options)
+    return _part_reasoning(rollout, reasoning_end)
+
+
+def _part_reasoning(rollout: Rollout, end: str) -> Rollout:
+    """Only the first segment is parsed by the engine. If it was cut before its answer had begun,
+    the others begin with the rest of its reasoning."""
+    if len(rollout.segments) < 2 or rollout.segments[0].text:
+        return rollout
+    reasoning, found, _ = rollout.text.partition(end)
+    if not (found or rollout.reasoning):
+        return rollout
+    segments, offset = rollout.segments[:1], 0
+    for segment in rollout.segments[1:]:
+        edge, text = len(reasoning) - offset, segment.text
+        before, after = text[: max(0, edge)], text[max(0, edge + len(found)) :]
+        segments.append(replace(segment, reasoning=before, text=after))
+        offset += len(text)
+    # It may have an answer after all, behind an end that is spelled otherwise.
+    is_unsure = not found and rollout.finish_reason == "stop"
+    return Rollout(
+        segments, rollout.prompt_token_ids, _UNFINISHED if is_unsure else rollout.finish_reason
+    )
 
 
 async def _roll_out(
@@ -84,7 +117,8 @@ async def _roll_out(
         is_spent = choice["finish_reason"] == _UNFINISHED and max_tokens <= 0
         prompt_ids = reply.get("prompt_token_ids") or choice.get("prompt_token_ids") or []
         rollout = Rollout(
-            rollout.segments + ([segment] if segment.text or segment.token_ids else []),
+            rollout.segments
+            + ([segment] if segment.text or segment.reasoning or segment.token_ids else []),
             rollout.prompt_token_ids or prompt_ids,
             "length" if is_spent else choice["finish_reason"],
         )
@@ -100,7 +134,10 @@ def _segment(reply: _Json) -> Segment:
     given = choice.get("logprobs") or {}
     logprobs = given.get("token_logprobs") or [t["logprob"] for t in given.get("content") or []]
     token_ids = choice.get("token_ids") or []
-    return Segment(reply["weights_version"], reply["weights_hash"], text or "", token_ids, logprobs)
+    message = choice.get("message") or {}
+    reasoning = message.get("reasoning") or message.get("reasoning_content") or ""
+    tag = reply["weights_version"], reply["weights_hash"]
+    return Segment(*tag, text or "", token_ids, logprobs, reasoning)
 
 
 def _token_count(reply: _Json, segment: Segment) -> int:
@@ -113,6 +150,8 @@ def _can_continue(first: _Json, rollout: Rollout) -> bool:
     """Text can't be added to a prompt of token ids, and ids hold only the place of an image."""
     if rollout.prompt_token_ids and rollout.token_ids:
         return not has_media(first)
+    if rollout.reasoning:  # The text lacks it.
+        return False
     return not rollout.segments or not isinstance(first.get("prompt"), list)
 
 
