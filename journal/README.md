@@ -174,3 +174,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-tied-head](bug-x-sglang-tied-head.md): SGLang refused the checkpoint that it was started on
 - [bug-h4-bad-config](bug-h4-bad-config.md): H4, one configuration stopped every vLLM
 - [bug-x-reasoning-as-answer](bug-x-reasoning-as-answer.md): a swap turned a rollout's reasoning into its answer
+- [bug-x-router-logits](bug-x-router-logits.md): the transformers engine aborted every batch of a model with `output_router_logits`

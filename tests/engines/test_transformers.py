@@ -371,6 +371,15 @@ def test_a_prompt_that_is_too_long_costs_little_and_ends_its_request(
     assert encoded == [len(long)]
 
 
+def test_a_model_that_is_trained_with_its_routers_logits_runs_in_a_batch(
+    start: Start, tmp_path: Path
+) -> None:
+    trained = tiny_model(1, "mixtral", num_local_experts=4, output_router_logits=True)
+    load = (driver := start()).load(save(trained, tmp_path / "m"))
+    chunks = driver.ask(load, prompt=PROMPT, n=2)
+    assert len(ids(chunks, 0)) == len(ids(chunks, 1)) == 8
+
+
 def test_options_that_leave_no_token_do_not_fail_the_batch(start: Start, model: Path) -> None:
     driver = start()
     load = driver.load(model)

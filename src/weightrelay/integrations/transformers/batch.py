@@ -21,17 +21,19 @@ Made = list[tuple[Choice, Json]]
 
 
 def can_pad(model: Any) -> bool:
-    """Tries the model. One that ignores `position_ids` would count the padding as tokens.
+    """Tries a batch. A model that ignores `position_ids` would count the padding as tokens.
     Raises BadConfig if it doesn't keep its past in the cache."""
 
     def logits_at(position: int) -> torch.Tensor:
-        _forward(model, torch.tensor([[0, 1]]), cache := DynamicCache())
+        _forward(model, torch.tensor([[0, 1]] * 2), cache := DynamicCache())
         if {layer.get_seq_length() for layer in cache.layers} != {2}:
             kind = model.config.model_type
             raise BadConfig(
                 f"{kind} keeps its past otherwise than as keys and values: use another engine"
             )
-        return _forward(model, torch.tensor([[2]]), cache, position_ids=torch.tensor([[position]]))
+        ids, positions = torch.tensor([[2]] * 2), torch.tensor([[position]] * 2)
+        mask = torch.tensor([[1, 1, 1], [0, 1, 1]])
+        return _forward(model, ids, cache, position_ids=positions, attention_mask=mask)
 
     with torch.inference_mode():
         return not torch.allclose(logits_at(2), logits_at(3), rtol=0, atol=0, equal_nan=True)

@@ -147,6 +147,7 @@ def _build_exactly(
 
 def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
     config = transformers.AutoConfig.from_pretrained(folder, trust_remote_code=False)
+    config.get_text_config().output_router_logits = False  # Its loss fails on a batch with a cache.
     model, report = transformers.MODEL_FOR_CAUSAL_LM_MAPPING[type(config)].from_pretrained(
         None,
         config=config,
