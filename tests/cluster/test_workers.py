@@ -12,6 +12,7 @@ from safetensors import safe_open
 import weightrelay
 from tests.cluster.kit import (
     QUICK,
+    Reply,
     Train,
     assert_one_clear_line,
     cli,
@@ -20,12 +21,14 @@ from tests.cluster.kit import (
     http,
     metric,
     rollout,
+    send,
     versions_on_disk,
 )
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings, split_address
 from weightrelay.local.network import ShapedProxy
+from weightrelay.local.probe import Probe
 
 WORKER = "us-worker-1"
 ADMITTED = 'weightrelay_rollouts_total{outcome="admitted"}'
@@ -67,6 +70,24 @@ def test_a_worker_paused_through_15_versions_catches_up(
     assert reply.status == 503 or reply.json["version"] >= 13
     trainer.assert_served(16)
     assert f"version 16, by {way}" in local.log_path(WORKER).read_text()
+
+
+def test_a_rollout_waits_for_its_minimum_version(launch: Launch, train: Train) -> None:
+    local = launch()
+    trainer = train(local, size_bytes=500_000)
+    trainer.assert_served(trainer.publish().number)
+
+    def ask(minimum: str) -> Reply:
+        tls, headers = local.rollout_credentials()
+        headers = headers | {"X-Min-Weights-Version": minimum}
+        worker = Probe(local.address(WORKER), tls)
+        return send(worker, "POST", "/rollout", b'{"prompt": "hi"}', headers)
+
+    with ThreadPoolExecutor() as pool:
+        waiting = pool.submit(ask, "2")
+        assert (ask("1").json["version"], ask("new").status) == (1, 400)
+        trainer.publish()
+        assert waiting.result().json["version"] == 2
 
 
 def test_a_worker_that_is_cut_off_refuses_and_comes_back_by_itself(

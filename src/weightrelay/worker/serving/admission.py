@@ -47,6 +47,18 @@ class Admission:
         self.newest_pinned = self._buffers.version
         return self._buffers.pin()  # Nothing may be awaited between the check and the pin.
 
+    async def until_version(self, version: int, wait_s: float) -> None:
+        """Raises Stale unless the buffers come to have it, or a later one."""
+        buffers = self._buffers
+        if buffers.version < version:
+            self.check(now_s())
+            await buffers.changes.until(
+                lambda: buffers.version >= version or self.is_closed, wait_s
+            )
+        if buffers.version < version:
+            self.check(now_s())
+            raise Stale(f"waited {wait_s:g} s for version {version}, and has {buffers.version}")
+
     async def confirm(self, arrived_at_s: float, version: int | None = None) -> None:
         """Raises Stale unless that version, by default the active one, is fresh enough to serve."""
         while (patience_s := self.check(arrived_at_s, version)) is not None:

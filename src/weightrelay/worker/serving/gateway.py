@@ -23,6 +23,7 @@ from weightrelay.worker.engine import Engine, Json, Load, Request, Route
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import Loader, Turn, describe
 from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
+from weightrelay.worker.serving.rollouts import min_version_in_header
 
 _BODY_BYTES = 32 << 20
 _ALL_BODIES_BYTES = 1 << 30
@@ -266,10 +267,7 @@ def _parse(sent: bytes) -> tuple[Json, _Asked]:
 
 
 def _min_version(http: web.Request, asked: _Asked) -> int:
-    header = http.headers.get("X-Min-Weights-Version", "0")
-    if not (header.isascii() and header.isdigit() and len(header) < 20):
-        raise Rejected("put a version's number in X-Min-Weights-Version")
-    return max(int(header), asked.min_weights_version or 0)
+    return max(min_version_in_header(http), asked.min_weights_version or 0)
 
 
 def _count_choices(route: Route, body: Json, asked: _Asked) -> int:

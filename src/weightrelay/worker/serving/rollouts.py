@@ -7,12 +7,13 @@ from typing import Annotated
 import msgspec
 from aiohttp import web
 
-from weightrelay.errors import Corrupt, Stale, Unavailable
+from weightrelay.errors import Corrupt, Rejected, Stale, Unavailable
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.standin import generate
 
 _MAX_RUNNING = 4096
+_WAIT_S = 30.0  # for a minimum version, as an engine does by default
 
 
 class Rollout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -38,6 +39,7 @@ class Rollouts:
         if self._room.locked():
             raise Unavailable(f"{_MAX_RUNNING} rollouts are running: try another worker")
         async with self._room:
+            await self._admission.until_version(min_version_in_header(request), _WAIT_S)
             with await self._admission.admit() as pin:
                 tokens = await _generate(pin, rollout)
         if pin.unsound:
@@ -51,6 +53,13 @@ class Rollouts:
         }
         headers = {"X-Weights-Version": str(pin.version), "X-Weights-Hash": pin.hash}
         return web.json_response(reply, headers=headers)
+
+
+def min_version_in_header(request: web.Request) -> int:
+    header = request.headers.get("X-Min-Weights-Version", "0")
+    if not (header.isascii() and header.isdigit() and len(header) < 20):
+        raise Rejected("put a version's number in X-Min-Weights-Version")
+    return int(header)
 
 
 async def _generate(pin: Pin, rollout: Rollout) -> list[int]:
