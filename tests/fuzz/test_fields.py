@@ -89,7 +89,9 @@ async def status_of_liars(cluster: Cluster, rng: random.Random) -> Monitor:
     """Each question gets an answer of the type that it asks for."""
     names = {node.address: node.name for node in [*cluster.stores, *cluster.relays]}
 
-    async def reports(_: object, nodes: Sequence[Node], path: str, kind: Any) -> dict[Node, Any]:
+    async def reports(
+        _: object, nodes: Sequence[Node], path: str, kind: Any, *__: float
+    ) -> dict[Node, Any]:
         return {node: draw(kind, rng) for node in nodes}
 
     async def get_status(_: object, address: str, kind: Any) -> Any:
