@@ -359,6 +359,21 @@ class TestFailures:
         driver.run(engine.check(driver.offer(deeper)))
         driver.assert_serves(held, first)
 
+    @pytest.mark.xfail(
+        strict=True,
+        raises=pytest.fail.Exception,
+        reason="H4: only a start shows what vLLM can't run",
+    )
+    def test_the_check_refuses_settings_that_only_vllm_fails_on(self, driver: Driver) -> None:
+        first, engine = driver.subject.versions[0], driver.engine
+        assert isinstance(engine, VllmEngine)
+        driver.load(first)
+        path = edited(first, lambda _: None) / "config.json"
+        unknown = {"quantization_config": {"quant_method": "unheard_of"}}
+        path.write_text(json.dumps(json.loads(path.read_text()) | unknown))
+        with pytest.raises(BadConfig):
+            driver.run(engine.check(driver.offer(path.parent)))
+
     def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
         driver.load(driver.subject.versions[0])
         # The shapes are the same, so the old server would take it.
