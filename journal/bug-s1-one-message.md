@@ -12,3 +12,6 @@ the loops that read and answer them give way after every 16 (`Turns`). A relay l
 **Tests.** `tests/transfer/test_limits.py`, and `test_a_stalled_worker_is_fetched_only_the_pieces_that_exist`.
 
 **Cost.** The protocol gained the limit on a frame. An older source that held over 4,096 versions would be disconnected. Speed was not measured.
+
+**Trying to break it.** A tester froze a relay again with 900 connections, and a store with 400, since each connection had its own turns. Those
+of one host now share theirs, and a store takes at most 64 from one host. Workers behind one address are then answered more slowly under load, by how much we did not measure.

@@ -12,3 +12,5 @@ A relative: requests could pile up for a source that read nothing, which is now 
 **Tests.** `tests/transfer/test_limits.py`.
 
 **Cost.** A relay that is owed over 16,384 pieces by one store is disconnected, and then requests them a few at a time.
+
+**Trying to break it.** A tester stalled a worker with 30,000 series that all had one Python hash. A source that announces two such is now dropped.

@@ -6,7 +6,7 @@
 
 **Fix.** It deals them among the hosts that connections come from. If all come from one host, it goes by connections as before.
 
-**Still open.** An attacker that shares its victims' address still wins, since they also share one certificate. Only a credential for
+**Still open.** An attacker that shares its victims' address still wins, since they also share one certificate. A tester showed that one with 40 addresses does too. Only a credential for
 each worker would tell them apart, or a tracker that knew who had really passed a piece on.
 
 **Tests.** `test_a_host_that_joins_many_times_…` in `tests/protocol/test_tracker.py`. The last test there shows what is open.

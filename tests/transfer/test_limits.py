@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import sys
 import time
 from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
 from typing import Any
@@ -172,3 +173,38 @@ def test_standing_requests_cannot_queue_more_than_plain_ones(frame: list[object]
 def test_a_node_of_another_role_is_not_taken_for_a_peer(role: Role) -> None:
     with pytest.raises(Unavailable, match="is no worker"):
         asyncio.run(subscribed_to(Flood(), role).subscribe("elsewhere:1", PEER))
+
+
+def test_a_source_whose_announcements_all_have_one_hash_is_dropped() -> None:
+    """Python hashes an integer by its remainder."""
+    made_up = [Series(Attempt(9, 9, n * sys.hash_info.modulus)) for n in range(2)]
+    flood = Flood([Announcement(series, b"\1") for series in made_up])
+    with pytest.raises(Corrupt, match="chosen to collide"):
+        asyncio.run(subscribed_to(flood).subscribe("peer:1", PEER))
+
+
+async def subscribe_many(uploader: Uploader, count: int, frame: Sequence[object]) -> None:
+    """All from one host."""
+
+    @contextlib.asynccontextmanager
+    async def accept(*_: object) -> AsyncIterator[Flood]:
+        yield Flood(frame)
+
+    with patch("weightrelay.net.channel.accept", accept):
+        await asyncio.gather(*(uploader.handle(Mock(remote="one host")) for _ in range(count)))
+    raise Unavailable("the flood is over")
+
+
+def test_one_host_s_many_connections_get_no_longer_a_turn_than_one() -> None:
+    uploader = Uploader(ItemSet(), Mock())
+    with patch.object(uploader, "_on_message") as handled:
+        flooding = subscribe_many(uploader, 200, [Stalled(SERIES, b"\1")] * 20)
+        assert asyncio.run(most_in_one_turn(flooding, lambda: handled.call_count)) < 50
+        assert handled.call_count == 200 * 20
+
+
+def test_a_store_takes_only_so_many_subscriptions_from_one_host() -> None:
+    store = LinkUploader(ItemSet(), Mock())
+    with patch.object(store, "_on_message") as handled, pytest.raises(Unavailable):
+        asyncio.run(subscribe_many(store, 400, [Due(SERIES, b"\1")]))
+    assert 6 <= handled.call_count <= 100

@@ -28,17 +28,22 @@ class Notifier:
 
 class Turns:
     """Reading what has already arrived never suspends a task, and nor does writing to a socket with
-    room. So a loop that another node feeds must give the other tasks their turn by itself."""
+    room. So a loop that another node feeds must give the other tasks their turn by itself.
+
+    Loops that share one of these share its turns, so that many cost no more than one.
+    """
 
     _STEPS_PER_TURN = 16
 
     def __init__(self) -> None:
         self._steps = 0
+        self._queue = asyncio.Lock()
 
     async def step(self) -> None:
         self._steps += 1
-        if self._steps % self._STEPS_PER_TURN == 0:
-            await asyncio.sleep(0)
+        if self._steps % self._STEPS_PER_TURN == 0 or self._queue.locked():
+            async with self._queue:
+                await asyncio.sleep(0)
 
 
 class ByteSemaphore:

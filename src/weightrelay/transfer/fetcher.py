@@ -69,7 +69,7 @@ class _Subscription:
     arrived_bytes: int = 0  # on the connection, when they were last counted
     framed_bytes: int = 0  # likewise, when the last whole frame was read
     credited_bytes: int = 0  # that the scheduler has been told of, for the present reply
-    announced_bytes: dict[Series, int] = field(default_factory=dict)
+    announced_bytes: dict[int, tuple[Series, int]] = field(default_factory=dict)  # by its hash
     all_announced_bytes: int = 0
     reply: bytearray = field(default_factory=bytearray)  # its blocks so far
     is_checking: bool = False
@@ -82,9 +82,14 @@ class _Subscription:
             _give_up(self, "it does not read what it is sent")
 
     def count_announced(self, message: Announcement) -> None:
-        self.all_announced_bytes -= self.announced_bytes.pop(message.series, 0)
+        """Series that were made up to have one hash would turn every dict of them into a list."""
+        key = hash(message.series)
+        series, size_bytes = self.announced_bytes.pop(key, (message.series, 0))
+        if series != message.series:
+            raise Corrupt("it announces versions whose names were chosen to collide")
+        self.all_announced_bytes -= size_bytes
         if bitmap_bytes := len(message.held) + len(message.crossing):
-            self.announced_bytes[message.series] = _BYTES_PER_SERIES + bitmap_bytes
+            self.announced_bytes[key] = series, _BYTES_PER_SERIES + bitmap_bytes
             self.all_announced_bytes += _BYTES_PER_SERIES + bitmap_bytes
         if self.all_announced_bytes > _MAX_ANNOUNCED_BYTES:
             raise Corrupt("it announces more than any node holds")

@@ -34,6 +34,7 @@ from weightrelay.protocol.announcements import (
     unpack,
 )
 from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
+from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime import metrics
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
@@ -49,8 +50,9 @@ _FRAME_BYTES = 256 << 10
 class Subscriber:
     """What is waiting to be sent on one connection."""
 
-    def __init__(self, host: str = "") -> None:
+    def __init__(self, host: str = "", turns: Turns | None = None) -> None:
         self.host = host  # that the connection comes from
+        self.turns = turns or Turns()  # shared by all connections from there
         self.announced: dict[Series, Announcement] = {}  # the latest for each series
         # A later message replaces an earlier one of its kind, which bounds this.
         self.outbox: dict[object, FromSource] = {}
@@ -94,6 +96,7 @@ class Uploader:
 
     heartbeat_s = TIMING.heartbeat_s  # the longest that its subscribers leave between two
     most_owed = ACROSS_LINK.depth
+    most_per_host = MAX_WORKERS
 
     def __init__(self, held: ItemSet, read: Read, crossing: ItemSet | None = None) -> None:
         self._held = held
@@ -130,8 +133,12 @@ class Uploader:
     async def handle(self, request: web.Request) -> web.StreamResponse:
         """Serves one subscriber until it leaves, falls silent or breaks the protocol."""
         self.check_is_of_use()
-        response, subscriber = channel.new_response(), Subscriber(request.remote or "")
+        response, host = channel.new_response(), request.remote or ""
         async with channel.accept(request, response) as connection:
+            neighbours = [other for other in self._subscribers if other.host == host]
+            if len(neighbours) >= self.most_per_host:
+                return response
+            subscriber = Subscriber(host, neighbours[0].turns if neighbours else None)
             self._subscribers[subscriber] = None
             try:
                 self._announce_all_to(subscriber)
@@ -185,12 +192,12 @@ class Uploader:
     # One connection.
 
     async def _listen(self, connection: Channel, subscriber: Subscriber) -> None:
-        turns = Turns()
         while True:
-            await turns.step()
+            await subscriber.turns.step()
             async with asyncio.timeout(self.heartbeat_s + TIMING.disconnect_s):
                 batch: list[FromSubscriber] = await connection.receive(SubscriberFrame)
             for message in batch:
+                await subscriber.turns.step()
                 if isinstance(message, Request):
                     self._check_may_owe(subscriber, 1)
                     subscriber.enqueue([message.series.item_at(message.position)])
@@ -203,17 +210,15 @@ class Uploader:
                         subscriber.announced.pop(message.series, None)
                         self._announce_to(subscriber, message.series)
                     self._on_message(subscriber, message)
-                await turns.step()
 
     def _check_may_owe(self, subscriber: Subscriber, count: int) -> None:
         if subscriber.owed + count > self.most_owed:
             raise Corrupt("it has requested more at once than any node does")
 
     async def _answer(self, connection: Channel, subscriber: Subscriber) -> None:
-        turns = Turns()
         while True:
-            await turns.step()
             await subscriber.has_work.wait()
+            await subscriber.turns.step()
             if subscriber.outbox:
                 await connection.send(subscriber.take_outbox())
             elif queue := subscriber.deltas or subscriber.snapshots:
@@ -248,6 +253,8 @@ class LinkUploader(Uploader):
 
     # Tens of GB. A relay that is further behind connects again, and requests a few at a time.
     most_owed = 1 << 14
+    # A relay needs one, but many may share an address, and a lost connection lingers.
+    most_per_host = 64
 
     def announce(self, series: Series) -> None:
         for subscriber in self._subscribers:
