@@ -11,6 +11,10 @@ back. It goes only when a good copy has come, or with its version. While it can'
 since on that word from every store the trainer would replace the chain. Other errors of the disk, such as ESTALE, are now treated like
 EIO: they used to end the scrub's pass at that file. A relay is a cache, and still deletes.
 
+**What the fix broke.** A tester found that the files set aside took the room that their own repair was told it needed, so a rotten older
+keyframe was never copied again on a disk of 2.8 keyframes. A file that replaces one is now fetched without asking for room, and a newer
+keyframe's damaged files count as room for it (`test_a_full_store_repairs_an_older_keyframe_that_has_rotted`).
+
 **Tests.** `test_the_last_copy_outlasts_a_passing_fault_of_the_disk` and `test_a_file_that_cannot_be_read_is_not_said_to_be_missing`.
 
 **Cost.** A damaged file keeps its room until it is replaced, and there is a new kind of name in an attempt's folder. A store with a file

@@ -313,3 +313,20 @@ def test_a_relay_whose_disk_hangs_leaves_its_share_to_the_other(
         lambda: f"can't reach a source: {local.address(hung)}" in local.log_path(well).read_text()
     )
     trainer.assert_served(trainer.publish().number)
+
+
+def test_the_command_can_replace_a_head_that_only_a_store_that_is_down_may_hold(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=replace(SETTINGS, publish_timeout_s=10.0))
+    train(local).publish()
+    weights, config = local.dir / "weights.safetensors", ("--config", local.config_path)
+    assert cli("export", "-o", weights, *config).returncode == 0
+    for store in STORES:
+        local.kill(store)
+    for store in STORES[:2]:
+        for path in files_of(local, store, 1, "manifest"):
+            path.unlink()
+        local.start(store)
+    replaced = cli("publish", weights, "--keyframe", "--new-layout", *config)
+    assert replaced.returncode == 0, replaced.stderr

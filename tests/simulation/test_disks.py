@@ -162,3 +162,18 @@ def _copies_once_a_store_returns_full_of_garbage(fleet: RealFleet) -> set[int]:
 
 def test_a_store_needs_no_room_to_delete_a_failed_attempt() -> None:
     assert play(_copies_once_a_store_returns_full_of_garbage) == {3}
+
+
+def _copies_after_rot_on_a_full_store(fleet: RealFleet) -> set[int]:
+    _stop_with_an_older_chain(fleet)
+    full, older = STORES[0], fleet.ledger.chain(0)[0]
+    fleet.limits_bytes[full] = fleet.used_bytes(full)
+    for name in older.pieces():
+        path = fleet._folder(full) / "attempts" / str(name)
+        path.write_bytes(path.read_bytes()[::-1])
+    fleet.world.run(90)
+    return {fleet.copies(step) for step in fleet.ledger.chain(0)}
+
+
+def test_a_full_store_repairs_an_older_keyframe_that_has_rotted() -> None:
+    assert play(_copies_after_rot_on_a_full_store) == {3}

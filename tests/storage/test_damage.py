@@ -177,3 +177,10 @@ def test_what_a_power_cut_has_emptied_is_not_held_after_the_start(
     blobs = DiskBlobStore(folder, FULL_BYTES, durable=durable)
     assert blobs.missing_items(Step(MANIFEST)) == [FIRST]
     assert blobs.used_bytes == FULL_BYTES - len(FILES[FIRST])
+
+
+def test_a_damaged_file_lends_its_room_to_its_own_repair(folder: Path) -> None:
+    """Or the store would drop its older chain, to make room that it has."""
+    store = Store(folder)
+    store.blobs.discard(FIRST)
+    assert store.blobs.lacking_bytes(Step(MANIFEST), MANIFEST.size_bytes) == 0

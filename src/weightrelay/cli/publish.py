@@ -41,7 +41,10 @@ def run(
     # Files are opened and checked first, so that a bad one fences nobody.
     small_files = contents_of(path) if files and path.is_dir() and not keep_files else None
     options = Options(
-        files=small_files if files else {}, new_layout=new_layout, keep_files=keep_files
+        files=small_files if files else {},
+        keyframe=keyframe,
+        new_layout=new_layout,
+        keep_files=keep_files,
     )
     with TensorFiles(path) as weights, showing_progress():
         if not copied:

@@ -107,7 +107,11 @@ class Previous:
             manifest = await retry(lambda: named_manifest(self._supply, head), self._timeout_s)
         except (Missing, Corrupt, Unavailable) as error:
             if isinstance(error, Unavailable) and is_needed:
-                raise
+                raise Unavailable(
+                    f"can't check this against version {head.version} ({error}): publish again, or"
+                    " give up every kept version with keyframe=True and new_layout=True"
+                    " (--keyframe --new-layout)"
+                ) from None
             logger.warning(
                 "can't check the layout and files of version %d: %s", head.version, error
             )
@@ -148,7 +152,7 @@ async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Opt
         try:
             state = await stores.quorum_read(timeout_s)
             previous = Previous(stores.supply, timeout_s)
-            await previous.check(state.head, layout, options.new_layout)
+            await previous.check(state.head, layout, options.new_layout, options.keyframe)
             await previous.check_files(layout, options)
         finally:
             await stores.close()

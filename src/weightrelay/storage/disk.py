@@ -208,6 +208,9 @@ class DiskBlobStore(BlobStore):
         """How much room is lacking for the rest of a required keyframe of this size, or 0."""
         missing = set(self.missing_pieces(step))
         held_bytes = sum(self.length(it) for it in step.pieces() if it not in missing)
+        for name in filter(self.is_set_aside, missing):  # Its room goes to the good copy.
+            with contextlib.suppress(FileNotFoundError):
+                held_bytes += self._aside(name).stat().st_size
         return max(size_bytes - held_bytes - self.free_bytes(), 0) if missing else 0
 
     def is_reserved(self, attempt: Attempt) -> bool:

@@ -113,7 +113,10 @@ class Replicator:
             if missing := await durable.missing(steps):
                 durable.oldest_version = state.keyframes[-1].version
                 if durable.blobs is self._blobs:
-                    self._check_room_for_older(state, older, missing)
+                    # Each takes the room of the damaged file that it replaces.
+                    await durable.fill(list(filter(self._blobs.is_set_aside, missing)))
+                    if missing := await durable.missing(steps):
+                        self._check_room_for_older(state, older, missing)
                 await durable.fill(missing)
             if steps:
                 await durable.sync(steps)
