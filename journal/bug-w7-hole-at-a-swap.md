@@ -6,10 +6,13 @@
 `segments` went on from the ids. The transformers engine lost a partial match likewise.
 
 **Fix.** An engine whose text lags now says in each chunk what it withholds. The gateway keeps that from the client, and puts it in the chunk that ends a
-cut choice, also when the engine has died. vLLM is asked to hold nothing back, and `vllm/stops.py` does the holding and trimming in its place.
+cut choice, also when the engine has died. In vLLM's server the gate spells the ids, to tell what is held back (`vllm/stops.py`).
+
+The first fix asked vLLM to hold nothing back, and trimmed the stop in the worker. A tester found that this changed replies that no swap had cut: `echo` lost
+its prompt, an end token could stay in the text or complete a stop string, and parsers saw the stop. So the stopping is vLLM's own again.
 
 **Tests.** `test_a_cut_loses_no_text_that_might_have_begun_a_stop_string`, in the contract of every engine;
 `test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string`; and `test_a_reply_stops_where_vllms_own_does`.
 
-**Cost.** Only for requests to vLLM with a stop string, and not measured. vLLM sends their token ids whether or not the client wants them, and one that a
-visible token ends takes two calls to `/detokenize`. vLLM's parsers of tool calls now see the stop string, so one that ends a call's arguments stays in them.
+**Cost.** Only for requests to vLLM with a stop string, and not measured: the server parses each chunk again and spells each token a second time. vLLM gives no
+ids with `include_reasoning: false`, nor with `echo` unless the client asks. A cut reply of those kinds still lacks its last characters, and has no ids to differ from.

@@ -88,6 +88,7 @@ def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
         ({"reasoning": "a", "content": "b"}, ["</think>"], "stop", ("a", "b</think>", "stop")),
         ({"reasoning": "a"}, ["b[/THINK]c"], "stop", ("ab[/THINK]c", "", "abort")),
         ({}, ["a</think>b"], "stop", ("a", "b", "stop")),
+        ({"reasoning": "a</think>b"}, ["c"], "stop", ("a", "bc", "stop")),
         ({}, ["a"], "stop", ("", "a", "stop")),
     ],
 )

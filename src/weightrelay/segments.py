@@ -85,11 +85,15 @@ def _part_reasoning(rollout: Rollout, end: str) -> Rollout:
     the others begin with the rest of its reasoning."""
     if len(rollout.segments) < 2 or rollout.segments[0].text:
         return rollout
+    first, *rest = rollout.segments
+    before, found, after = first.reasoning.partition(end)
+    if found:  # in the text that was held back for a stop string, which no parser has seen
+        return replace(rollout, segments=[replace(first, reasoning=before, text=after), *rest])
     reasoning, found, _ = rollout.text.partition(end)
     if not (found or rollout.reasoning):
         return rollout
-    segments, offset = rollout.segments[:1], 0
-    for segment in rollout.segments[1:]:
+    segments, offset = [first], 0
+    for segment in rest:
         edge, text = len(reasoning) - offset, segment.text
         before, after = text[: max(0, edge)], text[max(0, edge + len(found)) :]
         segments.append(replace(segment, reasoning=before, text=after))

@@ -132,7 +132,10 @@ class TestContract(Contract):
             {"stop": "never", "stop_token_ids": [tokens[9]], "return_token_ids": False},
             {"stop": "never", **ends},
             {"stop": "never", "skip_special_tokens": False, **ends},
+            {"stop": "AB", "stop_token_ids": [33], "allowed_token_ids": [32, 33], "min_tokens": 5},
         ]
+        if route == "completions":
+            cases.append({"stop": "never", "prompt": "hi", "echo": True, "return_token_ids": False})
         for case in cases:
             assert reply(**case) == reply(**case, prompt_logprobs=0), case
 

@@ -1,8 +1,7 @@
-import asyncio
 import json
 from typing import Any
 
-from weightrelay.integrations.vllm.stops import StopTrimmer
+from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld, announce_stops
 from weightrelay.worker.engine import WITHHELD, Json, Request
 from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
 
@@ -60,30 +59,30 @@ def test_only_open_choices_are_marked_unfinished() -> None:
 
 
 def test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string() -> None:
-    async def detokenize(_: list[int]) -> str:
-        raise AssertionError("no token stops it")
+    """Each token is a byte, and the text lags by three characters."""
 
-    body = {"model": "m", "stream": True, "stop": ["</a>"]}
-    stops, tally = StopTrimmer(body, detokenize), Tally(Request("", "chat/completions", body), 3)
-    chunks = [
-        chat(
-            {"index": 0, "delta": {"reasoning": "think"}}, {"index": 1, "delta": {"content": "b</"}}
-        ),
-        chat(
-            {"index": 0, "delta": {"content": "answer</"}},
-            {"index": 2, "delta": {"reasoning": "hm"}},
-        ),
-        chat(
-            {"index": 1, "delta": {"content": "a>"}, "finish_reason": "stop", "stop_reason": "</a>"}
-        ),
-    ]
-    for chunk in chunks:
-        tally.note(asyncio.run(stops.trim(chunk)))
-    assert "<" not in json.dumps([[it["delta"] for it in chunk["choices"]] for chunk in chunks])
+    def decode(ids: list[int], skip_special_tokens: bool) -> str:
+        return bytes(ids).decode(errors="replace")
+
+    def step(index: int, made: str, end: str | None = None, **delta: str) -> Json:
+        ids = list(made.encode())
+        return {"index": index, "delta": delta, "token_ids": ids, "finish_reason": end}
+
+    body, headers = announce_stops({"model": "m", "stream": True, "stop": ["</a>"]}, "reasoning")
+    withheld = Withheld(headers[STOPS_HEADER].encode(), decode)
+    tally, chunks = Tally(Request("", "chat/completions", body), 3), []
+    for chunk in (
+        chat(step(0, "think", reasoning="th"), step(1, "b</"), step(2, "hm")),
+        chat(step(0, "|answ\u00e9r", reasoning="ink", content="ans")),
+        chat(step(1, "a>", "stop", content="b")),
+    ):
+        chunks.append(json.loads(withheld.add_to(b"data: %b\n\n" % encode(chunk))[6:]))
+        tally.note(chunks[-1])
     assert WITHHELD not in json.dumps(chunks)
-    messages = [choice["message"] for choice in joined(*chunks, tally.ending())["choices"]]
-    said = [(message.get("reasoning"), message["content"]) for message in messages]
-    assert said == [("think", "answer</"), (None, "b"), ("hm", "")]
+    choices = joined(*chunks, tally.ending())["choices"]
+    said = [(it["message"].get("reasoning"), it["message"]["content"]) for it in choices]
+    assert said == [("think", "answ\u00e9r"), (None, "b"), ("hm", "")]
+    assert not any(choice["token_ids"] for choice in choices)
 
 
 def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:

@@ -5,7 +5,6 @@ is killed at once: so no load finishes late, or reads a buffer that the worker h
 """
 
 from collections.abc import AsyncGenerator
-from functools import partial
 
 import msgspec
 
@@ -19,9 +18,9 @@ from weightrelay.integrations.streams import (
     streamed,
 )
 from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of
-from weightrelay.integrations.vllm.gate import DETOKENIZE, LOAD, TOKEN_HEADER, UNFIT
+from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
-from weightrelay.integrations.vllm.stops import StopTrimmer
+from weightrelay.integrations.vllm.stops import announce_stops
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
@@ -76,15 +75,16 @@ class VllmEngine:
         check_sizes(request.body)
         if self._server is None or not self._server.running:
             raise Unavailable("vLLM is not running")
-        body, headers = _streamed_if_possible(request.body), {TOKEN_HEADER: request.token}
-        route = f"/v1/{request.route}"
-        stops = StopTrimmer(body, partial(_detokenize, self._server))
-        async with posting(_NAME, self._server.session, route, stops.body, headers) as reply:
+        body, headers = announce_stops(
+            _streamed_if_possible(request.body), self._first_field(request)
+        )
+        route, headers = f"/v1/{request.route}", headers | {TOKEN_HEADER: request.token}
+        async with posting(_NAME, self._server.session, route, body, headers) as reply:
             if not body["stream"]:
                 yield msgspec.json.decode(await reply.read())
                 return
             async for chunk in read_chunks(_NAME, reply):
-                yield await stops.trim(chunk)
+                yield chunk
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
@@ -92,6 +92,12 @@ class VllmEngine:
     async def close(self) -> None:
         if self._server is not None:
             await self._server.close()
+
+    def _first_field(self, request: Request) -> str:
+        if request.route == "completions":
+            return "text"
+        reasons = any(it.startswith("--reasoning") for it in self._options.arguments)
+        return "reasoning" if reasons else "content"
 
     async def _warm_up(self, token: str) -> None:
         """vLLM compiles its sampler on first use, for one sequence and again for several."""
@@ -108,11 +114,6 @@ class VllmEngine:
             server = self._server = Server(self._setup, self._options, *wanted)
         await server.started()
         return server
-
-
-async def _detokenize(server: Server, tokens: list[int]) -> str:
-    async with posting(_NAME, server.session, DETOKENIZE, {"tokens": tokens}) as reply:
-        return str(msgspec.json.decode(await reply.read())["prompt"])
 
 
 def _streamed_if_possible(body: Json) -> Json:

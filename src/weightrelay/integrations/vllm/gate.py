@@ -13,9 +13,10 @@ import time
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
+
 LOAD = "/weightrelay/load"
 HELD = "/weightrelay/held"
-DETOKENIZE = "/detokenize"  # vLLM's own
 TOKEN_HEADER = "x-weightrelay-load"
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
@@ -39,7 +40,7 @@ class Gate:
         self._pinged_at_s = 0.0
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
-        if scope["type"] == "lifespan" or scope["path"] in ("/metrics", DETOKENIZE):
+        if scope["type"] == "lifespan" or scope["path"] == "/metrics":
             await self._app(scope, receive, send)
         elif scope["path"] in _GENERATING:
             await self._generate(scope, receive, send)
@@ -62,12 +63,18 @@ class Gate:
         return time.monotonic() - self._pinged_at_s < float(os.environ[STEP_TIMEOUT])
 
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
-        token = dict(scope["headers"]).get(TOKEN_HEADER.encode(), b"").decode()
+        headers = dict(scope["headers"])
+        token = headers.get(TOKEN_HEADER.encode(), b"").decode()
         if not token or token != self._token:
             await _reply(send, 409, "it does not hold the weights that were asked for")
             return
 
+        stops = headers.get(STOPS_HEADER.encode())
+        withheld = Withheld(stops, _engine(scope).renderer.tokenizer.decode) if stops else None
+
         async def send_while_held(message: Message) -> None:
+            if withheld and message.get("more_body"):  # Each such message is one event.
+                message = message | {"body": withheld.add_to(message["body"])}
             # A request may still be with the tokenizer while a load comes and goes.
             if token == self._token:
                 await send(message)

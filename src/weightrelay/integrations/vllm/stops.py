@@ -1,62 +1,92 @@
-"""Holds back the text that may turn out to begin a stop string, in vLLM's place.
+"""Tells the worker which text vLLM is holding back, because it may begin a stop string.
 
 vLLM sends a token's id at once, but keeps the last characters to itself until the choice ends. If a
-swap cut the request, they would be lost. So it is asked to send everything, the stop included, and
-the same characters are held back here, where each chunk can say what they are.
+swap cut the request, they would be lost. So the gate spells the ids too, and adds those characters
+to each chunk. The stopping is left to vLLM, and so a reply that isn't cut is vLLM's own.
 """
 
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
+
+import msgspec
 
 from weightrelay.worker.engine import WITHHELD, Json
 
+STOPS_HEADER = "x-weightrelay-stops"
+
 _TEXTS = ("reasoning", "reasoning_content", "content", "text")  # in the order in which they come
-_IDS = ("token_ids", "prompt_token_ids")
+_LEAD_TOKENS = 5  # Some tokenizers spell a token by what comes before it.
+_PARTIAL = "\ufffd"  # The rest of this character is in a later token.
 
 
-class StopTrimmer:
-    def __init__(self, body: Json, detokenize: Callable[[list[int]], Awaitable[str]]) -> None:
-        stop = body.get("stop")
-        stops = [it for it in (stop if isinstance(stop, list) else [stop]) if isinstance(it, str)]
-        self._is_needed = stops and body["stream"] and not body.get("include_stop_str_in_output")
-        self._lag = max(map(len, stops), default=0) - 1
-        self._wants_ids = body.get("return_token_ids")
-        self._detokenize = detokenize
-        self._held: dict[int, dict[str, str]] = {}  # by choice, and then by field
-        everything = {"include_stop_str_in_output": True, "return_token_ids": True}
-        self.body = body | everything if self._is_needed else body  # to send to vLLM
+class Stops(msgspec.Struct, frozen=True):
+    """What the gate needs to know of a request."""
 
-    async def trim(self, chunk: Json) -> Json:
-        """Makes the chunk what the client would have had from vLLM."""
-        if self._is_needed:
-            for choice in chunk["choices"]:
-                await self._trim_choice(choice)
-            for part in () if self._wants_ids else (chunk, *chunk["choices"]):
-                for key in _IDS:
-                    part.pop(key, None)
-        return chunk
+    lag: int  # how many characters vLLM holds back
+    skips_special: bool
+    wants_ids: bool
+    first_field: str  # where its text begins
 
-    async def _trim_choice(self, choice: Json) -> None:
-        made, held = choice.get("delta", choice), self._held.pop(choice["index"], {})
-        fields = [field for field in _TEXTS if made.get(field) or held.get(field)]
-        for field in fields:
-            made[field] = held.get(field, "") + (made.get(field) or "")
-        if not fields or made.get("tool_calls"):
-            return
-        text = made[last := fields[-1]]
-        if choice.get("finish_reason"):
-            is_new = len(text) > len(held.get(last, ""))
-            made[last] = text.removesuffix(await self._stop_text(choice) if is_new else "")
-        else:
-            edge = max(0, len(text) - self._lag)
-            made[last] = text[:edge]
-            self._held[choice["index"]] = choice[WITHHELD] = {last: text[edge:]}
 
-    async def _stop_text(self, choice: Json) -> str:
-        if isinstance(stop := choice.get("stop_reason"), str):
-            return stop
-        if choice["finish_reason"] not in ("stop", "tool_calls") or not choice.get("token_ids"):
-            return ""
-        # A token stopped it. It is spelled after another, as it may lose a space if it comes first.
-        token = choice["token_ids"][-1]
-        twice, once = await self._detokenize([token] * 2), await self._detokenize([token])
-        return twice.removeprefix(once)
+def announce_stops(body: Json, first_field: str) -> tuple[Json, dict[str, str]]:
+    """In the worker. Gives the body to send, and the header that goes with it."""
+    stop, wants_ids = body.get("stop"), bool(body.get("return_token_ids"))
+    texts = [it for it in (stop if isinstance(stop, list) else [stop]) if isinstance(it, str)]
+    lag = max(map(len, texts), default=0) - 1
+    if lag < 1 or not body["stream"] or body.get("include_stop_str_in_output"):
+        return body, {}
+    stops = Stops(lag, body.get("skip_special_tokens") is not False, wants_ids, first_field)
+    # With ids, vLLM would echo no text of the prompt.
+    body = body if body.get("echo") else body | {"return_token_ids": True}
+    return body, {STOPS_HEADER: msgspec.json.encode(stops).decode()}
+
+
+class _Choice(msgspec.Struct):
+    field: str
+    spelled: list[int]  # the last tokens, from the start of a character
+    unspelled: list[int] = []
+    tail: str = ""
+
+
+class Withheld:
+    """In the gate, for one reply."""
+
+    def __init__(self, header: bytes, decode: Callable[..., str]) -> None:
+        self._stops = msgspec.json.decode(header, type=Stops)
+        self._decode = decode
+        self._prompt_ids: list[int] = []
+        self._choices: dict[int, _Choice] = {}
+
+    def add_to(self, event: bytes) -> bytes:
+        if not event.startswith(b"data: {"):
+            return event
+        chunk = msgspec.json.decode(event.removeprefix(b"data: "))
+        for part in (chunk, *chunk.get("choices", ())):
+            self._prompt_ids = part.get("prompt_token_ids") or self._prompt_ids
+            if part is not chunk and not part.get("finish_reason"):
+                self._add_to_choice(part)
+            if not self._stops.wants_ids:
+                part.update({key: None for key in ("token_ids", "prompt_token_ids") if key in part})
+        return b"data: %b\n\n" % msgspec.json.encode(chunk)
+
+    def _add_to_choice(self, part: Json) -> None:
+        new = _Choice(self._stops.first_field, self._prompt_ids[-_LEAD_TOKENS:])
+        choice, made = self._choices.setdefault(part["index"], new), part.get("delta", part)
+        for token in part.get("token_ids") or ():
+            self._spell(choice, token)
+        choice.field = next((it for it in reversed(_TEXTS) if made.get(it)), choice.field)
+        if made.get("tool_calls"):  # A call that is cut is of no use.
+            choice.field = ""
+        if choice.field and choice.tail:
+            part[WITHHELD] = {choice.field: choice.tail}
+
+    def _spell(self, choice: _Choice, token: int) -> None:
+        choice.unspelled.append(token)
+        before, after = (
+            self._decode(ids, skip_special_tokens=self._stops.skips_special)
+            for ids in (choice.spelled, choice.spelled + choice.unspelled)
+        )
+        if len(after) > len(before) and not after.endswith(_PARTIAL):
+            choice.tail = (choice.tail + after[len(before) :])[-self._stops.lag :]
+            choice.spelled, choice.unspelled = choice.unspelled, []
+        elif after == before and not after.endswith(_PARTIAL):  # It was skipped.
+            choice.unspelled = []
