@@ -65,7 +65,14 @@ class Region:
             raise Missing("it is no longer kept")
         return self.manifests[attempt.version - 1]
 
-    def join(self, folder: Path, send: Callable[[int], Awaitable[None]], width: int) -> int:
+    def join(
+        self,
+        folder: Path,
+        send: Callable[[int], Awaitable[None]],
+        width: int,
+        *,
+        retries: bool = False,
+    ) -> int:
         """Returns the oldest version that the standby buffer is left with."""
 
         async def build(standby: Buffer, route: Route, target: Manifest, span: range) -> None:
@@ -81,7 +88,8 @@ class Region:
             self.changes.announce()
 
         async def fill() -> Manifest:
-            return await first_of(retry(bootstrap.fill, 30), forever("tick", tick))
+            filling = retry(bootstrap.fill, 30) if retries else bootstrap.fill()
+            return await first_of(filling, forever("tick", tick))
 
         region = cast(Any, self)
         bootstrap = Bootstrap(region, region, Buffers(folder, Settings()), build, width)
@@ -170,5 +178,5 @@ def test_a_small_file_that_keeps_changing_size_costs_no_span_of_the_weights(tmp_
             await asyncio.Event().wait()
         done[span] += 1
 
-    assert region.join(tmp_path, send, width=1) == region.version > 3
+    assert region.join(tmp_path, send, width=1, retries=True) == region.version > 3
     assert [done[span] for span in range(SPANS)] == [1] * SPANS
