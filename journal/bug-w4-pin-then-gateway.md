@@ -9,6 +9,9 @@ review of the worker.
 engine then skips would stop the engine's requests until the next version, on every worker. So a pin waits for the engine's check, and is refused while
 the version is skipped. A pin that is taken during a load can't wait for a check. If its version is skipped after all, the worker reports itself stale.
 
+A review of this fix found that a refusal was forgotten when an older version began to load, so that a pin could still get the skipped one. It now stands
+(`test_a_skipped_version_is_given_to_no_reader_while_an_older_one_loads`).
+
 **Tests.** `test_the_engine_serves_nothing_older_than_a_reader_has_had` and `test_a_version_that_the_engine_may_yet_skip_is_given_to_no_reader`.
 
 **Cost.** Availability, and only on a worker that has an engine and is also pinned. A pin waits for the engine's check, for up to `lease_s`, and readers

@@ -391,6 +391,23 @@ def test_the_engine_serves_nothing_older_than_a_reader_has_had(
             assert lab.advance() == lab.assert_sound([lab.ask()])
 
 
+def test_a_skipped_version_is_given_to_no_reader_while_an_older_one_loads(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL), drain_s=60) as lab:
+        (lab.folder / "unfit-3").touch()
+        with lab.fault("hang-load"):
+            with lab.ask(stream=True, **ENDLESS):
+                assert lab.build() == lab.pinned_version() == 2
+                lab.build()
+                wait_until(lambda: "skipping version 3" in lab.local.log_path(WORKER).read_text())
+            lab.wait_for_engine("loading", 2)
+            with pytest.raises(weightrelay.Stale, match="skipping version 3"):
+                lab.pinned_version()
+            assert lab.status()["state"] == "serving"
+        assert lab.assert_sound([lab.ask()]) == 2
+
+
 def test_a_long_load_keeps_its_buffer_and_then_skips_versions(
     tmp_path_factory: pytest.TempPathFactory,
 ) -> None:

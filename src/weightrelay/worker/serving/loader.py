@@ -147,7 +147,7 @@ class Loader:
         if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
             raise Stale(f"the engine has been changing its weights for {closed_s:.0f} s")
         self._admission.check(arrived_at_s, self.version)
-        coming = self._preflight.approved or self.last
+        coming = self._preflight.approved or (self._held.load if self._held else None)
         if self._preflight.refusal and coming and coming.version < self._admission.newest_pinned:
             raise Stale(f"a reader has had a newer version: {self._preflight.refusal}")
 

@@ -36,8 +36,11 @@ class Preflight:
 
     def end(self) -> Pin:
         """The version to load next. Call it when no check is pending."""
-        pin, self.approved, self._serving, self.refusal = self.approved, None, None, None
-        return pin if pin and not pin.unsound else self._pin_active()
+        pin, self.approved, self._serving = self.approved, None, None
+        if pin and not pin.unsound:
+            return pin  # Any refusal is of a newer version, and still stands.
+        self.refusal = None
+        return self._pin_active()
 
     async def check_next(self) -> None:
         """Waits for a new version, and approves or refuses it."""
