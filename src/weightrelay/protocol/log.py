@@ -135,15 +135,12 @@ def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogS
 
     The keyframe before it stays for whoever is still fetching that. Large deltas are compacted
     sooner than `every` versions, and they are what a rollback is for. So older keyframes stay too,
-    at that distance from each other, as far back as the last `every` versions need.
+    as far back as the last `every` versions need. Only the oldest ever go: readers learn from the
+    floor alone that their keyframe has.
     """
     if state.compacting != keyframe.entry or state.is_older_chain_pinned:
         return state
-    kept: list[Keyframe] = []
-    for older in state.keyframes[:-1]:
-        if not kept or older.version - kept[-1].version >= every:
-            kept.append(older)
-    kept += [state.keyframes[-1], keyframe]
+    kept = [*state.keyframes, keyframe]
     while len(kept) > 2 and kept[1].version <= state.version - every + 1:
         del kept[0]
     return _changed(state, keyframes=tuple(kept), compacting=None)
