@@ -54,7 +54,7 @@ def box_of(unit: dict[str, str], host: Path) -> Box:
 @needs_root
 def test_the_units_commands_serve_and_stop(launch: Launch, tmp_path: Path) -> None:
     local, host = launch(workers=0), tmp_path / "host"
-    for name in ("store-1", "store-2", "us-relay-1", "us-relay-2"):  # The units must do the work.
+    for name in ("store-1", "us-relay-1", "us-relay-2"):  # The units must do the work.
         local.stop(name)
     for name in ("state", "shm"):
         owned_folder(host / name)
@@ -69,6 +69,8 @@ def test_the_units_commands_serve_and_stop(launch: Launch, tmp_path: Path) -> No
             boxes[instance] = box = box_of(unit, host)
             box.start(unit["ExecStart"].split(), int(unit["UMask"] or "22", 8))
             stack.callback(box.close)
+        wait_until(lambda: local.probe("store-1").answers("/readyz"), "the new store to catch up")
+        local.stop("store-2")
         trainer = Trainer(local)
         with trainer.publisher:
             trainer.publish()
