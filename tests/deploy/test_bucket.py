@@ -164,6 +164,26 @@ def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
     lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
+    """One machine is lost, with a store and the bucket. Of the rest, one lagged and one is off."""
+    local, config = lab.local, ("--config", lab.local.config_path)
+    lab.trainer.publish()
+    lab.wait_for_stores("version", 1)
+    local.kill("store-3")
+    head = lab.trainer.publish(2)
+    local.kill("store-2")
+    lab.lose("store-1", "bucket")
+    lab.start("bucket", "store-1", "store-3")
+    wait_until(local.bucket_takes_uploads)
+    wait_until(lambda: "store-2 has not answered" in str(local.status("store-1")["reason"]))
+    local.kill("store-3")
+    lab.lose("store-1", *MEMBERS)
+    lab.start(*MEMBERS, "store-1", "store-3")
+    assert "start store-2 with its own disk" in " ".join(cli("restore", *config).stderr.split())
+    lab.start("store-2")
+    assert cli("restore", *config).stdout.split()[-1] == head.hash
+
+
 def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -> None:
     older = lab.trainer.publish(2)
     lab.trainer.assert_served(lab.trainer.publish().number)
@@ -345,6 +365,9 @@ def test_publish_does_not_return_until_the_bucket_has_its_mark(lab: Lab) -> None
         with pytest.raises(weightrelay.Uncertain, match="the bucket s3://"):
             lab.trainer.publish()
         assert (mark := BucketHighWaterMarks(lab.bucket).newest()) and mark.version == 1
+        local.stop(WORKER)  # The bucket's trouble is none of the workers'.
+        local.start(WORKER)
+        wait_until(lambda: rollout(local, WORKER).json.get("version") == 2, "the worker")
         gate.refuses = lambda *_: False
         lab.wait_for_stores("bucket_trouble", None)
         lab.trainer.assert_served(lab.trainer.publish().number)

@@ -233,3 +233,21 @@ def _roll_back_behind_a_proxy(fleet: RealFleet) -> list[int | None]:
 
 def test_a_proxy_cannot_hide_from_the_last_store_that_etcd_started_again() -> None:
     assert play(_roll_back_behind_a_proxy) == [None, None]
+
+
+def _wake_a_worker_beside_an_unconfirmed_head(fleet: RealFleet) -> list[int | None]:
+    world, ledger, sleeper = fleet.world, fleet.ledger, fleet.processes[fleet.workers[1]]
+    sleeper.freezes += 1
+    _end_the_pins(fleet)
+    head, fleet.publishing = ledger.head + 1, False
+    for store in STORES[1:]:
+        fleet.kill(store)
+    assert world.run_until(lambda: ledger.head == head, 10)
+    world.run(10)
+    world.thaw(sleeper)
+    world.run(60)
+    return [version and head - version for version in _admitted(fleet)]
+
+
+def test_a_worker_catches_up_to_the_last_confirmed_head() -> None:
+    assert play(_wake_a_worker_beside_an_unconfirmed_head) == [1, 1]

@@ -92,7 +92,10 @@ class _Survey:
     @property
     def is_blind(self) -> bool:
         """Whether versions may have been published that nothing here tells of."""
-        return not (self.has_witness or self.cluster.bucket)
+        # The bucket may have been lost too, and filled again by a store that lagged. So it stands
+        # in only for disks that are gone, and not for one that is silent.
+        is_marked = any(each.marked_version for each in self.inventories.values())
+        return not (self.has_witness or (is_marked and not self.silences))
 
     def refusal(self, accept_loss: bool) -> WeightRelayError | None:
         if len({store.failure_domain for store in self.silences}) > 1:

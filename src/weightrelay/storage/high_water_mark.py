@@ -1,7 +1,7 @@
 """Remembers how far the log has been seen to go, across restarts, to refuse one that goes back.
 
 A store that has lost its mark may have been one of only two to see a commit. It has *caught up*
-once it has read a log that follows from the marks of all the other stores, or from the bucket's.
+once it has read a log that follows from the marks of all the other stores, and from any bucket's.
 Until then it saves no mark, so a mark on a store's disk is always one that can be relied on.
 """
 
@@ -35,7 +35,6 @@ class HighWaterMark:
         loaded = self._load()
         self.seen = loaded or LogState(cluster_name)
         self.caught_up = loaded is not None or not of_store
-        self.has_bucket = has_bucket
         self._saved: LogState | None = self.seen
         # How far the bucket says that the log went. A store with an empty disk has only that to
         # go by, so until it has been read this is None, and no read of the log is believed.

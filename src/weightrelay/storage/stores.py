@@ -147,13 +147,15 @@ class Stores:
         await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
         return reduce(LogState.or_later, states)
 
-    async def confirm(self, entry: Entry, timeout_s: float) -> list[LogState]:
+    async def confirm(
+        self, entry: Entry, timeout_s: float, *, in_bucket: bool = True
+    ) -> list[LogState]:
         """Returns once two machines have saved states of the log that include this commit."""
         states: list[LogState] = []
 
         async def ask(at: str) -> str:
-            body = messages.encode(entry)
-            reply = await self._client.request(at, "POST", "/confirm", body, timeout_s=timeout_s)
+            path, body = "/confirm" if in_bucket else "/confirm?disk", messages.encode(entry)
+            reply = await self._client.request(at, "POST", path, body, timeout_s=timeout_s)
             mark = self._open_mark(reply)
             states.append(mark.seen)
             return mark.store

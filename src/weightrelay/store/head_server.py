@@ -69,7 +69,8 @@ class HeadServer:
         return web.Response(body=messages.encode(head))
 
     async def post_confirm(self, request: web.Request) -> web.Response:
-        state = await self._witness.remember(messages.decode(await request.read(), Entry))
+        entry = messages.decode(await request.read(), Entry)
+        state = await self._witness.remember(entry, in_bucket="disk" not in request.query)
         return web.Response(body=messages.encode(Mark(self._name, state, caught_up=True)))
 
     async def get_mark(self, _: web.Request) -> web.Response:

@@ -111,7 +111,7 @@ class Store:
             uploads = Uploads(bucket, cache, client, node.address)
             self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
         durable = self._bucket or self._disk
-        witness = Witness(log, reader, self._high_water, durable)
+        witness = Witness(log, reader, self._high_water, self._bucket)
         self._head_server = HeadServer(
             node.name,
             log,

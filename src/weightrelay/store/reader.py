@@ -108,7 +108,7 @@ class Reader:
         high_water = self._high_water
         await high_water.changes.until(lambda: not self.is_confirmed(high_water.seen))
         if head := high_water.seen.head:
-            await self._stores.confirm(head, _CONFIRM_TIMEOUT_S)
+            await self._stores.confirm(head, _CONFIRM_TIMEOUT_S, in_bucket=False)
             self.note_confirmed(head.version, head.hash)
 
     def note_confirmed(self, version: int, weights_hash: str) -> None:
@@ -149,8 +149,8 @@ class Reader:
 
     async def _catch_up(self) -> None:
         try:
-            # Every read is checked against the bucket's mark, if there is one.
-            marks = [] if self._high_water.has_bucket else await self._marks_of_the_others()
+            # A bucket's mark is checked too, but won't do alone: it may be as new as this disk.
+            marks = await self._marks_of_the_others()
             state = await self._read()
             for mark in marks:
                 check_follows(state, mark)

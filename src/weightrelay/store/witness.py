@@ -2,7 +2,8 @@
 
 A commit is *confirmed* once two stores have given that word. One of any two stores then refuses a
 log that has lost it, so its number can't go to other weights. `publish` returns, and workers
-activate a version, only then.
+activate a version, only then. `publish` also waits for the bucket's mark, but workers don't, or the
+bucket's outage would be theirs.
 """
 
 from weightrelay.protocol.log import LogState, check_follows, lost_commit
@@ -16,24 +17,27 @@ from weightrelay.store.reader import Reader
 
 class Witness:
     def __init__(
-        self, log: Log, reader: Reader, high_water: HighWaterMark, durable: DurableStore
+        self, log: Log, reader: Reader, high_water: HighWaterMark, bucket: DurableStore | None
     ) -> None:
         self._log = log
         self._reader = reader
         self._high_water = high_water
-        self._durable = durable
+        self._bucket = bucket
         self._saving = SingleFlight[Entry, LogState]()
         self._last: LogState | None = None
 
-    async def remember(self, entry: Entry) -> LogState:
-        """A state that includes this commit, and is on the disk and in the bucket, if any."""
-        if self._last and self._last.head == entry:
-            return self._last
-        return await self._saving.join(entry, lambda: self._save(entry))
+    async def remember(self, entry: Entry, *, in_bucket: bool) -> LogState:
+        """A state that includes this commit, and is on the disk, and if asked in any bucket too."""
+        state = self._last
+        if state is None or state.head != entry:
+            state = await self._saving.join(entry, lambda: self._save(entry))
+        if in_bucket and self._bucket:
+            check_follows(await self._bucket.read_log(), state)
+        return state
 
     async def _save(self, entry: Entry) -> LogState:
         await self._reader.catch_up()
-        state = await self._durable.read_log()
+        state = await self._reader.read()
         if state.head != entry and (
             state.version <= entry.version or await self._log.committed(entry.version) != entry
         ):

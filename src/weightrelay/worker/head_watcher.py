@@ -145,7 +145,7 @@ class HeadWatcher:
         with self.timeline.reporting(self._condition()) as report:
             query = HeadQuery(
                 secrets.token_bytes(NONCE_BYTES),
-                known_version=self.read.version if self.read else 0,
+                known_version=self.version,
                 urgent=urgent,
                 address=self._address,
                 takes_notification=not urgent and self._is_fresh(),
