@@ -3,11 +3,13 @@
 import asyncio
 import resource
 
+import pytest
 from msgspec.structs import replace
 
 from tests.cluster.kit import QUICK, Train, cli, files_of, flip_byte
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.errors import Unavailable
 from weightrelay.monitor.collector import read_fleet_status
 
 
@@ -40,6 +42,21 @@ def test_a_store_whose_disk_takes_no_write_is_out(launch: Launch, train: Train) 
     assert status.returncode == 1 and "stores are out: store-3" in " ".join(status.stdout.split())
     resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
     assert cli("wait", *config).returncode == 0
+
+
+def test_a_store_is_back_once_its_disk_is_mended_though_it_has_nothing_to_write(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=replace(QUICK, publish_timeout_s=6.0))
+    trainer, pid = train(local, size_bytes=1_000_000), local.pid("store-3")
+    local.kill("store-2")
+    limits = resource.prlimit(pid, resource.RLIMIT_FSIZE)
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, (0, limits[1]))
+    with pytest.raises(Unavailable):
+        trainer.publish()
+    assert local.status("store-3")["state"] == "unready"
+    resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
+    wait_until(lambda: local.status("store-3")["state"] == "up", "the store to be back")
 
 
 def test_a_listed_worker_that_joined_under_its_host_s_name_is_one_worker(launch: Launch) -> None:

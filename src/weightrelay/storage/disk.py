@@ -323,6 +323,14 @@ class DiskBlobStore(BlobStore):
             sync_folder(self._path(item).parent)
             self._unlink(self._aside(item))
 
+    def try_writing(self) -> None:
+        """Ends `write_trouble` if the disk has been mended, as nothing else may need writing."""
+        with contextlib.suppress(OSError):
+            self._partial.mkdir(parents=True, exist_ok=True)
+            write_file(probe := self._partial / "probe", bytes(4096), durable=True)
+            probe.unlink()
+            self.write_trouble = None
+
     def _full(self, advice: str) -> NoSpace:
         return NoSpace(
             f"the disk under {self._root} is full, with {decimal(self.used_bytes)} kept: {advice}"

@@ -182,6 +182,8 @@ class Store:
         await asyncio.sleep(min(pause_s, _RESCRUB_S) if rot.is_suspected else pause_s)
 
     async def _repair_disk(self, disk: DurableStore, state: LogState) -> None:
+        if self._cache.blobs.write_trouble:
+            await in_thread(None, self._cache.blobs.try_writing)
         found_count = self._cache.blobs.rot.found_count
         await self._replicator.repair(disk, state)
         self._repaired_count = found_count
