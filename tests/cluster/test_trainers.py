@@ -15,8 +15,9 @@ import weightrelay
 from tests.cluster.kit import QUICK, cli
 from tests.conftest import Launch
 from tests.ports import reserved_port
+from tests.waiting import wait_until
 from weightrelay.config import Settings
-from weightrelay.errors import BadWeights
+from weightrelay.errors import BadWeights, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.tensors import Box, Lazy
 from weightrelay.weights.dtypes import DType
@@ -189,6 +190,34 @@ def test_no_rank_enters_a_collective_that_another_stays_away_from(
     monkeypatch.setattr(state, "_own", as_if_by_a_collective)
     on_two_ranks(launch(regions=0, settings=QUICK), train)
     assert exchanged == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H9: nothing can end a collective")
+def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    torch = pytest.importorskip("torch")
+    from weightrelay.publisher.torch import state
+
+    own, has_raised, were_told = state._own, threading.Event(), list[bool]()
+
+    def as_if_by_a_collective(name: str, value: Any) -> object:
+        if name == "of rank 1":
+            raise BadWeights("it has failed")
+        were_told.append(has_raised.wait(2))  # in the place of torch's ten minutes
+        return own(name, value)
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> None:
+        with pytest.raises(WeightRelayError):
+            publisher.publish({f"of rank {rank}": torch.ones(8)})
+        if rank == 0:
+            has_raised.set()
+        wait_until(has_raised.is_set, "rank 0 to raise")
+
+    monkeypatch.setattr(state, "_own", as_if_by_a_collective)
+    on_two_ranks(launch(regions=0, settings=QUICK), train)
+    wait_until(lambda: were_told, "the collective to end")
+    assert were_told == [True]
 
 
 def test_running_statistics_are_all_the_first_ranks(launch: Launch) -> None:

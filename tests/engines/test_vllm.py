@@ -6,6 +6,7 @@ import json
 import os
 import re
 import shutil
+import signal
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
@@ -245,6 +246,21 @@ class TestTied(LikeAFreshServer):
 class TestTensorParallel(LikeAFreshServer):
     model: ClassVar[Json] = {"tie_word_embeddings": True}
     arguments = ("--enforce-eager", "--tensor-parallel-size", "2")
+
+    # Only vLLM's CPU build has such files.
+    @pytest.mark.xfail(strict=False, raises=AssertionError, reason="H15: nothing removes them")
+    def test_a_killed_server_leaves_no_shared_memory(self, driver: Driver) -> None:
+        first = driver.subject.versions[0]
+        driver.load(first)
+        processes = kit.processes_under(os.getpid())
+        files = set(map(Path, re.findall(r"/dev/shm/\S+cpushm\S*", maps_of(processes["rank"]))))
+        os.killpg(processes["api"].pid, signal.SIGKILL)
+        wait_until(lambda: all(map(kit.is_gone, processes.values())), "the server to die")
+        driver.load(first)
+        left = list(filter(Path.exists, files))
+        for file in left:
+            file.unlink()
+        assert not left
 
 
 class TestUntiedExperts(LikeAFreshServer):

@@ -178,3 +178,14 @@ def test_one_that_joins_many_times_from_its_victims_own_address_does_not_use_up_
         for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker))]:
             tracker.help(worker, 1, round_ * STALL_S)
     assert unchoked(tracker) >= set(range(6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: each address counts as a host")
+def test_one_that_joins_many_times_from_many_addresses_does_not_use_up_the_help() -> None:
+    tracker = Tracker[int](random.Random(0), STALL_S)
+    for worker in range(46):
+        tracker.join(worker, f"w{worker}:1", "honest" if worker < 6 else f"alias {worker}")
+    for round_ in range(6):
+        for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker))]:
+            tracker.help(worker, 1, round_ * STALL_S)
+    assert unchoked(tracker) >= set(range(6))

@@ -35,7 +35,16 @@ class Echo:
                 return response
 
 
-@pytest.mark.parametrize("ending", ["the client is idle", "the server is idle", "retired"])
+_LOST = pytest.mark.xfail(strict=True, raises=Unavailable, reason="T18: it is never idle in time")
+
+
+@pytest.mark.parametrize(
+    "ending",
+    [
+        *("the client is idle", "the server is idle", "retired"),
+        pytest.param("retired with a reply on its way", marks=_LOST),
+    ],
+)
 def test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str
 ) -> None:
@@ -73,6 +82,11 @@ def test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted(
                 authority.issue()
                 (store if ending == "the server is idle" else relay).renew()
                 await talk(end, 100_000)
+                if ending == "retired with a reply on its way":  # which would have to cross again
+                    await end.send([reply := bytes(100_000)])
+                    authority.retire()
+                    relay.renew()
+                    assert await end.receive(list[bytes]) == [reply]
                 if ending == "retired":  # Only the client knows yet.
                     authority.retire()
                     relay.renew()

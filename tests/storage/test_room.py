@@ -1,6 +1,8 @@
 """How a disk's room is shared between required writes and a compaction."""
 
+import errno
 from pathlib import Path
+from unittest.mock import Mock, patch
 
 import pytest
 
@@ -81,3 +83,27 @@ def test_a_finished_keyframe_stays_since_the_store_may_have_vouched_for_it(
 def test_a_reservation_counts_against_other_optional_work(blobs: DiskBlobStore) -> None:
     assert blobs.free_bytes() == 600
     assert (blobs.shortfall_bytes(250), blobs.shortfall_bytes(260)) == (0, 10)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="H15: statvfs doesn't show a quota"
+)
+def test_a_keyframe_that_has_run_into_a_quota_is_not_begun_again(blobs: DiskBlobStore) -> None:
+    over_quota = Mock(side_effect=OSError(errno.EDQUOT, "over quota"))
+    with patch("weightrelay.storage.disk.write_file", over_quota):
+        with pytest.raises(NoSpace):
+            blobs.put_reserved(LAST, bytes(300))
+        assert_only_the_keyframe_is_gone(blobs)
+
+
+@pytest.mark.xfail(strict=True, raises=NoSpace, reason="H15: each node keeps its own accounts")
+def test_an_unfinished_keyframe_gives_way_to_another_node_on_its_file_system(
+    blobs: DiskBlobStore, tmp_path: Path
+) -> None:
+    other = DiskBlobStore(tmp_path / "other", 1000, durable=True)
+
+    def free_bytes(_: DiskBlobStore) -> int:
+        return 1000 - blobs.used_bytes - other.used_bytes
+
+    with patch.object(DiskBlobStore, "_free_on_file_system", free_bytes):
+        other.put(NEXT_DELTA, bytes(900))

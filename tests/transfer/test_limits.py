@@ -26,7 +26,7 @@ from weightrelay.protocol.announcements import (
     StandingRequest,
     positions,
 )
-from weightrelay.protocol.scheduler import PEER, Scheduler
+from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import LinkUploader, Subscriber, Uploader
@@ -208,3 +208,16 @@ def test_a_store_takes_only_so_many_subscriptions_from_one_host() -> None:
     with patch.object(store, "_on_message") as handled, pytest.raises(Unavailable):
         asyncio.run(subscribe_many(store, 400, [Due(SERIES, b"\1")]))
     assert 6 <= handled.call_count <= 100
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T15: each batch is a whole bitmap")
+def test_a_compaction_of_140_gb_keeps_to_a_relay_s_5_kb_a_second_of_control_traffic() -> None:
+    """Three stores announce their pieces as they make them, though no relay may ask for one yet."""
+    held = ItemSet(PieceName(SERIES.attempt, index, compacted=True) for index in range(8500))
+    uploader, relay = LinkUploader(held, Mock()), Subscriber()
+    uploader._subscribers[relay] = None
+    uploader._announce_all_to(relay)
+    relay.take_outbox()
+    held.add(PieceName(SERIES.attempt, 8500, compacted=True))
+    uploader._send_batch()
+    assert 3 * len(messages.encode(relay.take_outbox())) / TIMING.link_announce_s <= 5000

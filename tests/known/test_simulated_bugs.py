@@ -1,0 +1,194 @@
+"""The README's known issues that the real roles show on virtual time.
+
+Any change to the code draws another run from a seed, so those that need a lucky seed aren't strict.
+"""
+
+import asyncio
+import multiprocessing
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from functools import partial
+from typing import Any
+from unittest.mock import patch
+
+import msgspec
+import pytest
+
+from benchmarks.fanout.jobs import FLEET900
+from benchmarks.fanout.simulation import simulate
+from tests.simulation import test_copies as copies
+from tests.simulation import test_heal as heal
+from tests.simulation.crowd import Crowd
+from tests.simulation.fleet import TRAINERS, Shape
+from tests.simulation.runs import ignore_abandoned_coroutines
+from tests.simulation.schedule import Schedule
+from tests.simulation.wire import Socket
+from tests.simulation.world import World
+from weightrelay.config import Cluster
+from weightrelay.protocol.announcements import Block
+from weightrelay.publisher.previous import Options
+from weightrelay.storage.compaction import Compactor
+
+Scenario = Callable[[Crowd], str | None]  # It says how the bug showed, if it did.
+
+_SHAPE = Shape(regions=1, workers=6, lease_s=15, second_lease_s=15, keyframe_every=5, step_s=0)
+
+
+class BugShows(Exception):
+    pass
+
+
+class OnlyDeltas(Crowd):
+    """After the first, no keyframe has a reason to cross the link."""
+
+    def _configure(self, trainer: str) -> Cluster:
+        cluster = super()._configure(trainer)
+        settings = msgspec.structs.replace(cluster.settings, send_keyframe_every=1000)
+        return msgspec.structs.replace(cluster, settings=settings)
+
+
+class ManyPieces(OnlyDeltas):
+    tensors = "".join(map(chr, range(0x100, 0x100 + 160)))  # A letter names each.
+
+
+def _deltas_only(labels: dict[str, str], _keyframe: bool, **others: Any) -> Options:
+    return Options(labels, False, **others)
+
+
+def _play(
+    scenario: Scenario, seed: int, kind: type[Crowd], shape: Shape
+) -> tuple[str | None, str | None]:
+    with (
+        kind.running(World(seed), shape) as fleet,
+        patch("tests.simulation.roles.Options", _deltas_only),
+    ):
+        fleet.has_rollouts = False
+        Schedule(fleet).settle()
+        return scenario(fleet), fleet.world.violation
+
+
+def _forked(function: Callable[..., Any], *arguments: object) -> Any:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        return pool.apply(function, arguments)
+
+
+def _show(
+    scenario: Scenario, seed: int = 1, kind: type[Crowd] = OnlyDeltas, shape: Shape = _SHAPE
+) -> None:
+    shown, violation = _forked(_play, scenario, seed, kind, shape)
+    assert violation is None
+    if shown:
+        raise BugShows(shown)
+
+
+def _crosses_twice_within(fleet: Crowd, duration_s: float) -> str | None:
+    fleet.crossings.clear()
+    fleet.world.run(duration_s)
+    ratio = fleet.crossings.total() / len(fleet.crossings)
+    return f"each item crossed {ratio:.2f} times" if ratio > 1.1 else None
+
+
+def _relays_have_different_files(fleet: Crowd) -> str | None:
+    """One lists them in the other order."""
+    cluster, relay = fleet._cluster, fleet.relays[0]
+    fleet._clusters[relay] = msgspec.structs.replace(cluster, relays=cluster.relays[::-1])
+    fleet.kill(relay)
+    fleet.start(relay)
+    fleet.world.run(15)
+    return _crosses_twice_within(fleet, 40)
+
+
+def _relays_are_swamped(fleet: Crowd) -> str | None:
+    """What they send each other waits behind what they send their workers."""
+    tamper = fleet._tamper
+
+    def queue(end: Socket, message: object) -> Iterable[object]:
+        if isinstance(message, Block) and {end.name, end.other.name} == set(fleet.relays):
+            fleet.world.after(10, end.process, fleet._forger.deliver, end, message)
+            return []
+        return tamper(end, message)
+
+    with patch.object(fleet, "_tamper", queue):
+        return _crosses_twice_within(fleet, 40)
+
+
+def _all_peers_trickle(fleet: Crowd) -> str | None:
+    """Each takes 4 s over a piece, which is just too quick for a stall."""
+    new_worker, *others = fleet.workers
+    fleet.processes[TRAINERS[0]].freezes += 1
+    fleet.world.run(15)
+    fleet.peer_lies = dict.fromkeys(others, "trickles")
+    fleet.kill(new_worker)
+    fleet.start(new_worker)
+    fleet.ledger.active[new_worker] = 0
+    with patch("tests.simulation.forger._TRICKLED_BLOCKS", 8):
+        has_joined = fleet.world.run_until(lambda: bool(fleet.ledger.active[new_worker]), 90)
+    return None if has_joined else "a new worker missed its 90 s"
+
+
+def _stores_get_compactions_ahead(fleet: Crowd) -> str | None:
+    world, ledger, compact = fleet.world, fleet.ledger, Compactor.compact
+    slow_until = ledger.state.keyframes[-1].version + 3 * _SHAPE.keyframe_every
+
+    def stores_are_ahead() -> bool:
+        return ledger.state.keyframes[-1].version >= slow_until
+
+    async def compact_slowly(*arguments: Any) -> None:
+        while world.current.name in fleet.relays and not stores_are_ahead():
+            await asyncio.sleep(1)
+        await compact(*arguments)
+
+    with patch.object(Compactor, "compact", compact_slowly):
+        world.run_until(stores_are_ahead, 300)
+        fleet.processes[TRAINERS[0]].freezes += 1
+        world.run(30)
+    fleet.crossings.clear()
+    for worker in fleet.workers:
+        fleet.kill(worker)
+    copies._join(fleet, fleet.workers)
+    return f"{len(fleet.crossings)} pieces crossed for new workers" if fleet.crossings else None
+
+
+def bug(name: str, scenario: Scenario) -> Any:
+    mark = pytest.mark.xfail(strict=True, raises=BugShows, reason=name)
+    return pytest.param(scenario, id=name + scenario.__name__, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "scenario",
+    [
+        bug("T12", _relays_have_different_files),
+        bug("T14", _relays_are_swamped),
+        bug("T16", _stores_get_compactions_ahead),
+    ],
+)
+def test_nothing_crosses_the_link_needlessly(scenario: Scenario) -> None:
+    _show(scenario)
+
+
+@pytest.mark.xfail(strict=False, raises=BugShows, reason="T12: about one seed in three")
+def test_a_new_worker_is_in_time_though_all_its_peers_trickle() -> None:
+    _show(_all_peers_trickle, 3, ManyPieces, replace(_SHAPE, workers=3))
+
+
+@pytest.mark.xfail(strict=False, raises=BugShows, reason="T17: about one seed in 20")
+def test_many_new_workers_need_no_relay_for_a_version_that_has_just_been_compacted() -> None:
+    scenario = partial(copies._join_at_a_compaction, new_workers=13)
+    violation, count = _forked(copies._play, scenario, 5)
+    assert violation is None
+    if count:
+        raise BugShows(f"relays sent {count} pieces of the keyframe")
+
+
+@pytest.mark.xfail(strict=False, raises=BugShows, reason="T19: about one seed in 40")
+def test_no_worker_is_late_after_a_long_cut() -> None:
+    if violation := _forked(heal._long_cut, 26):
+        assert "a worker is late" in violation
+        raise BugShows(violation)
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T10")
+def test_a_relay_sends_four_copies_at_most_to_workers_that_are_short_of_cpu() -> None:
+    outcome = simulate(replace(FLEET900, workers=100, versions=2, loop_slowdown=600))
+    if outcome.relay_copies > 4:
+        raise BugShows(f"it sent {outcome.relay_copies:.1f}")
