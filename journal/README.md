@@ -176,3 +176,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-reasoning-as-answer](bug-x-reasoning-as-answer.md): a swap turned a rollout's reasoning into its answer
 - [bug-x-router-logits](bug-x-router-logits.md): the transformers engine aborted every batch of a model with `output_router_logits`
 - [bug-x-minimum-on-rollout](bug-x-minimum-on-rollout.md): `/rollout` ignored `X-Min-Weights-Version`
+- [bug-h15-left-open](bug-h15-left-open.md): H15, seven things that the journal had left open

@@ -5,4 +5,5 @@ Found by the reviews of flaky and of weakened tests. These changes cost the prod
 - `test_what_rots_while_a_build_is_stalled_is_never_served` needed the manifest to cross before the pieces, which nothing promises. The link is
   now held until `publish` has returned. Its assertions are as they were.
 - The ranks' tests freed a port and bound it seconds later, when anyone might have it. It now stays reserved (`tests/ports.py`).
+- Seeds 21 and 23 of `_long_cut` are back in `test_heal.py`. They pass, but only because they now draw other runs: of seeds 1 to 40, 26 fails (T19).
 - Two limits are back as they were: 200 Mbit/s in `test_in_flight.py`, and 1.1 copies in `test_a_lone_piece_crosses_a_slow_link_once`.

@@ -20,10 +20,10 @@ CI refused it for two tests that could fail before it too: F1, and [F2](bug-f2-o
 | Dense deltas in a row arrive with the last (T3). A relay says that a committed manifest is not held while the announcement waits for a full link. | Open. It has fixes, in its scheduler. |
 | A relay that wakes and loses its sibling sends old deltas first (T2) | Open. It has a fix. |
 | `export` of the head fails if a keyframe releases its chain meanwhile | [Fixed](bug-x-export-overtaken.md), with its fix |
-| Stores announce each piece of a compaction to every relay, which at 140 GB costs the link 7% of a delta | Not yet tried on the product |
-| A relay that the stores get two compactions ahead of loses its keyframe | Not fixed there either |
+| Stores announce each piece of a compaction to every relay, which at 140 GB costs the link 7% of a delta | Open (T15). Three stores' announcements pass the 5 KB/s for each relay. It has a fix. |
+| A relay that the stores get two compactions ahead of loses its keyframe | Open (T16), and not fixed there either |
 | `make simulate ARGS=--mutations` missed the planted bug "a snapshot is awaited for ever" | Not yet tried on the product |
-| A lying relay that announces a whole version and hangs up costs one more stall | By reading |
+| A lying relay that announces a whole version and hangs up costs one more stall | In one simulated run, such a relay made the worst version take 21 s, which is within the 30. |
 
 It left two things unexplained: 12 and 5 of a keyframe's 8,600 pieces crossed twice in two runs, and a first keyframe was 5 s
 slower in one comparison of two.
