@@ -759,7 +759,8 @@ class Checker(History):
             command.get("may_refuse")
             and two_failed
             and command["code"] > 0
-            and "Traceback" not in command["why"]
+            and not command["crashed"]
+            and (command["command"] == "restore" or command["no_space"])  # as D23 allows
         )
 
     def check_commands(self):

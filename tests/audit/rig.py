@@ -418,6 +418,8 @@ class Rig:
             "arguments": arguments,
             "code": await child.wait(),
             "why": errors[-300:],
+            "crashed": "Traceback" in errors,
+            "no_space": bool(re.search("is full|no room", errors)),
             **notes,
         }
         if found := re.search(r"version (\d+) ([0-9a-f]{64})(?:: a delta of ([\d,]+))?", out):
