@@ -45,6 +45,7 @@ BUGS = [
     bug("T8", "a_short_lease_makes_workers_refuse_while_a_relay_is_frozen"),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
     bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
+    bug("T3", "dense_deltas_in_a_row_arrive_late", always_shows=False, needs_root=True),
 ]
 
 
