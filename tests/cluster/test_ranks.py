@@ -155,6 +155,26 @@ def test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served(
     assert is_small(publish(local, ranks, step=3, number=2), steps=2)
 
 
+def test_a_woken_rank_0_commits_only_if_no_other_rank_has_said_that_it_failed(
+    launch: Launch, start: Start
+) -> None:
+    local = launch(settings=IMPATIENT)
+    leader, *others = ranks = start(local, 3)
+    publish(local, ranks, step=1, number=1)
+    with pieces_stuck(local):
+        assert outcomes(ranks, step=2, say_when_free=True) == ["free"] * 3
+        wait_until(lambda: files_of(local, "store-1", 2))
+        leader.signal(signal.SIGSTOP)
+    said = [rank.hear() for rank in others]
+    leader.signal(signal.SIGCONT)
+    if has_committed := isinstance(outcome := leader.hear(), dict):
+        assert all(it.startswith("Uncertain") for it in said), said
+        assert served_by(local, "us-worker-1", 2) == (2, flatten(model(2)))
+    else:
+        assert outcome.startswith(("Unavailable", "Uncertain"))
+    publish(local, ranks, step=3, number=3 if has_committed else 2)
+
+
 def test_a_rank_that_comes_late_can_not_add_its_old_weights_to_a_later_version(
     launch: Launch, start: Start
 ) -> None:
