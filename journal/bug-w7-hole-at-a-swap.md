@@ -11,8 +11,12 @@ cut choice, also when the engine has died. In vLLM's server the gate spells the 
 The first fix asked vLLM to hold nothing back, and trimmed the stop in the worker. A tester found that this changed replies that no swap had cut: `echo` lost
 its prompt, an end token could stay in the text or complete a stop string, and parsers saw the stop. So the stopping is vLLM's own again.
 
+A tester then found that a tool parser holds back more, and keeps special tokens. So what is withheld is all that has been spelled less all that has been
+sent (`test_a_cut_gives_up_what_a_tool_parser_holds_back`). Once a parser has taken something out of the text, such as a mark of reasoning, only the stop's lag is known.
+
 **Tests.** `test_a_cut_loses_no_text_that_might_have_begun_a_stop_string`, in the contract of every engine;
 `test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string`; and `test_a_reply_stops_where_vllms_own_does`.
 
-**Cost.** Only for requests to vLLM with a stop string, and not measured: the server parses each chunk again and spells each token a second time. vLLM gives no
+**Cost.** Only for requests to vLLM with a stop string, or with tools and token ids, and not measured: the server parses each chunk again and spells each token a second time. vLLM gives no
 ids with `include_reasoning: false`, nor with `echo` unless the client asks. A cut reply of those kinds still lacks its last characters, and has no ids to differ from.
+That is still open: `test_a_cut_gives_up_the_end_of_an_echo_that_has_no_token_ids` is expected to fail.

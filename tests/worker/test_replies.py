@@ -1,6 +1,8 @@
 import json
 from typing import Any
 
+import pytest
+
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld, announce_stops
 from weightrelay.worker.engine import WITHHELD, Json, Request
 from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
@@ -83,6 +85,36 @@ def test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string() -> None:
     said = [(it["message"].get("reasoning"), it["message"]["content"]) for it in choices]
     assert said == [("think", "answ\u00e9r"), (None, "b"), ("hm", "")]
     assert not any(choice["token_ids"] for choice in choices)
+
+
+def text_after_a_cut(asked: Json, made: bytes, sent: str) -> str:
+    """vLLM has made these tokens, of which 0 is special, and has sent this much of their text."""
+
+    def decode(ids: list[int], skip_special_tokens: bool) -> str:
+        return bytes(ids).decode().replace("\0", "" if skip_special_tokens else "<end>")
+
+    body, headers = announce_stops({"model": "m", "stream": True} | asked, "content")
+    ids = list(made) if body.get("return_token_ids") else None
+    event = b"data: %b\n\n" % encode(
+        chat({"index": 0, "delta": {"content": sent}, "token_ids": ids})
+    )
+    if headers:
+        event = Withheld(headers[STOPS_HEADER].encode(), decode).add_to(event)
+    tally = Tally(Request("", "chat/completions", body), 1)
+    tally.note(chunk := json.loads(event[6:]))
+    return str(joined(chunk, tally.ending())["choices"][0]["message"]["content"])
+
+
+def test_a_cut_gives_up_what_a_tool_parser_holds_back() -> None:
+    tools: Json = {"tools": [{}], "return_token_ids": True}
+    assert text_after_a_cut(tools | {"stop": "</a>"}, b"abcd\0", "abcd<e") == "abcd<end>"
+    assert text_after_a_cut(tools | {"stop": "</a>"}, b"ab<tcde", "ab") == "ab<tcde"
+    assert text_after_a_cut(tools, b"ab<t", "ab") == "ab<t"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W7: with echo, vLLM gives no ids")
+def test_a_cut_gives_up_the_end_of_an_echo_that_has_no_token_ids() -> None:
+    assert text_after_a_cut({"echo": True, "stop": "</a>"}, b"abcde", "ab") == "abcde"
 
 
 def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:

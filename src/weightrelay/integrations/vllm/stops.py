@@ -1,8 +1,9 @@
 """Tells the worker which text vLLM is holding back, because it may begin a stop string.
 
-vLLM sends a token's id at once, but keeps the last characters to itself until the choice ends. If a
-swap cut the request, they would be lost. So the gate spells the ids too, and adds those characters
-to each chunk. The stopping is left to vLLM, and so a reply that isn't cut is vLLM's own.
+vLLM sends a token's id at once, but keeps the last characters to itself until the choice ends. A
+tool parser holds back more. If a swap cut the request, that text would be lost. So the gate spells
+the ids too, and adds to each chunk what has not been sent. The stopping is left to vLLM, and so a
+reply that isn't cut is vLLM's own.
 """
 
 from collections.abc import Callable
@@ -31,10 +32,13 @@ def announce_stops(body: Json, first_field: str) -> tuple[Json, dict[str, str]]:
     """In the worker. Gives the body to send, and the header that goes with it."""
     stop, wants_ids = body.get("stop"), bool(body.get("return_token_ids"))
     texts = [it for it in (stop if isinstance(stop, list) else [stop]) if isinstance(it, str)]
-    lag = max(map(len, texts), default=0) - 1
-    if lag < 1 or not body["stream"] or body.get("include_stop_str_in_output"):
+    lag = 0 if body.get("include_stop_str_in_output") else max([1, *map(len, texts)]) - 1
+    has_tools = bool(body.get("tools")) and body.get("tool_choice") != "none"
+    if not body["stream"] or not (lag or (has_tools and wants_ids)):
         return body, {}
-    stops = Stops(lag, body.get("skip_special_tokens") is not False, wants_ids, first_field)
+    # A tool parser turns the skipping off.
+    skips_special = body.get("skip_special_tokens") is not False and not has_tools
+    stops = Stops(lag, skips_special, wants_ids, first_field)
     # With ids, vLLM would echo no text of the prompt.
     body = body if body.get("echo") else body | {"return_token_ids": True}
     return body, {STOPS_HEADER: msgspec.json.encode(stops).decode()}
@@ -44,7 +48,8 @@ class _Choice(msgspec.Struct):
     field: str
     spelled: list[int]  # the last tokens, from the start of a character
     unspelled: list[int] = []
-    tail: str = ""
+    tail: str = ""  # the last `lag` characters
+    unsent: str | None = ""  # None once a parser has taken something out of the text
 
 
 class Withheld:
@@ -76,8 +81,13 @@ class Withheld:
         choice.field = next((it for it in reversed(_TEXTS) if made.get(it)), choice.field)
         if made.get("tool_calls"):  # A call that is cut is of no use.
             choice.field = ""
-        if choice.field and choice.tail:
-            part[WITHHELD] = {choice.field: choice.tail}
+        sent = "".join(made.get(field) or "" for field in _TEXTS)
+        if choice.unsent is not None:
+            is_in_step = choice.unsent.startswith(sent) and not made.get("tool_calls")
+            choice.unsent = choice.unsent[len(sent) :] if is_in_step else None
+        withheld = choice.tail if choice.unsent is None else choice.unsent
+        if choice.field and withheld:
+            part[WITHHELD] = {choice.field: withheld}
 
     def _spell(self, choice: _Choice, token: int) -> None:
         choice.unspelled.append(token)
@@ -86,7 +96,9 @@ class Withheld:
             for ids in (choice.spelled, choice.spelled + choice.unspelled)
         )
         if len(after) > len(before) and not after.endswith(_PARTIAL):
-            choice.tail = (choice.tail + after[len(before) :])[-self._stops.lag :]
+            text, lag = after[len(before) :], self._stops.lag
+            choice.tail = (choice.tail + text)[-lag:] if lag else ""
+            choice.unsent = None if choice.unsent is None else choice.unsent + text
             choice.spelled, choice.unspelled = choice.unspelled, []
         elif after == before and not after.endswith(_PARTIAL):  # It was skipped.
             choice.unspelled = []
