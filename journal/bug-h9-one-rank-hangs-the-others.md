@@ -16,3 +16,6 @@ Test: `test_no_rank_enters_a_collective_that_another_stays_away_from`.
 **A race in a test.** `test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served` once saw a frozen rank 0 wake and commit.
 The others had stored their pieces and raised `Uncertain`, so that was allowed, and only its own timeouts usually came first. The test now
 keeps the stores from taking the manifest until that rank has heard, and asserts what it did before.
+
+**Trying to break it.** A tester gave rank 0 a bad `files=` under FSDP1, whose `state_dict` is itself a collective, and the other rank hung in it.
+Ranks now meet before that call. Test: `test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files`.

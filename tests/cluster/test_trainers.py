@@ -220,6 +220,22 @@ def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
     assert were_told == [True]
 
 
+def test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files(launch: Launch) -> None:
+    torch = pytest.importorskip("torch")
+    gathered: list[int] = []
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> int:
+        model = torch.nn.ModuleDict({"_fsdp_wrapped_module": torch.nn.Linear(8, 8)})
+        model.load_state_dict({n: torch.ones_like(it) for n, it in model.state_dict().items()})
+        model.register_state_dict_pre_hook(lambda *_: gathered.append(rank))  # as FSDP1 does
+        with pytest.raises(BadWeights, match="no-such-folder"):
+            publisher.publish(model, files="no-such-folder")
+        assert rank not in gathered
+        return publisher.publish(model).number
+
+    assert on_two_ranks(launch(settings=QUICK), train) == [1, 1]
+
+
 def test_running_statistics_are_all_the_first_ranks(launch: Launch) -> None:
     torch = pytest.importorskip("torch")
     local, models = launch(settings=QUICK), [torch.nn.BatchNorm1d(600_000) for _ in range(2)]

@@ -82,12 +82,14 @@ def _of_module(
     _refuse_plain_shards(modules)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, _PARALLEL)}
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
+    if has_fsdp1 := any("_fsdp_wrapped_module" in path for path in modules):
+        meet()  # Its `state_dict` is itself a collective.
     state = _renamed(module.state_dict(keep_vars=True), parallel)
     state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
     _check_memory(state)
     meet()
     uncast = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
-    if any("_fsdp_wrapped_module" in path for path in modules):
+    if has_fsdp1:
         state = _tied_again(state, layers)
     if "peft" in sys.modules:
         from weightrelay.publisher.torch.lora import merged
