@@ -14,3 +14,8 @@ whose very first version was refused. A version that drops one of the folder's f
 
 **Cost.** The worker must be able to see SGLang's process, or it refuses. A folder that is touched between
 a server's start and its first load costs a restart. Each load makes four more small requests.
+
+**Trying to break it.** A tester found two sound servers that were refused for good. With `--config` or `sglang serve PATH`, SGLang tells other
+arguments than it was given. Now a launcher's arguments need only be among those told, and of several such processes the one on the
+server's port counts, or else the oldest. And the worker's unit hid other users' processes, so it has lost `ProtectProc`, which is a
+cost in hardening. Tests: `tests/worker/test_sglang_folder.py` and `test_only_a_worker_sees_other_users_processes_such_as_sglang`.

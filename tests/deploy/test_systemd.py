@@ -42,6 +42,11 @@ def settings_of(instance: str) -> dict[str, str]:
     return settings
 
 
+def test_only_a_worker_sees_other_users_processes_such_as_sglang() -> None:
+    hidden = [settings_of(instance)["ProtectProc"] for instance in INSTANCES]
+    assert hidden == ["invisible", "invisible", "", "invisible"]
+
+
 def box_of(unit: dict[str, str], host: Path) -> Box:
     state = f"/var/lib/{unit['StateDirectory']}"
     mounts: list[object] = ["--ro-bind", host / "etc", "/etc/weightrelay", "--dir", "/var/lib"]

@@ -160,9 +160,7 @@ class SglangEngine:
         folder's hash."""
         config = await in_thread(None, _check_folder, load, self._model_dir)
         server, (_, last_hash) = await self._get("/server_info"), await self._held()
-        folder_hash = await in_thread(
-            None, check_unchanged, self._model_dir, last_hash, server.get("launch_command")
-        )
+        folder_hash = await in_thread(None, check_unchanged, self._model_dir, last_hash, server)
         _check_precision(load, config, server)
         return config, server, folder_hash
 
