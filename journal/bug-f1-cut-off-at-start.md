@@ -10,3 +10,5 @@ relay before it built a version, and its reason never named the cut or the certi
 **Test.** `test_a_worker_that_is_cut_off_before_its_first_version_says_so`.
 
 **Cost.** None. The same requests are refused, with another reason.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

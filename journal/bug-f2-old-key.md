@@ -10,3 +10,5 @@ flaky tests found the cause, and predicted that very line.
 **Test.** `test_a_publish_that_begins_after_the_switch_is_signed_with_the_new_key`.
 
 **Cost.** A listing of two folders for each call. While that read hangs, each call waits 1 s for it.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

@@ -17,3 +17,5 @@ kills then took 23, 24 and 34 s to recover from, on 18 cores at a load of about 
 
 **Cost.** We repeat a dozen lines of vLLM's entry point, which a new release may change. A host's very
 first start still imports it once more, to inspect the architecture, which vLLM then keeps in its cache.
+
+**Trying to break it.** One worker went through three models. Each start took 31 to 37 s, and gave the reference tokens.

@@ -11,3 +11,5 @@ Found by the reviews of durability and of the transfer. The tests are in `tests/
 | After the loss of two machines with a store and a member of etcd each, the documented steps ended in a refusal. | They didn't say to replace the stores. | They do, and [`--accept-loss`](bug-l4-empty-witness.md) is the way on. |
 
 **Cost.** None known.
+
+**Trying to break it.** `restore` worked beside a frozen, a dead, an empty and a lagging store. A full one was not tried again.

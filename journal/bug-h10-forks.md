@@ -12,3 +12,5 @@ and `close` does nothing.
 **Test.** `test_a_child_neither_hangs_in_the_publisher_nor_keeps_its_port_or_copy`.
 
 **Cost.** Not measured. A child still shares each tensor's last chunk, if that is under 1 MiB.
+
+**Trying to break it.** A forked child with a publisher of its own, and reused descriptors, held.

@@ -10,3 +10,5 @@ but no `do_sample`. Found by the review of the publisher.
 **Test.** `test_settings_that_transformers_would_not_save_stop_nothing`.
 
 **Cost.** None.
+
+**Trying to break it.** The callback's files build for 226 architectures.

@@ -10,3 +10,5 @@ the publisher. The same happened if the command was to keep the last version's s
 **Tests.** `test_a_refused_command_does_not_fence_off_the_trainer` and `test_files_that_the_stores_lost_come_from_memory_or_are_asked_for`.
 
 **Cost.** The command fetches kept files twice. Not measured.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

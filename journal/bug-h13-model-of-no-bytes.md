@@ -8,3 +8,5 @@ of durability.
 **Fix.** They no longer do. Such a model is compacted every `keyframe_every` versions, and so keeps as many as any other.
 
 **Test.** `test_a_model_of_no_bytes_is_compacted_no_more_often_than_another`. **Cost.** None.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

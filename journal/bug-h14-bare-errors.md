@@ -14,3 +14,5 @@ the tensors that it computes from, gathered. LoRA on one of those raises `BadWei
 `test_torchrun_ranks_give_the_hashes_of_one_process`.
 
 **Cost.** Every rank holds those tensors whole while they are coded. Not measured.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

@@ -13,3 +13,6 @@ store, and `status` gives the reason.
 
 **Cost.** A reader may still wait for up to `publish_timeout_s` from the moment that the disk hung. A store on which a single write takes
 longer than that no longer counts.
+
+**Trying to break it.** It held on an idle store. A few hung files still held up `export` while that store's other reads went on
+ending.

@@ -9,3 +9,5 @@
 **Test.** `test_a_worker_whose_disk_hangs_swaps_and_stops`.
 
 **Cost.** While the disk hangs, each swap is a second late and logs a warning. The mark on disk is then an old one, which promise 3 allows for.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

@@ -14,3 +14,6 @@ a quantized one that doesn't fit.
 
 **Cost.** A version with a new configuration waits for that process, which imports transformers. The old version
 is served meanwhile.
+
+**Trying to break it.** One worker went through a tied model, a grown one and a mixture of experts, and each gave the reference
+tokens.

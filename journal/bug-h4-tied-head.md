@@ -11,3 +11,6 @@ own merge does.
 **Test.** `test_the_configuration_ties_a_head_only_if_it_is_left_out`.
 
 **Cost.** None.
+
+**Trying to break it.** The callback's files build for 226 architectures. The flag for a tied head changed on two, which was not
+followed up.

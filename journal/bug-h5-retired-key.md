@@ -10,3 +10,5 @@ agreed, and a new worker then refused that keyframe's pieces for ever.
 **Test.** `test_a_worker_starts_from_a_keyframe_whose_pieces_a_retired_key_signed`.
 
 **Cost.** None.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

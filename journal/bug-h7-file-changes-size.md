@@ -12,3 +12,5 @@ layout cuts its spans elsewhere. Only the spans with files, and those that were 
 **Test.** `test_a_small_file_that_keeps_changing_size_costs_no_span_of_the_weights`.
 
 **Cost.** None.
+
+**Trying to break it.** Restarted workers also rejoined while a small file kept changing size.

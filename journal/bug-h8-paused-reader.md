@@ -20,3 +20,5 @@ waits and says why. Freeing that memory could kill the reader when it wakes. Reu
 
 **Cost.** Five system calls more for each pin, and an empty `.pins` file beside each buffer. A stop takes up to 0.5 s longer beside a reader, and 1.5 s beside a
 paused one. A paused program that uses its arrays after the block, against the documents, may get a SIGBUS as it wakes.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

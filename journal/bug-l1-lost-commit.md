@@ -19,3 +19,6 @@ and `test_a_mark_takes_in_a_commit_that_makes_up_a_lost_revision`.
 
 **Cost.** A new route, which stores of e7a5425 lack, so a new trainer raises `Uncertain` beside two of them. A store that can't
 write its mark no longer counts. A publish that a restore overtakes raises `Uncertain`, and only the next raises `Fenced`.
+
+**Trying to break it.** With two stores or the bucket killed just before a commit, `publish` raised `Uncertain`, and no worker
+activated that version.

@@ -15,3 +15,5 @@ had stalled from one that had just begun.
 
 **Cost.** If the stores can't compact for a reason other than room, the chain grows until they can, the disks fill, or someone publishes
 with `keyframe=True`. Meanwhile a cold region, `export` and a restarted trainer have more to read. That was not measured.
+
+**Trying to break it.** The only unasked keyframe that a tester saw followed a real loss.

@@ -16,3 +16,5 @@ review of weakened promises, and by the audit.
 
 **Cost.** After an edit, a dead worker holds up `wait` until the operator allows for it. One damaged file makes a store read its whole disk at full speed, up to
 twice. `status` takes 1.2 s longer beside a frozen store. Ranks must be of one release.
+
+**Trying to break it.** `wait` settled after every replacement and restore, also from 300 ms away.

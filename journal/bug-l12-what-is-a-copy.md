@@ -12,3 +12,6 @@ Found by the reviews of durability and of weakened promises.
 **Tests.** `tests/storage/test_damage.py`, and `test_an_older_chain_that_was_repaired_would_survive_a_power_cut`.
 
 **Cost.** Each round of repair syncs about twice as many folders. That was not measured.
+
+**Trying to break it.** What e7a5425 had left on disk was exported and served with no file dropped. Pieces that were rotten on two
+stores were repaired.

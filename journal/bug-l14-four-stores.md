@@ -8,3 +8,5 @@ had gone back could pass. Found by the review of durability.
 **Test.** `test_four_stores_are_refused_since_two_pairs_of_them_need_not_overlap`.
 
 **Cost.** A file with more is refused. Take them out one at a time, with `weightrelay wait` between, before an upgrade.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

@@ -11,3 +11,5 @@ Found by reading, in the reviews of durability and of weakened promises. A test 
 
 **Cost.** Epochs are no longer consecutive. With a bucket, a commit also waits for two stores' folders to be synced. After the loss of every
 disk it waits for two caches to fill, and a cache with no room for the chain no longer counts. Not measured.
+
+**Trying to break it.** The loss of every disk works. `restore` still trusted an empty bucket, which is now fixed.

@@ -11,3 +11,5 @@ left. Found by reading, in the review of weakened promises, and proven by the te
 **Test.** `test_a_store_that_starts_with_a_rotten_history_copies_the_others`.
 
 **Cost.** Two small requests at a store's start, and one every 5 s to a store that has been down since then.
+
+**Trying to break it.** The history survived the replacement of all three stores in turn.

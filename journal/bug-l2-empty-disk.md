@@ -22,3 +22,6 @@ few seeds: this one, [L1](bug-l1-lost-commit.md), and both halves of [W3](bug-w3
 
 **Cost.** A first start needs every store, and so does a store whose disk is empty or whose `seen` has rotted. Beside one
 that is lost for good, start an empty one in its place. Each empty start of etcd takes one more command.
+
+**Trying to break it.** Each machine in turn was frozen, wiped and replaced, with and without a bucket, and publishing carried on.
+A first start, and two and three empty stores, work. The bug survived beside an empty bucket, which is now fixed.

@@ -20,3 +20,6 @@ keyframe's damaged files count as room for it (`test_a_full_store_repairs_an_old
 **Cost.** A damaged file keeps its room until it is replaced, and there is a new kind of name in an attempt's folder. A store with a file
 that it can neither read nor replace gives `restore` no inventory until the file, which the error names, is deleted. Each write looks
 for one more name. None of this was measured.
+
+**Trying to break it.** Every read failed on all three stores, which were then killed, and every version exported exactly
+afterwards. Files that were set aside took the room for their own repair, which is now fixed.

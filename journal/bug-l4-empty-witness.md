@@ -14,3 +14,6 @@ skips a million versions, fences and epochs. Otherwise a number could name two s
 **Tests.** `tests/simulation/test_restore.py`: `test_an_empty_store_is_no_witness_for_a_restore`, and the three after it.
 
 **Cost.** A restore refuses where it used to guess: after the loss of two stores' disks, or of the head's pieces, it takes the flag.
+
+**Trying to break it.** With two empty stores and a lagging third, `restore` refused, also after a forced one was killed half way.
+The bug survived beside an empty bucket, which is now fixed.

@@ -18,3 +18,6 @@ the command's own check was not told of `--keyframe`. It is now, and the refusal
 
 **Cost.** If the chain is lost on two stores and the third is down, `publish` raises until that one is back, or it is given
 `keyframe=True`, with `new_layout=True` if the manifest is gone too. Where all three have lost it, the keyframe comes a few seconds later than before.
+
+**Trying to break it.** Unreadable stores gave `Unavailable` and then a delta. A piece lost on all three gave a keyframe. The
+command's way on had broken, which is now fixed.

@@ -15,3 +15,6 @@ second try. If the version has gone by the time of the fence, nobody is fenced.
 
 **Cost.** A rollback into the older chain needs room for its delta beside both chains, and compaction waits for it. The log's record has
 a new last field, which older records lack and may. A store of the release before doesn't know of the pin.
+
+**Trying to break it.** On disks of 2.4 and 3 keyframes, with stores killed and wiped, 114 publishes and 11 rollbacks all
+succeeded. None of those ran out of room.

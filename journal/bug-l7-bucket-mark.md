@@ -15,3 +15,6 @@ enough for them. A worker also names the last *confirmed* version when it asks i
 **Cost.** A listing, a GET and a PUT between the commit and the return of `publish`. It was not measured. If the bucket fails just then, `publish` raises `Uncertain`, and
 the version is served. Should etcd then go back, and every store that saved it lose its disk, nothing remembers that number. Only stopping the workers
 with the bucket would prevent that.
+
+**Trying to break it.** `publish` never returned without the mark. But a bucket's outage then kept workers from starting, which is
+now fixed.

@@ -14,3 +14,5 @@ so putting one back under the next number does nothing.
 
 **Cost.** One signature for each mark, in a field that held zeros, and one more field in an inventory. Unsigned marks are still read. If
 every disk is lost and no mark is signed, the newest whole version is restored, as before.
+
+**Trying to break it.** Disks, etcd and unsigned marks that e7a5425 had left were read, and restored again.

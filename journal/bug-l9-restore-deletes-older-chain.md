@@ -13,3 +13,6 @@ has the oldest that leads to the version. A keyframe whose commit neither of two
 The simulation's ledger now fails any restore that raises the floor.
 
 **Cost.** None.
+
+**Trying to break it.** Every kept version could be exported before and after a restore with one store down and one lagging, and a
+rollback then worked.

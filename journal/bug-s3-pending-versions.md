@@ -10,3 +10,5 @@
 `test_versions_that_only_a_sibling_announces_are_not_fetched_ahead`.
 
 **Cost.** None known.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

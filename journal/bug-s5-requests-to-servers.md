@@ -14,3 +14,5 @@ For both servers, all options but the prompt and lists of ids may have 256 KiB t
 `test_a_request_cannot_silence_it_with_long_options`.
 
 **Cost.** No `stop_regex` or `rid` through SGLang, and no schema or grammar of over 256 KiB.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

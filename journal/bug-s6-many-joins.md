@@ -13,3 +13,5 @@ each worker would tell them apart, or a tracker that knew who had really passed 
 
 **Cost.** None with one worker on each host, or with all on one. A host with few workers is seeded as often as one with many, and with
 several on each host a relay may help more stalled workers at once. That was not measured.
+
+**Trying to break it.** See what is still open, above.

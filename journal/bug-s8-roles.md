@@ -9,3 +9,5 @@
 **Tests.** `test_a_node_of_another_role_is_not_taken_for_a_peer`, and the table in `tests/security/test_access.py`, which is now stricter.
 
 **Cost.** None. A worker still gets a store's `/healthz` and `/readyz`.
+
+**Trying to break it.** A tester reran its script and its test, and found no way round by reading.

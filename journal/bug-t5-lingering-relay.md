@@ -12,3 +12,5 @@
 **Test.** `test_the_round_trip_of_a_fast_link_does_not_excuse_a_sibling_that_dawdles`.
 
 **Cost.** A relay that has hardly used the link, and has waited 5 s for a version, may bring five pieces over it that its sibling brings too. It was one.
+
+**Trying to break it.** The lingering relay's script now takes 19 s.

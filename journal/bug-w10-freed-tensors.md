@@ -15,3 +15,5 @@ it is read, so an interrupted call now waits for its threads before it raises.
 `test_an_interrupted_publish_reads_nothing_once_it_has_raised`.
 
 **Cost.** An interrupt takes effect only once the chunks in hand are coded. Not measured.
+
+**Trying to break it.** Scalar, empty, expanded, boolean, complex and strided tensors all still publish.

@@ -19,3 +19,5 @@ casts it, whichever of these it is.
 
 **Cost.** Some tensors that went as BF16 now go as FP32. A run that has published them already must say
 `new_layout` once, or name them.
+
+**Trying to break it.** On 226 architectures, names and shapes are as before. Three keep more tensors in FP32.

@@ -11,3 +11,5 @@ loads an earlier best checkpoint, or none.
 **Test.** `test_a_best_step_that_was_never_saved_labels_nothing`.
 
 **Cost.** None.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

@@ -11,3 +11,5 @@ process still got another tensor's bytes from that buffer. Found by the review o
 **Test.** `test_a_reader_keeps_nothing_of_a_rotten_header`.
 
 **Cost.** The grant has one more field. An older reader ignores it, and a newer reader refuses an older worker with a message that says so.
+
+**Trying to break it.** Random rot in headers caused no crash.

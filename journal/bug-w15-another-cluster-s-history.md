@@ -9,3 +9,5 @@ The monitor's page had the same history. Found by the review of the publisher.
 with the log's error, which gives both names.
 
 **Test.** `test_a_wrong_cluster_name_is_refused_with_both_names`. **Cost.** One optional parameter in a request.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

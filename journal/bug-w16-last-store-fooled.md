@@ -13,3 +13,6 @@ member's answer, and not only the latest. Each tether also asks its member when 
 
 **Cost.** A store must itself reach two members to confirm. It reads each member's `/metrics` every 10 s, and at each read while it is the last store.
 Members that are resumed from snapshots of their memory remain beyond any check.
+
+**Trying to break it.** On real etcd the last store stopped signing once a member of its majority restarted, and signed again with
+a second store. No proxy was staged.

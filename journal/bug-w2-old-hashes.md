@@ -15,3 +15,5 @@ rot, are gone. What rots after its chunk's last hash is still left to the scrub,
 **Cost.** One more pass of hashing between each commit and its swap. By itself, on a busy AMD EPYC, a pass over 2.8 GB took 0.4 s of CPU: that was
 0.40 s on one thread, and 0.16 to 0.21 s on 4 or 16. By projection 140 GB take 20 s of CPU, and so 1.3 s on 16 idle cores, if memory keeps up, or
 8 to 10 s at the rate of that busy machine. It comes out of the 30 s. The fleet's benchmarks were not run again, so their times lack it.
+
+**Trying to break it.** It held under random rot, in which the last pass rebuilt chunks four times.

@@ -27,3 +27,6 @@ field, and older nodes reject an unconfirmed one as badly signed.
 
 **What no design can tell.** If etcd goes back and so does the disk of a store that saw the commit, while the other that saw it is out of reach, the
 old disk looks exactly like a store that lagged. Only hearing all three would show it, and then no store could fail.
+
+**Trying to break it.** Its script passes, and its test fails with the second opinion taken out. With L7's fix it kept workers
+from starting while the bucket was down, which is now fixed.

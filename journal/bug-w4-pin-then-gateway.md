@@ -16,3 +16,6 @@ A review of this fix found that a refusal was forgotten when an older version be
 
 **Cost.** Availability, and only on a worker that has an engine and is also pinned. A pin waits for the engine's check, for up to `lease_s`, and readers
 no longer get a skipped version. A request that follows a pin may wait for one more load. Neither was measured.
+
+**Trying to break it.** No version went back in 4,600 requests and 1,700 pins, under hung checks, failed loads, skipped versions
+and kills. By reading, the tester found that a refusal was forgotten during the next load, which is now fixed.

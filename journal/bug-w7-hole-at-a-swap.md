@@ -20,3 +20,6 @@ sent (`test_a_cut_gives_up_what_a_tool_parser_holds_back`). Once a parser has ta
 **Cost.** Only for requests to vLLM with a stop string, or with tools and token ids, and not measured: the server parses each chunk again and spells each token a second time. vLLM gives no
 ids with `include_reasoning: false`, nor with `echo` unless the client asks. A cut reply of those kinds still lacks its last characters, and has no ids to differ from.
 That is still open: `test_a_cut_gives_up_the_end_of_an_echo_that_has_no_token_ids` is expected to fail.
+
+**Trying to break it.** A tester found that the first fix lost the prompt of an `echo`, and changed four other replies. vLLM now
+does its own stopping again.

@@ -19,3 +19,6 @@ refused even on one rank.
 **Cost.** With replicas, as in DDP and HSDP, each rank reads and hashes all its shared tensors once
 more, where it used to read only its turn's. That was not measured. The ranks have one more exchange,
 so all must run the same release. Replicas that drift by a bit are now refused.
+
+**Trying to break it.** DDP with LoRA has the hash of one process, and a DDP module with BatchNorm publishes. Its plain
+`state_dict()` is refused, since the replicas differ.

@@ -14,3 +14,5 @@ Nothing in such files tells them from a finished checkpoint.
 **Test.** `test_a_checkpoint_that_is_being_saved_again_is_not_published`.
 
 **Cost.** One `fstat` for each chunk, not measured. A copied or downloaded folder can have such times too, and then needs `--copied`.
+
+**Trying to break it.** A fresh sharded save, and a plain copy of it, publish with no option.

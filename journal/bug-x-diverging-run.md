@@ -18,3 +18,6 @@ version was kept. Workers, too, learn only from the floor that a keyframe has go
 **Cost.** A run of large deltas takes more disk on stores and relays, and in the bucket: about 20 of them, each with a keyframe at worst.
 The log's record grows by some 150 bytes for each keyframe. If the stores
 run short of room, all before the newest keyframe is released, as before.
+
+**Trying to break it.** The first fix thinned out keyframes, which stranded workers and exports. A keyframe now goes only with the
+floor.

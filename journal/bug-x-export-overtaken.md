@@ -8,3 +8,5 @@ Found by [the unlanded work](unlanded.md), whose fix and test these are.
 longer kept gives the usual refusal.
 
 **Test.** `test_an_export_of_the_head_starts_again_if_a_keyframe_releases_its_chain`. **Cost.** What was written is written again.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

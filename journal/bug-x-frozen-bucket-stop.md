@@ -8,3 +8,5 @@ After SIGTERM a store took 45 s, with `stop_timeout_s` at 30. Found by a tester 
 A worker has an engine and shared memory to clean up, and is left alone.
 
 **Test.** `test_a_thread_that_hangs_does_not_keep_a_node_from_stopping`. **Cost.** None.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

@@ -11,3 +11,5 @@ refused, and LoRA was read from layers that hold only shards.
 **Test.** Three more cases in `test_torchrun_ranks_give_the_hash_of_the_whole_model`.
 
 **Cost.** A run that has published both names must say `new_layout` once.
+
+**Trying to break it.** Nested wrapping, checkpointing and ties, in both of its modes, all have the plain hash.

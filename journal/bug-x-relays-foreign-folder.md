@@ -10,3 +10,5 @@ listed them above the head. Found by a tester of the operator's tools.
 **Test.** `test_a_relay_refuses_another_clusters_folder`. The fuzzed routes' list of a node's files has gained this one, for relays.
 
 **Cost.** One small file, `cluster`. A folder of the release before has none, and is taken over by whichever relay starts on it first.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

@@ -11,3 +11,5 @@ it is not ready, and hangs up on the other relays until the disk moves. They tak
 **Test.** `test_a_relay_whose_disk_hangs_leaves_its_share_to_the_other`.
 
 **Cost.** The first version after the hang still waits for one stall. If both relays' disks stall, both may download a piece afterwards.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

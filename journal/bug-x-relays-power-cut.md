@@ -11,3 +11,5 @@ looks at its files as it starts, and drops those that are too short to be anythi
 **Test.** `test_what_a_power_cut_has_emptied_is_not_held_after_the_start`.
 
 **Cost.** A relay's start reads the last bytes of each file. That was not measured.
+
+**Trying to break it.** With every file on both relays emptied, zeroed or halved, a new worker served within 2 s.

@@ -8,3 +8,5 @@
 closes it after 3 idle seconds, so that `retire` finds none with the old. One that is never idle until then is still reset.
 
 **Test.** `test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted`. **Cost.** None.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

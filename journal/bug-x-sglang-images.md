@@ -12,3 +12,5 @@ ids is always refused.
 **Test.** `test_an_image_needs_a_server_that_keeps_no_embeddings`.
 
 **Cost.** To serve images, SGLang needs two environment variables, and encodes each image at each request.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

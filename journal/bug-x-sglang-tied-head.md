@@ -10,3 +10,5 @@ a tester of the engines.
 **Test.** `test_a_tied_head_may_be_there_twice`.
 
 **Cost.** Such a version's head and embedding are hashed at each check and load. Not measured.
+
+**Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

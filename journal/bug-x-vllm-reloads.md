@@ -16,3 +16,6 @@ the spread of vLLM's dummy weights. That can't see into a kernel's own memory, n
 
 **Cost.** Layers that a model writes itself take twice their memory during a load, and a server's first load
 of them is done twice. Not measured.
+
+**Trying to break it.** One worker went through a tied model, a grown one and a mixture of experts, and each gave the reference
+tokens.
