@@ -17,3 +17,5 @@ it is read, so an interrupted call now waits for its threads before it raises.
 **Cost.** An interrupt takes effect only once the chunks in hand are coded. Not measured.
 
 **Trying to break it.** Scalar, empty, expanded, boolean, complex and strided tensors all still publish.
+**Trying to break it.** A tester's SIGTERM handler closed the publisher and exited, and the wait for the readers then raised on the closed loop. A closed
+publisher has no readers, so that wait is left out. Test: `test_a_signal_handler_may_close_the_publisher_and_exit`.

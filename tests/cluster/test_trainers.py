@@ -270,3 +270,32 @@ with weightrelay.Publisher(sys.argv[1]) as publisher:
 """
     config = launch(settings=QUICK).config_path
     assert subprocess.check_output([sys.executable, "-c", script, config]) == b"read\n"
+
+
+def test_a_signal_handler_may_close_the_publisher_and_exit(launch: Launch) -> None:
+    script = """
+import signal, sys, threading, numpy, weightrelay
+from weightrelay.publisher.tensors import Lazy
+publisher, main = weightrelay.Publisher(sys.argv[1]), threading.main_thread().ident
+is_stopping = threading.Event()
+
+def stop(*_):
+    if not is_stopping.is_set():
+        is_stopping.set()
+        publisher.close()
+        sys.exit(7)
+
+class Preempted(Lazy):
+    shape, array_name = (4,), "float32"
+
+    def fetch(self, *_):
+        while not is_stopping.wait(0.05):
+            if sys._current_frames()[main].f_code.co_name == "wait":
+                signal.pthread_kill(main, signal.SIGTERM)
+        return numpy.ones(4, "float32")
+
+signal.signal(signal.SIGTERM, stop)
+publisher.publish({"w": Preempted()})
+"""
+    config = launch(regions=0, settings=QUICK).config_path
+    assert subprocess.call([sys.executable, "-c", script, config]) == 7

@@ -188,7 +188,8 @@ class Publisher:
         except BaseException:  # a KeyboardInterrupt
             future.cancel()
             # Its threads are still reading, and the caller may free the tensors next.
-            self._start(partial(asyncio.sleep, 0)).result()
+            if not self._loop.is_closed():  # A signal's handler may have called `close`.
+                self._start(partial(asyncio.sleep, 0)).result()
             raise
         return future
 
