@@ -12,3 +12,6 @@ for one only if it had a version loaded already.
 `test_a_first_version_without_a_tokenizer_is_refused`.
 
 **Cost.** Such a version no longer serves even prompts of token ids, unless vLLM has `--skip-tokenizer-init`.
+
+**Trying to break it.** A tester had a model refused whose tokenizer works on bytes, and so has no vocabulary file. transformers' four such tokenizers
+are now known by the class in `tokenizer_config.json`. Test: `test_a_byte_level_tokenizer_needs_no_vocabulary`.

@@ -132,7 +132,9 @@ class TestSglang(Contract):
             driver.load(bare)
 
     def test_what_sglang_would_round_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
-        version, norm = driver.subject.versions[0], {"model.norm.weight": torch.rand(256).double()}
+        version, norm = driver.subject.versions[0], {"model.norm.weight": torch.ones(256).double()}
+        driver.load(edited(version, tmp_path / "exact", lambda tensors: tensors.update(norm)))
+        norm["model.norm.weight"][-1] += 1e-12
         with pytest.raises(BadWeights, match=r"may round model\.norm\.weight to float32"):
             driver.load(edited(version, tmp_path / "one", lambda tensors: tensors.update(norm)))
         wider = edited(version, tmp_path / "all", lambda t: t.update({n: t[n].double() for n in t}))

@@ -20,7 +20,7 @@ from safetensors.torch import load_file
 import weightrelay
 from tests.cluster.kit import openai_options
 from tests.conftest import Launch
-from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
+from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids, prompt_ids
 from tests.engines.models import (
     EOS,
     MAX_LENGTH,
@@ -205,6 +205,24 @@ def test_a_version_without_a_tokenizer_is_refused(start: Start, tmp_path: Path) 
     tiny_model(1).save_pretrained(tmp_path / "mute")
     with pytest.raises(BadConfig, match="no tokenizer"):
         start().load(tmp_path / "mute")
+
+
+def test_a_byte_level_tokenizer_needs_no_vocabulary(start: Start, tmp_path: Path) -> None:
+    for part in (tiny_model(1, "llama", vocab_size=384), transformers.ByT5Tokenizer()):
+        part.save_pretrained(tmp_path / "bytes")
+    load = (driver := start()).load(tmp_path / "bytes")
+    assert prompt_ids(driver.ask(load, prompt="hi"))[:2] == [107, 108]
+
+
+def test_wide_tensors_that_lose_nothing_are_served(start: Start, tmp_path: Path) -> None:
+    wide = {"model.norm.weight": torch.rand(256).bfloat16().float()}
+    wide["model.layers.0.self_attn.rotary_emb.inv_freq"] = torch.rand(32)
+    plain = save(tiny_model(1, "llama"), tmp_path / "plain")
+    version = edited(plain, tmp_path / "wide", lambda it: it.update(wide))
+    for driver in (start(), start(dtype="bfloat16")):
+        driver.load(version)
+        assert (norm := model_in(driver).model.norm.weight).dtype == torch.bfloat16
+        assert norm.tolist() == wide["model.norm.weight"].tolist()
 
 
 def test_no_weight_is_rounded(start: Start, tmp_path: Path) -> None:

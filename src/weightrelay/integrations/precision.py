@@ -7,12 +7,18 @@ file is often an older checkpoint's, so only the weights can say. A wider dtype 
 from collections import Counter
 from math import prod
 
+import numpy as np
+
 from weightrelay.errors import BadConfig
+from weightrelay.weights.arrays import as_array, numpy_dtype
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.engine import Load
 
 _FLOATS = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and it.bits >= 16}
 _ALIASES = {"half": "float16", "float": "float32"}
+_UNREAD = "rotary_emb.inv_freq"  # Older checkpoints have it, and engines compute their own.
+_VALUES_AT_ONCE = 1 << 20
 
 
 def dtype_for(layout: Layout, given: str | None) -> str:
@@ -32,9 +38,19 @@ def dtype_for(layout: Layout, given: str | None) -> str:
     return dtype
 
 
-def beyond(dtype: str, layout: Layout) -> list[Tensor]:
+def beyond(dtype: str, load: Load) -> list[Tensor]:
     """The tensors that an engine of this dtype rounds, unless its model keeps them wider."""
-    return [tensor for tensor in _floats(layout) if not _holds(dtype, tensor.dtype)]
+    wider = (it for it in _floats(load.layout) if not _holds(dtype, it.dtype))
+    return [it for it in wider if not (it.name.endswith(_UNREAD) or _has_values(dtype, load, it))]
+
+
+def _has_values(dtype: str, load: Load, tensor: Tensor) -> bool:
+    """Whether it has those that this tensor holds now."""
+    data = load.data[load.layout.starts_bytes[tensor.name] :][: tensor.size_bytes]
+    values, narrow = as_array(tensor, data).reshape(-1), numpy_dtype(_FLOATS[dtype])
+    parts = (values[at : at + _VALUES_AT_ONCE] for at in range(0, values.size, _VALUES_AT_ONCE))
+    with np.errstate(all="ignore"):
+        return all(it.astype(narrow).astype(it.dtype).tobytes() == it.tobytes() for it in parts)
 
 
 def _holds(dtype: str, other: DType) -> bool:

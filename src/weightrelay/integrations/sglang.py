@@ -54,6 +54,8 @@ _CHAT_ONLY = ("tools", "response_format", "input_ids")
 _SAMPLING = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
 # SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
 _INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
+# A multimodal model's dtype is that of the first of these that its configuration has.
+_TEXT_CONFIGS = ("thinker_config", "llm_config", "language_config", "text_config")
 # It can't be asked which parameters it keeps in FP32, but these it does.
 _KEPT_WIDE = re.compile(r"[._](scale|scale_inv|scale_2|e_score_correction_bias)$")
 
@@ -161,7 +163,7 @@ class SglangEngine:
         config = await in_thread(None, _check_folder, load, self._model_dir)
         server, (_, last_hash) = await self._get("/server_info"), await self._held()
         folder_hash = await in_thread(None, check_unchanged, self._model_dir, last_hash, server)
-        _check_precision(load, config, server)
+        await in_thread(None, _check_precision, load, config, server)
         return config, server, folder_hash
 
     async def _held(self) -> tuple[str, str]:
@@ -348,16 +350,28 @@ def _check_tie(load: Load) -> None:
 
 def _check_precision(load: Load, config: Json, server: Json) -> None:
     if (dtype := server["dtype"]) == "auto":
-        named = config.get("dtype") or config.get("torch_dtype")
-        dtype = "bfloat16" if named == "bfloat16" else "float16"  # for float32 too
+        if "dtype" in (server.get("json_model_override_args") or ""):
+            raise BadConfig("can't tell which dtype SGLang has picked: start it with --dtype")
+        dtype = _picked_dtype(config)
     dtype = dtype_for(load.layout, dtype)
-    for tensor in beyond(dtype, load.layout):
+    for tensor in beyond(dtype, load):
         if not _KEPT_WIDE.search(tensor.name):
             raise BadWeights(
                 f"SGLang may round {tensor.name} to {dtype}: name it in the publisher's dtype"
             )
     if server.get("quantization") and "quantization_config" not in config:
         raise BadConfig("SGLang would quantize the weights: start it without --quantization")
+
+
+def _picked_dtype(config: Json) -> str:
+    """What SGLang makes of `--dtype auto`, which it doesn't tell."""
+    if re.fullmatch("Llava.*ForCausalLM", (config.get("architectures") or [""])[0]):
+        return "float16"
+    text = next((config[name] for name in _TEXT_CONFIGS if config.get(name)), config)
+    names = (it.get(key) for it in (text, config) for key in ("dtype", "torch_dtype"))
+    named = next(filter(None, names), "float32")
+    is_gemma = (text.get("model_type") or config.get("model_type", "")).startswith("gemma")
+    return "bfloat16" if named == "bfloat16" or (named == "float32" and is_gemma) else "float16"
 
 
 def _check_numbers(body: Json, vocabulary_size: float) -> None:

@@ -21,7 +21,6 @@ from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import core_count
-from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048
@@ -38,7 +37,7 @@ class Policy:
         self._tokenizer = transformers.AutoTokenizer.from_pretrained(
             folder, trust_remote_code=False
         )
-        self.model = _build_exactly(folder, tensors, load.layout, options.dtype)
+        self.model = _build_exactly(folder, tensors, load, options.dtype)
         load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
         self._pads = can_pad(self.model)
         self._places = _find_places(self.model, tensors)
@@ -112,12 +111,17 @@ class Policy:
 def _find_folder(load: Load, options: EngineOptions) -> Path:
     for folder in (load.folder, *([Path(options.model_dir)] if options.model_dir else [])):
         if (folder / "config.json").is_file():
-            check_has_tokenizer(path.name for path in folder.iterdir())
+            _check_tokenizer(folder)
             return folder
     raise BadConfig(
         f"version {load.version} carries no config.json: publish with files=, or set the engine's"
         " model_dir"
     )
+
+
+def _check_tokenizer(folder: Path) -> None:
+    names = [path.name for path in folder.iterdir()]
+    check_has_tokenizer(names, lambda name: (folder / name).read_bytes())
 
 
 def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
@@ -133,13 +137,14 @@ def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
 
 
 def _build_exactly(
-    folder: Path, tensors: dict[str, torch.Tensor], layout: Layout, given: str | None
+    folder: Path, tensors: dict[str, torch.Tensor], load: Load, given: str | None
 ) -> Any:
     """In the dtype of most weights, or else in FP32 if transformers would round the others."""
-    for dtype in [dtype_for(layout, given), *(() if given else ["float32"])]:
+    for dtype in [dtype_for(load.layout, given), *(() if given else ["float32"])]:
+        wider = beyond(dtype, load)
         model = _build(folder, tensors, dtype)
         held = {tensor.data_ptr() for tensor in model.state_dict().values()}
-        copied = [it for it in beyond(dtype, layout) if tensors[it.name].data_ptr() not in held]
+        copied = [it for it in wider if tensors[it.name].data_ptr() not in held]
         if not copied:
             return model
     raise BadWeights(f"{copied[0].name} would be rounded to {dtype}: publish it as that")

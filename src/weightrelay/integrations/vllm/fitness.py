@@ -58,7 +58,7 @@ class Model:
         if "config.json" in files and not any(
             it.startswith(own_tokenizer) for it in options.arguments
         ):
-            check_has_tokenizer(files)
+            check_has_tokenizer(files, files.__getitem__)
         return cls(files, config, load.layout, dtype_for(load.layout, _given_dtype(options)))
 
     def check_can_follow(self, loaded: Self) -> None:
