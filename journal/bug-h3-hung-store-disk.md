@@ -9,6 +9,10 @@ dead as well, `publish` waited for minutes instead of raising. Found by the revi
 with no other of its kind ending, so a disk that is slow and moving is not given up. Transfers then end within seconds, as for a frozen
 store, and `status` gives the reason.
 
+**What it missed.** A tester hung three files on a store whose other reads went on, so it stayed ready. A reader now also asks another
+store for a piece that has taken `publish_timeout_s` (`test_one_file_that_hangs_on_a_ready_store_is_read_from_another`). On a link so slow
+that pieces take that long, each may be sent up to three times.
+
 **Test.** `test_a_store_whose_disk_hangs_says_so_and_holds_up_no_export`.
 
 **Cost.** A reader may still wait for up to `publish_timeout_s` from the moment that the disk hung. A store on which a single write takes

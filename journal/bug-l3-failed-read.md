@@ -15,6 +15,9 @@ EIO: they used to end the scrub's pass at that file. A relay is a cache, and sti
 keyframe was never copied again on a disk of 2.8 keyframes. A file that replaces one is now fetched without asking for room, and a newer
 keyframe's damaged files count as room for it (`test_a_full_store_repairs_an_older_keyframe_that_has_rotted`).
 
+A reviewer saw that a store with no room for the older chain would say for ever that it was checking its damage, so `wait` failed. It now
+stops once the rest is repaired (`test_a_store_with_no_room_for_the_older_chain_says_when_its_rot_is_repaired`).
+
 **Tests.** `test_the_last_copy_outlasts_a_passing_fault_of_the_disk` and `test_a_file_that_cannot_be_read_is_not_said_to_be_missing`.
 
 **Cost.** A damaged file keeps its room until it is replaced, and there is a new kind of name in an attempt's folder. A store with a file

@@ -309,9 +309,13 @@ def test_a_relay_whose_disk_hangs_leaves_its_share_to_the_other(
     hang_next_write(local.data_dir(hung) / "history.partial")
     trainer.assert_served(trainer.publish().number)
     wait_until(lambda: "disk has finished no write" in str(local.status(hung)["reason"]))
-    wait_until(
-        lambda: f"can't reach a source: {local.address(hung)}" in local.log_path(well).read_text()
-    )
+
+    def times_turned_away() -> float:
+        lines = local.probe(well).ask("/metrics").decode().splitlines()
+        return sum(float(line.split()[-1]) for line in lines if '"reach a source"' in line)
+
+    before = times_turned_away()
+    wait_until(lambda: times_turned_away() > before + 2)
     trainer.assert_served(trainer.publish().number)
 
 

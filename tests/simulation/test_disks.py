@@ -1,5 +1,6 @@
 """Stores whose disks fail, fill or are replaced, on virtual time."""
 
+import asyncio
 import contextlib
 import dataclasses
 from collections.abc import Iterator
@@ -19,6 +20,7 @@ from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
+from weightrelay.store.node import Store
 from weightrelay.store.replicator import Replicator
 
 
@@ -177,3 +179,55 @@ def _copies_after_rot_on_a_full_store(fleet: RealFleet) -> set[int]:
 
 def test_a_full_store_repairs_an_older_keyframe_that_has_rotted() -> None:
     assert play(_copies_after_rot_on_a_full_store) == {3}
+
+
+def _restart_the_trainer_while_a_piece_hangs(fleet: RealFleet) -> bool:
+    """Only one read does, so the store stays ready."""
+    get_piece, hung = Store._get_piece, list[Store]()
+
+    async def hang(store: Store, request: Any) -> object:
+        if not hung:
+            hung.append(store)
+            await asyncio.Event().wait()
+        return await get_piece(store, request)
+
+    with patch.object(Store, "_get_piece", hang), _asking_for_no_keyframe():
+        for name in (TRAINERS[0], *STORES):
+            fleet.kill(name)
+        fleet.world.run(1)
+        head = fleet.ledger.head
+        for name in (TRAINERS[0], *STORES):
+            fleet.start(name)
+        is_published = fleet.world.run_until(lambda: max(fleet.ledger.returned_s) > head, 60)
+    return is_published and bool(hung)
+
+
+def test_one_file_that_hangs_on_a_ready_store_is_read_from_another() -> None:
+    assert play(_restart_the_trainer_while_a_piece_hangs)
+
+
+def _status_after_rot_with_no_room_for_the_older_chain(fleet: RealFleet) -> dict[str, object]:
+    _stop_with_an_older_chain(fleet)
+    full, run, stores = STORES[0], Store.run, []
+    attempts = fleet._folder(full) / "attempts"
+    older, newer = (fleet.ledger.chain(index)[0] for index in (0, -1))
+
+    async def note(store: Store) -> None:
+        stores.append(store)
+        await run(store)
+
+    fleet.kill(full)
+    for name in older.pieces():
+        (attempts / str(name)).unlink()
+    rotten = attempts / str(newer.pieces()[0])
+    rotten.write_bytes(rotten.read_bytes()[::-1])
+    fleet.limits_bytes[full] = fleet.used_bytes(full)
+    with patch.object(Store, "run", note):
+        fleet.start(full)
+        fleet.world.run(90)
+    return stores[0].status(ready=True)
+
+
+def test_a_store_with_no_room_for_the_older_chain_says_when_its_rot_is_repaired() -> None:
+    status = play(_status_after_rot_with_no_room_for_the_older_chain)
+    assert status["version"] == status["head"] and not status["is_rotting"]

@@ -57,7 +57,8 @@ class Remote:
         out[:] = await self._sources.hedged(ask, hedge_s=_CHUNK_HEDGE_S, turn=index)
 
     async def _get(self, item: Item, check: Callable[[bytearray], T]) -> T:
-        """A transfer fails within seconds if the store has frozen, so it needs no hedge."""
+        """A transfer fails within seconds if the store has frozen. But one file may hang on a disk
+        that otherwise works, so at length another store is asked too."""
 
         async def ask(address: str) -> T:
             client, path = self._sources.client, path_of(item)
@@ -68,4 +69,5 @@ class Remote:
                 raise Corrupt(f"{address}: {error}") from None
 
         turn = item.version if isinstance(item, Attempt) else item.turn
-        return await self._sources.hedged(ask, hedge_s=None, turn=turn)
+        hedge_s = self._sources.client.cluster.settings.publish_timeout_s
+        return await self._sources.hedged(ask, hedge_s=hedge_s, turn=turn)

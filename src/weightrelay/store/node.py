@@ -185,7 +185,11 @@ class Store:
         if self._cache.blobs.write_trouble:
             await in_thread(None, self._cache.blobs.try_writing)
         found_count = self._cache.blobs.rot.found_count
-        await self._replicator.repair(disk, state)
+        try:
+            await self._replicator.repair(disk, state)
+        except NoSpace:  # What it has no room for shows in the versions that it reports.
+            self._repaired_count = found_count
+            raise
         self._repaired_count = found_count
 
     def _is_rotting(self) -> bool:
