@@ -373,6 +373,39 @@ def test_publish_does_not_return_until_the_bucket_has_its_mark(lab: Lab) -> None
         lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="L7: no mark tells of it")
+def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again(lab: Lab) -> None:
+    local, right = lab.local, lab.local.config_path.read_text()
+    with Gate(local.address("bucket")) as gate:
+        local.config_path.write_text(right.replace(local.address("bucket"), gate.address))
+        lab.lose(*STORES)
+        lab.start(*STORES)
+        lab.wait_for_stores("state", "up")
+        lab.trainer.restart()
+        lab.trainer.publish()
+        for name in MEMBERS:
+            local.pause(name)
+        for name in MEMBERS:
+            shutil.copytree(local.data_dir(name), local.dir / name)
+            local.resume(name)
+        gate.refuses = lambda method, path: (
+            method == "PUT" and "/seen/" in path and path.endswith(f"-{2:019}")
+        )
+        with pytest.raises(weightrelay.Uncertain):
+            lab.trainer.publish()
+        wait_until(lambda: rollout(local, WORKER).json.get("version") == 2, "the worker")
+
+        lab.lose(*STORES, *MEMBERS)
+        gate.refuses = lambda *_: False
+        for name in MEMBERS:
+            (local.dir / name).rename(local.data_dir(name))
+        lab.start(*MEMBERS, *STORES)
+        lab.wait_for_stores("state", "up")
+        lab.trainer.restart()
+        if lab.trainer.publish().number == 2:
+            pytest.fail("another version 2 was published")
+
+
 def test_a_mark_that_rots_on_the_servers_own_disk_does_not_stop_publishing(lab: Lab) -> None:
     local, head, marks = lab.local, lab.trainer.publish(2), BucketHighWaterMarks(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == head.number, "its mark")
