@@ -177,3 +177,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-router-logits](bug-x-router-logits.md): the transformers engine aborted every batch of a model with `output_router_logits`
 - [bug-x-minimum-on-rollout](bug-x-minimum-on-rollout.md): `/rollout` ignored `X-Min-Weights-Version`
 - [bug-h15-left-open](bug-h15-left-open.md): H15, seven things that the journal had left open
+- [bug-t6-stall-at-a-time](bug-t6-stall-at-a-time.md): T6, a region caught up, and relays repaired their files, a stall at a time
+- [bug-t2-woken-relay](bug-t2-woken-relay.md): T2, a woken relay whose sibling failed sent old deltas ahead of the new one
+- [bug-t4-restarted-relay](bug-t4-restarted-relay.md): T4, a restarted relay owned pieces that it did not fetch
+- [bug-t8-short-lease](bug-t8-short-lease.md): T8, a frozen relay outlasted a short lease

@@ -105,6 +105,8 @@ class Region:
 async def level_at_version_2() -> AsyncIterator[Region]:
     region: Any = Region()
     link = Mock(**{"fetcher.changes": Notifier(), "scheduler.announced_series.return_value": []})
+    link.was_held_by_failed_sibling.return_value = False
+    link.scheduler.is_crossing_for_sibling.return_value = False
     prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region)
     running = asyncio.create_task(prefetcher.run())
     try:
@@ -227,6 +229,7 @@ def test_a_stalled_worker_is_fetched_only_the_pieces_that_exist() -> None:
     async def scenario() -> None:
         async with level_at_version_2() as region:
             series, cache = Series(Attempt(2, 1, 1)), AsyncMock(manifest=region.manifest)
+            cache.held, cache.has_overflowed = ItemSet(), lambda _: True
             cache.chain.return_value = {series.attempt}
             with patch.object(region.prefetcher, "_cache", cache):
                 began_s = time.thread_time()

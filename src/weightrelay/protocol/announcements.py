@@ -161,6 +161,7 @@ class Stalled(_Message, frozen=True, tag=3):
 
     series: Series
     needed: Bitmap
+    needs_later: bool = False  # the later versions too, which no peer of this worker seems to hold
 
 
 # From a source to a subscriber.

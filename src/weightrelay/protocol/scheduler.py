@@ -71,6 +71,12 @@ def worker_timing(min_publish_interval_s: float) -> Timing:
     return Timing(stall_s=min(max(min_publish_interval_s, TIMING.deadline_s), TIMING.stall_s))
 
 
+def sibling_silence_s(lease_s: float) -> float:
+    """A relay whose heartbeat is this late is down. Its sibling must have taken over its share
+    before workers are more than three versions behind, which can take as little as a lease."""
+    return min(max(lease_s / 2, TIMING.deadline_s), TIMING.link_deadline_s)
+
+
 # A source is making progress as long as it is at most this many times slower than is usual.
 _SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
@@ -216,12 +222,14 @@ class Scheduler:
     def connected(self, name: str, kind: Kind) -> None:
         self._sources[name] = _Source(name, kind)
 
-    def disconnected(self, name: str, now_s: float) -> None:
+    def disconnected(self, name: str, now_s: float) -> ItemSet:
+        """Returns what it had announced."""
         source = self._sources.pop(name)
         if source.owed and source.reply_bytes:  # It may be the network that has become slow.
             self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
         for series in [*source.requested.series, *source.standing.series]:
             self._update_crossing(series)
+        return source.announced
 
     def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
         source = self._sources[name]
@@ -339,6 +347,10 @@ class Scheduler:
         """The oldest version of which a store owes something over the link, or infinity."""
         stores = self._stores()
         return min((it.version for s in stores for it in s.requested.series), default=math.inf)
+
+    def is_crossing_for_sibling(self, series: Series) -> bool:
+        """Whether any of its pieces is. Every relay that starts fetches old manifests."""
+        return any(source.crossing[series] >> 1 for source in self._in_region())
 
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE

@@ -9,13 +9,15 @@ up never crosses for a piece that another has taken on in its place.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from functools import reduce
+from operator import or_
 
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
 from weightrelay.protocol.announcements import ItemSet, Series
-from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler
+from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler, sibling_silence_s
 from weightrelay.protocol.tracker import owned_by
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime import metrics
@@ -47,7 +49,10 @@ class Link:
         self._unshared = ItemSet()
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
         self.scheduler = Scheduler(self._owned)
-        self.fetcher = Fetcher(client, self.scheduler, self._accept, sources_show_all=True)
+        silence_s = sibling_silence_s(cluster.settings.lease_s)
+        self.fetcher = Fetcher(
+            client, self.scheduler, self._accept, sources_show_all=True, near_silence_s=silence_s
+        )
         self.fetcher.on_stalled = _log_stall
         self.traffic = Traffic()
         self.count_followers: Callable[[], int] = lambda: 0  # the relays that know this one is up
@@ -84,6 +89,15 @@ class Link:
         """Whether each has said what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)
         return Presence.UNKNOWN not in map(self.fetcher.presence_of, siblings)
+
+    def was_held_by_failed_sibling(self, series: Series, bits: int) -> bool:
+        """Whether the other relays had announced all of these items, and one that had some of them
+        is no longer up."""
+        siblings, fetcher = self._siblings(self._client.cluster), self.fetcher
+        failed = (it for it in siblings if fetcher.presence_of(it) is not Presence.UP)
+        if not any(bits & fetcher.last_announced(it, series) for it in failed):
+            return False
+        return not bits & ~reduce(or_, (fetcher.last_announced(it, series) for it in siblings))
 
     def _siblings(self, cluster: Cluster) -> list[str]:
         return addresses_of(cluster.relays_of(self._node.region), but=self._node)

@@ -2,10 +2,12 @@
 
 Only what is new crosses the link unasked. The region's workers may well hold the rest, and they
 give it to new workers themselves. So that is compacted here or copied from another relay, or else
-left until a stalled worker says that it needs it.
+left until a stalled worker says that it needs it. A version that another relay held whole before
+it failed is not new either, since that relay has given it to the workers.
 """
 
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -21,6 +23,7 @@ from weightrelay.protocol.announcements import (
     may_commit,
 )
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import is_sent
@@ -38,6 +41,7 @@ from weightrelay.storage.chain import manifests_after, named_manifest
 _WIDTH = 2048
 # A keyframe that no worker is waiting for has one piece on its way to each of two relays.
 _BACKGROUND_WIDTH = 2
+_REPAIR_WIDTH = 32
 _LOOK_AGAIN_S = 5.0
 # A worker may name any series, and while the link is down the log's chain can't refute it.
 _MOST_FOR_WORKERS = 1024
@@ -54,13 +58,19 @@ class Prefetcher:
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
+        self._dropped: set[Attempt] = set()  # those of them that the region turned out to have had
         self._for_workers = SingleFlight[Series, None]()
+        self._chain_for_workers = SingleFlight[None, None]()
+        # The oldest version that another relay was bringing in when this one started.
+        self._joined_version = math.inf
+        self._region_version = 0  # the newest that another relay held whole when it failed
         # The head when it last had all the deltas that it wants.
         self._caught_up: Entry | None = None
 
     async def run(self) -> None:
         await gather_or_cancel(
-            forever("fetch deltas", lambda: self._on_change(self._fetch_deltas)),
+            forever("fetch deltas", lambda: self._on_change(self._fetch_deltas, _LOOK_AGAIN_S)),
+            forever("drop old pending versions", self._drop_old_pending_versions),
             forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
             forever("collect garbage", lambda: self._on_change(self._cache.collect)),
         )
@@ -78,7 +88,9 @@ class Prefetcher:
         self._end_pending_versions()
         return True
 
-    def fetch_for_worker(self, series: Series, needed: int) -> None:
+    def fetch_for_worker(self, series: Series, needed: int, needs_later: bool = False) -> None:
+        if needs_later:
+            self._chain_for_workers.start(None, partial(self._fetch_later, series))
         if len(self._for_workers) < _MOST_FOR_WORKERS:
             self._for_workers.start(series, partial(self._fetch_needed, series, needed))
 
@@ -86,8 +98,11 @@ class Prefetcher:
         """Other old pieces come slowly, for a compaction. A worker that was given those would
         never stall, and so would never ask for the rest."""
         series, _ = locate(item)
-        is_new = series.version > self._watcher.first_version
+        is_new = self._is_since_start(series.version)
         return is_new or isinstance(item, Attempt) or series in self._for_workers
+
+    def _is_since_start(self, version: int) -> bool:
+        return version > self._watcher.first_version or version >= self._joined_version
 
     async def _on_change(
         self, work: Callable[[LogState], Awaitable[None]], again_s: float | None = None
@@ -105,23 +120,62 @@ class Prefetcher:
         self._fetched = {series for series in self._fetched if series.version >= state.floor}
         self._end_pending_versions()
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
-        new: list[Step] = []
-        for step in filter(self._is_unfetched, map(Step, chain)):
-            if step.manifest.version > self._watcher.first_version:
+        if self._caught_up is None:
+            self._join_siblings(chain)
+        while True:
+            steps = list(filter(self._is_unfetched, map(Step, chain)))
+            new = await self._copy_old(steps)
+            if await self._fetch_new(new):
+                break
+            if self._is_overtaken(new):  # The log has changed, so the next pass begins at once.
+                return
+        self._caught_up = state.head
+        self._end_pending_versions()
+        self._watcher.changes.announce()
+
+    def _join_siblings(self, chain: list[Manifest]) -> None:
+        """A relay that starts gets its share back at once, also of what the others are still
+        bringing in. Their word counts only for the last few versions, as they may lie."""
+        for manifest in chain[-MAX_BEHIND:]:
+            if self._link.scheduler.is_crossing_for_sibling(Series(manifest.attempt)):
+                self._joined_version = min(self._joined_version, manifest.version)
+
+    async def _copy_old(self, steps: list[Step]) -> list[Step]:
+        """Returns the others, which are new."""
+        lost = [step.manifest.version for step in steps if self._loss_of(step)()]
+        self._region_version = max([self._region_version, *lost])
+        new = []
+        for step in steps:
+            version = step.manifest.version
+            if self._is_since_start(version) and version > self._region_version:
                 new.append(step)
             else:
-                await self._fetch([step], _WIDTH, self._from_region)
+                await first_of(
+                    self._fetch([step], _WIDTH, self._from_region),
+                    self._link.fetcher.changes.until(self._loss_of(step)),
+                )
+        return new
 
-        def is_overtaken() -> bool:
-            """By a keyframe that workers will skip to. If so the next pass begins at once."""
-            after = wanted_after(self._watcher.state, self._caught_up)
-            return any(step.manifest.version <= after for step in new)
+    async def _fetch_new(self, steps: list[Step]) -> bool:
+        """Returns False if it left off, because some are no longer new, or will be skipped."""
+        checks = list(map(self._loss_of, steps))
+        await first_of(
+            self._fetch(steps, _WIDTH),
+            self._watcher.changes.until(lambda: self._is_overtaken(steps)),
+            self._link.fetcher.changes.until(lambda: any(is_lost() for is_lost in checks)),
+        )
+        return not (self._is_overtaken(steps) or any(map(self._is_unfetched, steps)))
 
-        await first_of(self._fetch(new, _WIDTH), self._watcher.changes.until(is_overtaken))
-        if not is_overtaken():
-            self._caught_up = state.head
-            self._end_pending_versions()
-            self._watcher.changes.announce()
+    def _loss_of(self, step: Step) -> Callable[[], bool]:
+        """The condition that the region has had all of it, in a relay that has since failed."""
+        series = Series(step.manifest.attempt)
+        pieces = ItemSet(step.pieces())[series]
+        return partial(self._link.was_held_by_failed_sibling, series, pieces)
+
+    def _is_overtaken(self, steps: list[Step]) -> bool:
+        """By a keyframe that workers will skip to."""
+        after = wanted_after(self._watcher.state, self._caught_up)
+        return any(step.manifest.version <= after for step in steps)
 
     async def _chain_after(self, version: int, head: Entry) -> list[Manifest]:
         """Each manifest names the one before, which would cost a round trip for each version. So
@@ -138,6 +192,22 @@ class Prefetcher:
         await gather_or_cancel(*(fetch_ahead(it) for it in attempts if it.version < head.version))
         return await manifests_after(self._cache, version, newest)
 
+    async def _drop_old_pending_versions(self) -> None:
+        """A relay that wakes hears of what was pending meanwhile, before it has their manifests."""
+
+        def old() -> list[Attempt]:
+            announced, is_lost = (
+                self._link.scheduler.announced_by_any,
+                self._link.was_held_by_failed_sibling,
+            )
+            pending = (Series(it) for it in self._pending_versions if it not in self._dropped)
+            return [it.attempt for it in pending if is_lost(it, announced(it) | 1)]
+
+        await self._link.fetcher.changes.until(old)
+        for attempt in old():
+            self._dropped.add(attempt)
+            self._link.fetcher.prefetch(Series(attempt), 0)
+
     def _end_pending_versions(self) -> None:
         """Those that have arrived, that can no longer commit, or that workers will skip. And all
         but the last few, since a trainer may begin any number of attempts that fail."""
@@ -149,6 +219,7 @@ class Prefetcher:
             has_failed = attempt.version > state.version and not may_commit(attempt, state)
             if has_failed or attempt.version <= max(done, skipped) or attempt in surplus:
                 self._pending_versions.remove(attempt)
+                self._dropped.discard(attempt)
                 self._link.fetcher.prefetch(Series(attempt), 0)
 
     # Keyframes.
@@ -166,7 +237,18 @@ class Prefetcher:
             elif is_new and is_sent(state, keyframe.version, self._send_every):
                 await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
             else:
-                await self._fetch([step], 2 * _BACKGROUND_WIDTH, self._from_region)
+                await self._fetch([step], 2 * _BACKGROUND_WIDTH, partial(self._compact, state))
+
+    # For stalled workers.
+
+    async def _fetch_later(self, series: Series) -> None:
+        """A worker awaits only a few versions at a time, and the link would stand idle for a stall
+        after each few. Versions that are newer than these are being fetched anyway."""
+        chain = await self._cache.chain(self._watcher.state) or ()
+        last = self._caught_up.version if self._caught_up else self._watcher.first_version
+        for attempt in sorted(chain, key=lambda it: it.version) if series.attempt in chain else ():
+            if series.version < attempt.version <= last:
+                self.fetch_for_worker(Series(attempt), 0)
 
     async def _fetch_needed(self, series: Series, needed: int) -> None:
         """The worker will need the rest of the series too. A worker may ask for anything, so only
@@ -179,7 +261,18 @@ class Prefetcher:
             if self._is_unfetched(step):
                 await self._fetch([step], _WIDTH)
             existing = ItemSet(step.pieces())[series] | 1  # with the manifest
-            await gather_or_cancel(*map(self._cache.obtain, series.items(needed & existing)))
+            # A disk that has lost one file may have lost more, and each would cost another stall.
+            has_lost = existing & ~self._cache.held[series]
+            is_damaged = has_lost and not self._cache.has_overflowed(series.attempt)
+            suspects = step.pieces() if is_damaged else []
+            await gather_or_cancel(
+                *map(self._cache.obtain, series.items(needed & existing)),
+                map_bounded(suspects, self._repair, width=min(_REPAIR_WIDTH, len(suspects))),
+            )
+
+    async def _repair(self, item: Item) -> None:
+        if not await self._cache.is_intact(item):
+            await self._cache.obtain(item)
 
     # Fetching.
 
@@ -213,14 +306,29 @@ class Prefetcher:
 
     async def _after_deltas(self, item: Item) -> None:
         """A keyframe that is sent whole leaves the link to any delta that is being published."""
-
-        def is_link_free() -> bool:
-            state = self._watcher.state
-            is_publishing = any(may_commit(attempt, state) for attempt in self._pending_versions)
-            return self._caught_up == state.head and not is_publishing
-
-        await self._watcher.changes.until(is_link_free, _LOOK_AGAIN_S)
+        await self._watcher.changes.until(self._is_link_free, _LOOK_AGAIN_S)
         await self._cache.obtain(item)
+
+    async def _compact(self, state: LogState, item: Item) -> None:
+        """Compaction fetches the deltas that this relay has missed, and if no other relay holds
+        them they cross the link. No worker needs them, so new versions go first."""
+        base, newest = state.keyframes[-2:][0], state.keyframes[-1]
+
+        def may_cross() -> bool:
+            fetched = {series.version for series in self._fetched if not series.compacted}
+            has_base = self._cache.held[Series(base.entry.attempt, base.compacted)] > 1
+            return has_base and not fetched.issuperset(range(base.version + 1, newest.version + 1))
+
+        # A version may stay pending for ever, if its publisher has died.
+        changes = self._watcher.changes
+        await changes.until(lambda: not may_cross() or self._is_link_free(), _LOOK_AGAIN_S)
+        await changes.until(lambda: not may_cross() or self._caught_up == self._watcher.state.head)
+        await self._from_region(item)
+
+    def _is_link_free(self) -> bool:
+        state = self._watcher.state
+        is_publishing = any(may_commit(attempt, state) for attempt in self._pending_versions)
+        return self._caught_up == state.head and not is_publishing
 
 
 class _NotInRegion(Missing):

@@ -21,9 +21,14 @@ from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
 class Seeder(Uploader):
     def __init__(
-        self, held: ItemSet, read: Read, stall_s: float, on_lacking: Callable[[Series, int], None]
+        self,
+        held: ItemSet,
+        read: Read,
+        stall_s: float,
+        on_lacking: Callable[[Series, int, bool], None],
     ) -> None:
-        """`on_lacking` is told of the items that a stalled worker needs and this relay lacks."""
+        """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
+        whether it needs the later versions too."""
         super().__init__(held, read)
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
@@ -57,7 +62,7 @@ class Seeder(Uploader):
             if needed & self._held[series]:
                 self._help(subscriber, series)
             if lacking := needed & ~self._held[series]:
-                self._on_lacking(series, lacking)
+                self._on_lacking(series, lacking, message.needs_later)
 
     def _help(self, subscriber: Subscriber, series: Series) -> None:
         del self._waiting_for[subscriber]

@@ -62,6 +62,7 @@ class _Spill:
     def __init__(self) -> None:
         self._items: dict[Item, bytes] = {}
         self._lock = threading.Lock()
+        self.attempts: set[Attempt] = set()  # of which it has ever had an item
 
     def get(self, item: Item) -> bytes | None:
         return self._items.get(item)
@@ -71,6 +72,7 @@ class _Spill:
             while self._items and sum(map(len, self._items.values())) + len(data) > _SPILL_BYTES:
                 del self._items[next(iter(self._items))]
             self._items[item] = bytes(data)
+            self.attempts.add(attempt_of(item))
 
 
 class PieceCache:
@@ -225,13 +227,22 @@ class PieceCache:
         return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
 
     async def scrub(self, pause_s: float) -> None:
-        def read_through(item: Item) -> None:
+        await scrub(self.blobs, None, self.is_intact)
+        await asyncio.sleep(pause_s)
+
+    async def is_intact(self, item: Item) -> bool:
+        def read_through() -> None:
             if self.blobs.holds(item) or self.blobs.recover(item):
                 for _ in self.blobs.blocks(item):  # This drops the file, if it has rotted.
                     pass
 
-        await scrub(self.blobs, None, lambda item: self._on_file(item, partial(read_through, item)))
-        await asyncio.sleep(pause_s)
+        with contextlib.suppress(Missing, Unreadable):
+            await self._on_file(item, read_through)
+        return item in self.held
+
+    def has_overflowed(self, attempt: Attempt) -> bool:
+        """Whether the disk had no room for some of it."""
+        return self._spill is not None and attempt in self._spill.attempts
 
     async def remove(self, is_doomed: Callable[[Attempt], bool]) -> None:
         async with self._removing:
@@ -239,6 +250,8 @@ class PieceCache:
                 await in_thread(None, self.blobs.remove, attempt)
         for attempt in list(filter(is_doomed, self._manifests)):
             del self._manifests[attempt]
+        if self._spill:
+            self._spill.attempts -= {it for it in list(self._spill.attempts) if is_doomed(it)}
         self._prune()
 
     def _prune(self) -> None:

@@ -61,6 +61,7 @@ class Presence(Enum):
 class _Subscription:
     channel: Channel
     heartbeat_s: float
+    silence_s: float  # It is down once its heartbeat is this late.
     heard_at_s: float
     outbox: list[FromSubscriber]
     pinged_at_s: float = field(default_factory=now_s)
@@ -113,18 +114,23 @@ class Fetcher(Generic[T]):
         accept: Callable[[str, Item, bytearray], Awaitable[T]],
         *,
         sources_show_all: bool,
+        near_silence_s: float = TIMING.link_deadline_s,
     ) -> None:
         """`accept` checks and keeps what a source has sent, and raises Corrupt if it is wrong.
 
         Stores and relays announce all that they hold to each other. If `sources_show_all`, an item
         that none of them announces is therefore not waited for.
+
+        A listed source in this node's region is down once its heartbeat is `near_silence_s` late.
         """
         self._client = client
         self._scheduler = scheduler
         self._accept = accept
         self._sources_show_all = sources_show_all
+        self._near_silence_s = near_silence_s
         self._subscriptions: dict[str, _Subscription] = {}
         self._presence: dict[str, Presence] = {}
+        self._last_announced: dict[str, ItemSet] = {}  # by those, on their last connection
         self._redials: dict[str, asyncio.Event] = {}
         self._awaited = ItemSet()
         self._waiters: dict[Item, _Waiters[T]] = {}
@@ -164,6 +170,8 @@ class Fetcher(Generic[T]):
         self._prefetched[series] = bits
 
     def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
+        if self._was_paused():  # It has yet to read what the other relays have brought in since.
+            return
         for store, bits in self._scheduler.place_standing_requests(series, ranges, stores):
             self.send(store, StandingRequest(series, pack(bits)))
 
@@ -198,7 +206,10 @@ class Fetcher(Generic[T]):
         async with self._client.connect(address, path, TIMING.heartbeat_s) as channel:
             if address in self._subscriptions:
                 raise Unavailable(f"{address}: it is a source already")
-            subscription = _Subscription(channel, heartbeat_s, self._clock_s(), list(greeting))
+            silence_s = TIMING.link_deadline_s if kind.is_across_link else self._near_silence_s
+            subscription = _Subscription(
+                channel, heartbeat_s, silence_s, self._clock_s(), list(greeting)
+            )
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
             try:
@@ -209,7 +220,9 @@ class Fetcher(Generic[T]):
                 raise type(error)(f"{address}: {error}") from None
             finally:
                 del self._subscriptions[address]
-                self._scheduler.disconnected(address, self._clock_s())
+                announced = self._scheduler.disconnected(address, self._clock_s())
+                if address in self._presence:
+                    self._last_announced[address] = announced
                 self._changed()
         raise AssertionError("a subscription ends only by an error")
 
@@ -227,7 +240,7 @@ class Fetcher(Generic[T]):
                 subscribing = self.subscribe(address, kind, greeting, heartbeat_s)
                 await first_of(subscribing, self._until_redialled(address))
             finally:  # One that has hung up may be there still. The next try will tell.
-                was_up = self.presence_of(address) is Presence.UP
+                was_up = self._presence.get(address) is Presence.UP
                 self._presence[address] = Presence.UNKNOWN if was_up else Presence.DOWN
                 self._changed()
 
@@ -238,6 +251,7 @@ class Fetcher(Generic[T]):
                 for address in [address for address in loops if address not in listed]:
                     await cancel([loops.pop(address)])
                     self._presence.pop(address, None)
+                    self._last_announced.pop(address, None)
                 for address in [address for address in listed if address not in loops]:
                     self._presence[address] = Presence.UNKNOWN
                     work = partial(stay_subscribed, address)
@@ -260,7 +274,15 @@ class Fetcher(Generic[T]):
         await self._redials[address].wait()
 
     def presence_of(self, address: str) -> Presence:
-        return self._presence.get(address, Presence.UNKNOWN)
+        presence = self._presence.get(address, Presence.UNKNOWN)
+        has_hung_up = presence is Presence.UP and address not in self._subscriptions
+        return Presence.UNKNOWN if has_hung_up else presence
+
+    def last_announced(self, address: str, series: Series) -> int:
+        """What a member of the cluster holds, or held before it failed."""
+        if address in self._subscriptions or address not in self._last_announced:
+            return self._scheduler.announced_by(address, series)
+        return self._last_announced[address][series]
 
     def send(self, address: str, message: FromSubscriber) -> None:
         if subscription := self._subscriptions.get(address):
@@ -317,7 +339,7 @@ class Fetcher(Generic[T]):
         late_s = self._clock_s() - subscription.heard_at_s - subscription.heartbeat_s
         if late_s > TIMING.disconnect_s:
             _give_up(subscription, "it has fallen silent")
-        if late_s > TIMING.link_deadline_s and address in self._presence:
+        if late_s > subscription.silence_s and address in self._presence:
             self._presence[address] = Presence.DOWN
             self._scheduler.fell_silent(address)
 

@@ -264,7 +264,7 @@ class Swarm:
         occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
         if version and is_urgent and not has_pending_version and occasion not in self._hurried:
             self._hurried[occasion] = None
-            self._on_stalled(series, 1 << position)
+            self._peers.report_stall(Stalled(series, pack(1 << position)))
 
     async def _take(self, item: Item) -> Piece | Manifest:
         if self._cached(item):
@@ -303,7 +303,19 @@ class Swarm:
         return open_signed_piece(self._keys, item, data)
 
     def _on_stalled(self, series: Series, needed: int) -> None:
-        self._peers.report_stall(Stalled(series, pack(needed)))
+        """If a peer is serving, the region may hold the later versions. And a whole chain on the
+        link would hold up that peer's next version."""
+        needs_later = not (series.compacted or self._has_fresh_peer())
+        self._peers.report_stall(Stalled(series, pack(needed), needs_later))
+
+    def _has_fresh_peer(self) -> bool:
+        peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]
+        return any(
+            self._scheduler.announced_by(peer, series)
+            for series in self._scheduler.announced_series()
+            if series.compacted and series.version >= self._watcher.version - MAX_BEHIND
+            for peer in peers
+        )
 
     def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
         if source not in self._relays.addresses:

@@ -1,0 +1,23 @@
+# T2: a woken relay whose sibling failed sent old deltas ahead of the new one
+
+**How it showed.** A delta of 1.3 s took 48 s. Found by the reviews of transfer and of the promises.
+
+**Cause.** All that was published since a relay's process started counted as new, and so crossed the link once the sibling was gone.
+Its compaction fetched the same deltas.
+
+**Fix.** From [the unlanded work](unlanded.md): what a sibling held whole when it failed is old, and a compaction that lacks deltas waits for new versions.
+The test then showed three more ways for those deltas to cross:
+
+- A relay that woke placed standing requests before it had read what its sibling held. It now places none until it has.
+- It went on fetching the versions that it had heard of as pending, whose manifests it did not have yet. Those are now dropped too.
+- For one turn of the loop a sibling that had hung up still counted as up, while holding nothing, so the relay asked for its own share.
+
+A relay also looks again every 5 s for old deltas to copy, since a sibling that was only slow may be back.
+
+**Still open.** A sibling that freezes is overdue 2 s before it is down. Meanwhile the relay asks for its own share, which was 7 s of the link in the test.
+And a later compaction still brings the missed deltas over the link, behind new versions.
+
+**Test.** `test_what_a_woken_relay_missed_does_not_hold_up_the_next_version_if_its_sibling_fails`.
+
+**Cost.** If a relay fails when it holds a version whole, but before its sibling and the workers have it, the rest crosses only after a worker's stall of 5 s.
+A lying relay can bring that about. Not measured.

@@ -1,0 +1,17 @@
+# T6, in part: a region caught up a stall at a time
+
+**How it showed.** After both relays had been down for 38 deltas, workers took 93 s where the link needs 62. Found by the review of transfer.
+A tester of power cuts found its relative: relays whose files were all damaged repaired a few pieces for each stall of 5 s.
+
+**Cause.** A relay fetched an old version, or a lost file, only when a worker stalled on that very one, and a worker awaits only a few at a time.
+
+**Fix.** A stalled worker none of whose peers is serving says that it needs the later versions too, and the relay fetches them all. A worker that
+has such a peer doesn't, since a whole chain on the link would hold up that peer's next version. And a relay that is asked for a version of which
+it has lost a file reads the other files through, and fetches all that are bad, unless the version never fitted its disk.
+
+**Still open.** One paused worker pulls old deltas over the link, four for each stall, although its peers hold the head.
+
+**Tests.** `test_a_region_whose_relays_were_down_stalls_once_for_the_whole_chain` (24 s before, 8 s now) and
+`test_relays_repair_all_of_a_version_s_damaged_files_after_one_stall` (over 120 s before, 15 s now), on virtual time.
+
+**Cost.** `Stalled` has one more field, which may be left out. A relay reads a whole version from its disk after losing one file of it.

@@ -1,0 +1,14 @@
+# T8: a frozen relay outlasted a short lease
+
+**How it showed.** With `lease_s = 2`, one frozen relay left workers up to 5 behind, so they refused. Found by the review of transfer.
+
+**Cause.** A relay took over from its sibling once a heartbeat was 2.5 s late, whatever the lease.
+
+**Fix.** That wait is at most half of the lease, down to 1 s.
+
+**Still open.** With the heartbeat's own 0.5 s, a takeover needs over 1.5 s, which is too long for a lease of 1 s. A shorter wait would take
+any busy relay for frozen. The wait for a frozen store is not scaled, and was not tried with a short lease.
+
+**Test.** `test_a_frozen_relay_is_replaced_within_a_short_lease`.
+
+**Cost.** Under a lease shorter than 5 s, a relay that is short of CPU is taken for frozen sooner, and its share may then cross twice. Not measured.
