@@ -9,3 +9,6 @@
 **Test.** `test_characters_that_are_spelled_in_bytes_come_out_whole`.
 
 **Cost.** One more short decoding for each token, which was not measured.
+
+**Trying to break it.** A tester ended a prompt with a real U+FFFD, which was taken for an unfinished character and repeated in the reply. A prompt of text is now
+known to be whole: `test_a_replacement_character_that_ends_a_text_is_not_repeated`. For token ids it is still open, since decoding gives the same for both.

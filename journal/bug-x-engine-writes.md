@@ -13,3 +13,6 @@ and load, so that they hide no later version. The transformers engine drops them
 
 **Cost.** After each load, an engine that maps its buffer faults its pages in again, which was not measured. Those pages count twice in the worker's RSS,
 though they take memory once.
+
+**Trying to break it.** With a wider `dtype`, a tester got the zeroed row again, in transformers' own copy of the embedding. The engine now makes those copies
+itself, and fills them again after the build. That costs a second pass, and more memory for a moment where transformers joins experts. The test has that case too.

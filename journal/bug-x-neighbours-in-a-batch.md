@@ -12,3 +12,6 @@ logits don't depend on `position_ids` is never padded, and one that doesn't fill
 
 **Cost.** Four forward passes of a token or two at each build. A model that ignores `position_ids`, as those with ALiBi do too, takes a pass for each prompt,
 and LongRoPE up to two. Neither was measured.
+
+**Trying to break it.** A tester found that Llama 4 passes the trial, yet scales some queries by the cache's width. With `attn_temperature_tuning` it is now never
+padded, and so takes a pass for each prompt. The test has that case too.

@@ -295,30 +295,42 @@ def test_weights_that_give_no_numbers_fail_the_request(
     driver.assert_serves(driver.load(model), model)
 
 
+@pytest.mark.parametrize("dtype", [None, "float32"])
 def test_a_model_that_zeroes_its_padding_row_as_it_is_built_keeps_the_trainers(
-    start: Start, tmp_path: Path
+    start: Start, tmp_path: Path, dtype: str | None
 ) -> None:
     shape = {k: v for k, v in SHAPE.items() if k != "head_dim"} | {"num_key_value_heads": 4}
     config = transformers.AutoConfig.for_model("youtu", **shape, pad_token_id=40)
     trained = transformers.AutoModelForCausalLM.from_config(config, dtype=torch.bfloat16)
     trained.get_input_embeddings().weight.data.fill_(0.5)
-    (driver := start()).load(save(trained, tmp_path / "m"))
+    (driver := start(dtype=dtype)).load(save(trained, tmp_path / "m"))
     assert (model_in(driver).get_input_embeddings().weight == 0.5).all()
+
+
+def spelled_in_bytes(prompt: bytes, made: bytes, *, as_text: bool = False) -> str:
+    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
+    vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "\u2581": 259, "a": 260}
+    tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
+    asked = Completion(prompt=f"a{prompt.decode()}" if as_text else [260, *prompt], max_tokens=99)
+    known = Vocabulary(tokenizer.decode, frozenset(), 99)
+    [choice] = Reply(MODEL, asked, [[260, *prompt]], known).prompts[0].choices
+    return text([choice.add(Token(byte, 0.0), []) for byte in made])
 
 
 @pytest.mark.parametrize("prompt_bytes", [0, 8, 9, 11])
 def test_characters_that_are_spelled_in_bytes_come_out_whole(prompt_bytes: int) -> None:
-    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
-    vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "\u2581": 259, "a": 260}
-    tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
     said = "\N{GRINNING FACE}" * 5 + "\u9f98" * 4
-    prompt, made = [260, *said.encode()[:prompt_bytes]], said.encode()[prompt_bytes:]
-    asked, known = (
-        Completion(prompt="", max_tokens=99),
-        Vocabulary(tokenizer.decode, frozenset(), 99),
-    )
-    [choice] = Reply(MODEL, asked, [prompt], known).prompts[0].choices
-    assert text([choice.add(Token(byte, 0.0), []) for byte in made]) == said[prompt_bytes // 4 :]
+    prompt, made = said.encode()[:prompt_bytes], said.encode()[prompt_bytes:]
+    assert spelled_in_bytes(prompt, made) == said[prompt_bytes // 4 :]
+
+
+def test_a_replacement_character_that_ends_a_text_is_not_repeated() -> None:
+    assert spelled_in_bytes("\ufffd".encode(), b"bc", as_text=True) == "bc"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like half a character")
+def test_a_replacement_character_that_ends_token_ids_is_not_repeated() -> None:
+    assert spelled_in_bytes("\ufffd".encode(), b"bc") == "bc"
 
 
 LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "short_factor": [1.0] * 32}
@@ -335,6 +347,13 @@ LONG_ROPE["long_factor"] = [1.0 + 2 * at for at in range(32)]
             "decoder_attention_heads": 4,
             "decoder_ffn_dim": 64,
         },
+        {
+            "kind": "llama4_text",
+            "floor_scale": 8,
+            "no_rope_layers": [1, 0],
+            "num_local_experts": 2,
+            "intermediate_size_mlp": 256,
+        },
     ],
     ids=lambda config: config["kind"],
 )
@@ -342,7 +361,7 @@ def test_a_rollout_gets_the_models_own_logprobs_whatever_runs_beside_it(
     start: Start, tmp_path: Path, config: Json
 ) -> None:
     """One stays below LongRoPE's length, one crosses it, and one begins above it. Marian's
-    positions count from the start of the cache."""
+    positions count from the start of the cache, and Llama 4 scales queries by its width."""
     trained = tiny_model(1, pad_token_id=0, **config).float()
     load = (driver := start()).load(save(trained, tmp_path / "m"))
     prompts = [PROMPT[:3], PROMPT[:13], PROMPT]

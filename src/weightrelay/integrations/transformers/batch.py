@@ -36,7 +36,9 @@ def can_pad(model: Any) -> bool:
         return _forward(model, ids, cache, position_ids=positions, attention_mask=mask)
 
     with torch.inference_mode():
-        return not torch.allclose(logits_at(2), logits_at(3), rtol=0, atol=0, equal_nan=True)
+        ignores = torch.allclose(logits_at(2), logits_at(3), rtol=0, atol=0, equal_nan=True)
+    # Llama 4 heeds them in some layers. The others scale their queries by the cache's width.
+    return not (ignores or getattr(model.config.get_text_config(), "attn_temperature_tuning", 0))
 
 
 class Batch:

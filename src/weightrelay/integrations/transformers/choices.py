@@ -98,7 +98,10 @@ class Choice:
 
     def _begin_spelling(self) -> None:
         """A prompt of token ids may end in the middle of a character, which is then the reply's."""
-        ids = self.prompt_ids
+        ids, asked = self.prompt_ids, self.reply.asked
+        if isinstance(asked, Chat) or isinstance(asked.prompts[self._index // asked.n], str):
+            self._spelled = self._lead(ids)
+            return
         ends = range(len(ids), max(-1, len(ids) - _CHARACTER_TOKENS), -1)
         leads = ((end, self._lead(ids[max(0, end - 2 * _LEAD_TOKENS) : end])) for end in ends)
         whole = ((end, lead) for end, lead in leads if not self._decode(lead).endswith(_PARTIAL))

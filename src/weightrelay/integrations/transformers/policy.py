@@ -38,7 +38,6 @@ class Policy:
             folder, trust_remote_code=False
         )
         self.model = _build_exactly(folder, tensors, load, options.dtype)
-        load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
         self._pads = can_pad(self.model)
         self._places = _find_places(self.model, tensors)
         if self._places is None:
@@ -141,13 +140,29 @@ def _build_exactly(
 ) -> Any:
     """In the dtype of most weights, or else in FP32 if transformers would round the others."""
     for dtype in [dtype_for(load.layout, given), *(() if given else ["float32"])]:
-        wider = beyond(dtype, load)
-        model = _build(folder, tensors, dtype)
+        wider = {tensor.name for tensor in beyond(dtype, load)}
+        copies = _cast({n: it for n, it in tensors.items() if n not in wider}, dtype)
+        model = _build(folder, tensors | copies, dtype)
+        load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
+        for name, copy in copies.items():
+            copy.copy_(tensors[name])
         held = {tensor.data_ptr() for tensor in model.state_dict().values()}
-        copied = [it for it in wider if tensors[it.name].data_ptr() not in held]
+        copied = [name for name in wider if tensors[name].data_ptr() not in held]
         if not copied:
             return model
-    raise BadWeights(f"{copied[0].name} would be rounded to {dtype}: publish it as that")
+    raise BadWeights(f"{min(copied)} would be rounded to {dtype}: publish it as that")
+
+
+def _cast(tensors: dict[str, torch.Tensor], dtype: str) -> dict[str, torch.Tensor]:
+    """The copies that transformers would make. What it writes in its own could not be undone."""
+    copies = {}
+    for name, tensor in tensors.items():
+        if tensor.is_floating_point() and tensor.itemsize > 1 and tensor.numel():
+            target = getattr(torch, dtype)
+            # A wider vector is most often one that the model keeps so.
+            if tensor.dtype != target and (tensor.dim() > 1 or tensor.itemsize < target.itemsize):
+                copies[name] = tensor.to(target)
+    return copies
 
 
 def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
