@@ -181,3 +181,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t2-woken-relay](bug-t2-woken-relay.md): T2, a woken relay whose sibling failed sent old deltas ahead of the new one
 - [bug-t4-restarted-relay](bug-t4-restarted-relay.md): T4, a restarted relay owned pieces that it did not fetch
 - [bug-t8-short-lease](bug-t8-short-lease.md): T8, a frozen relay outlasted a short lease
+- [bug-x-smaller-store](bug-x-smaller-store.md): a store with a smaller disk filled up with the kept keyframes

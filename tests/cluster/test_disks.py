@@ -301,6 +301,28 @@ def test_the_last_good_version_outlasts_the_compactions_of_a_run_that_diverges(
     assert out.read_bytes().endswith(trainer.history[2].tobytes())
 
 
+def test_a_smaller_store_leaves_the_older_versions_to_two_others_and_keeps_up(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=limited(20, keyframe_every=20))
+    set_limit(local, ["store-3"], 1.0)
+    trainer = train(local, size_bytes=500_000)
+    config, out = ("--config", local.config_path), local.dir / "out"
+    trainer.publish()
+    rng, data = np.random.default_rng(0), trainer.synth.data
+    for version in range(2, 10):
+        data[:] = rng.integers(0, 256, len(data), np.uint8)
+        trainer.publisher.publish(trainer.synth.tensors)
+        wait_until(lambda version=version: local.status("store-3")["version"] == version)  # type: ignore[misc]
+    waited = cli("wait", "--timeout", 30, *config)
+    assert waited.returncode == 0, waited.stderr
+    assert not files_of(local, "store-3", 1, "p*")
+
+    local.kill("store-1")
+    assert cli("export", "--version", 1, "-o", out, *config).returncode == 0
+    assert out.read_bytes().endswith(trainer.history[1].tobytes())
+
+
 def test_a_relay_whose_disk_hangs_leaves_its_share_to_the_other(
     launch: Launch, train: Train
 ) -> None:

@@ -80,3 +80,12 @@ def test_neither_a_dead_worker_nor_an_earlier_release_is_in_the_way() -> None:
     assert reasons("worker", state="stopped", version=1, members_tag=6) == []
     assert reasons("worker", lost_workers=1, state="unreachable", version=1, members_tag=6) == []
     assert reasons("store", members_tag=None, oldest=0) == []
+
+
+@pytest.mark.parametrize(("machines", "count"), [("abc", 0), ("aac", 1)])
+def test_a_store_with_no_room_for_older_versions_may_leave_them_to_two_machines(
+    machines: str, count: int
+) -> None:
+    stores = [StoreReport(name="store", machine=it, oldest=2, version=9) for it in machines]
+    stores[-1].oldest, stores[-1].lacks_room_for_older = 5, True
+    assert len(list(unsettled(FleetStatus(floor=2, stores=stores), 9))) == count

@@ -59,6 +59,7 @@ class DiskReport(NodeReport, kw_only=True):
 class StoreReport(DiskReport, kw_only=True):
     machine: str = ""
     oldest: int = 0  # It holds every version from this to `version`.
+    lacks_room_for_older: bool = False
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
     compaction_shortfall_bytes: Natural = 0
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one

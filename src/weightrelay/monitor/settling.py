@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from weightrelay.monitor.fleet import FleetStatus, NodeReport
 from weightrelay.monitor.history import VersionRecord
+from weightrelay.storage.stores import COPIES
 
 _SILENT = ("unreachable", "unknown")
 _TRAINER_GONE_S = 300.0
@@ -18,11 +19,14 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         if node.state != "up":
             yield f"{node.name} is {node.state}"
     oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
+    machines_with_older = {it.machine for it in fleet_status.stores if it.oldest <= oldest}
     for store in fleet_status.stores:
         if store.is_rotting:
             yield f"{store.name} has found damage on its disk, and is checking the rest"
-        elif store.version < version or store.oldest > oldest:
+        elif store.version < version or (store.oldest > oldest and not store.lacks_room_for_older):
             yield f"{store.name} is still copying"
+        elif store.oldest > oldest and len(machines_with_older) < COPIES:
+            yield f"{store.name} has no room for the older versions, which one machine alone holds"
         if store.bucket_trouble:
             yield f"{store.name} can't use the bucket: {store.bucket_trouble}"
         elif fleet_status.bucket and (

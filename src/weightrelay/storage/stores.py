@@ -110,6 +110,18 @@ class Stores:
         on_two = self._on_two if wish.keyframe else self._on_two_making_room
         await on_two(lambda address: self._replicate_on(address, wish))
 
+    async def replicate_on_others(self, wish: Replicate, *, but: str) -> None:
+        """On two machines, without the store of that name."""
+
+        async def ask(address: str) -> str:
+            stores = self._client.cluster.stores
+            is_own = any(it.address == address and it.name == but for it in stores)
+            if is_own or (name := await self._replicate_on(address, wish)) == but:
+                raise Unavailable(f"{but} does not count")
+            return name
+
+        await self._on_two(ask)
+
     async def replicate_on_one(self, wish: Replicate) -> None:
         """Raises Missing only if every store has said so."""
         await self._sources.hedged(lambda at: self._replicate_on(at, wish), hedge_s=0.5)

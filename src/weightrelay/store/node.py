@@ -122,7 +122,7 @@ class Store:
             self._settings.lease_s,
         )
         durables = [self._disk, self._bucket] if self._bucket else [self._disk]
-        self._replicator = Replicator(cluster, client, cache, log, reader, durables)
+        self._replicator = Replicator(cluster, node.name, client, cache, log, reader, durables)
         self._repaired_count = 0  # of the damaged files that have been found
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
@@ -233,6 +233,7 @@ class Store:
             "head": self._high_water.seen.version,
             "version": self._disk.whole_version,
             "oldest": self._disk.oldest_version,
+            "lacks_room_for_older": self._replicator.lacks_room_for_older,
             "is_rotting": self._is_rotting(),
             "disk_bytes": self._cache.blobs.used_bytes,
             "disk_free_bytes": self._cache.blobs.free_bytes(),

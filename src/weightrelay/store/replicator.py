@@ -4,9 +4,9 @@ import asyncio
 import contextlib
 from collections.abc import Sequence
 
-from weightrelay.codec.piece import Item, PieceName, attempt_of
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
 from weightrelay.config import Cluster
-from weightrelay.errors import Missing, NoSpace
+from weightrelay.errors import Missing, NoSpace, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
@@ -37,6 +37,7 @@ class Replicator:
     def __init__(
         self,
         cluster: Cluster,
+        name: str,
         client: Client,
         cache: PieceCache,
         log: Log,
@@ -45,6 +46,7 @@ class Replicator:
     ) -> None:
         """A version must be in all of `durables` for this store to count. The last is the bucket,
         if there is one."""
+        self._name = name
         self._settings = cluster.settings
         self._stores = Stores(cluster, client)
         self._cache = cache
@@ -53,6 +55,7 @@ class Replicator:
         self._reader = reader
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
         self._durables = durables
+        self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
 
     async def replicate(self, wish: Replicate) -> Progress:
         """No missing pieces means that the version and its chain are in the durable stores.
@@ -101,7 +104,12 @@ class Replicator:
         route = await find_route(self._cache, state.keyframes[-1], head)
         if missing := await durable.missing(route.steps):
             durable.whole_version, durable.oldest_version = 0, state.keyframes[-1].version
-            await durable.fill(missing)
+            try:
+                await durable.fill(missing)
+            except NoSpace:
+                if durable.blobs is not self._blobs or not await self._leave_older_to_others(state):
+                    raise
+                await durable.fill(await durable.missing(route.steps))
         await durable.sync(route.steps)
         durable.whole_version = head.version
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
@@ -121,6 +129,8 @@ class Replicator:
             if steps:
                 await durable.sync(steps)
             durable.oldest_version = state.floor
+            if durable.blobs is self._blobs:
+                self.lacks_room_for_older = False
 
     async def compact(self, state: LogState) -> None:
         """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
@@ -177,8 +187,41 @@ class Replicator:
         size_bytes = sum(
             Step(manifests[it.attempt], it.compacted).size_bytes(it.index) for it in names
         )
-        if self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state))):
+        short_bytes = self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state)))
+        self.lacks_room_for_older = bool(short_bytes)
+        if short_bytes:
             raise NoSpace("the disk has no room to spare for the older chain")
+
+    async def _leave_older_to_others(self, state: LogState) -> bool:
+        """Deletes this disk's copy of the older chain, to make room for what the head needs.
+
+        The log still keeps those versions, so two other machines must first vouch for them all.
+        Returns whether anything went.
+        """
+        newest = state.keyframes[-1]
+
+        def is_older(attempt: Attempt) -> bool:
+            return attempt.version < newest.version
+
+        def holds_older_pieces() -> bool:
+            attempts = filter(is_older, self._blobs.attempts())
+            return any(isinstance(it, PieceName) for at in attempts for it in self._blobs.items(at))
+
+        if not (state.head and _may_release(state) and await in_thread(None, holds_older_pieces)):
+            return False
+        wishes = [Replicate(state.head.attempt, it) for it in (newest, state.keyframes[0])]
+        wishes += [Replicate(it.entry.attempt, it) for it in state.keyframes[1:-1]]
+        try:
+            for wish in wishes:
+                await self._stores.replicate_on_others(wish, but=self._name)
+        except (Missing, NoSpace, Unavailable):
+            return False
+        latest = await self._reader.read()
+        if latest.epoch != state.epoch or latest.is_older_chain_pinned:
+            return False
+        logger.warning("this disk is full, so it leaves versions before %d", newest.version)
+        await self._cache.remove(is_older)
+        return True
 
     async def _make_room_for_newest(self, state: LogState) -> None:
         """A store whose older chain leaves it no room for the newer keyframe could never be the
