@@ -9,3 +9,6 @@ Found by the reviews of flaky and of weakened tests. These changes cost the prod
 - Two limits are back as they were: 200 Mbit/s in `test_in_flight.py`, and 1.1 copies in `test_a_lone_piece_crosses_a_slow_link_once`.
 
 **Trying to break it.** A second reader found each change as strict as before, or stricter.
+
+**F4 and starvation.** One cluster of the fault campaign uses about two cores, and took 468 s of CPU against 453 at e7a5425. Eight clusters on 18 shared
+cores had up to 141 runnable threads, and in the same seconds the workers of several refused as cut off: 3,768 violations in one run and 258 in another.

@@ -11,3 +11,5 @@ from the hook by which Python shuts its pools down. That hook is private, but no
 **Tests.** `test_a_call_that_begins_during_close_is_refused` and `test_the_end_of_the_process_waits_for_the_last_version`.
 
 **Cost.** A process that ends with a version on its way now waits for it, or for its failure.
+
+**Trying to break it.** Ctrl-C, an exit with a version pending and a daemon thread all held. `close` in a signal handler crashed the trainer, which is now fixed.

@@ -15,7 +15,8 @@ The test then showed three more ways for those deltas to cross:
 A relay also looks again every 5 s for old deltas to copy, since a sibling that was only slow may be back.
 
 **Still open.** A sibling that freezes is overdue 2 s before it is down. Meanwhile the relay asks for its own share, which was 7 s of the link in the test.
-And a later compaction still brings the missed deltas over the link, behind new versions.
+And a later compaction still brings the missed deltas over the link, behind new versions. With the sibling killed, the audit's `woken_relay` once
+cost the link 7.9 times a version's size in three runs, perhaps for that reason.
 
 **Test.** `test_what_a_woken_relay_missed_does_not_hold_up_the_next_version_if_its_sibling_fails`.
 

@@ -17,3 +17,4 @@ rot, are gone. What rots after its chunk's last hash is still left to the scrub,
 8 to 10 s at the rate of that busy machine. It comes out of the 30 s. The fleet's benchmarks were not run again, so their times lack it.
 
 **Trying to break it.** It held under random rot, in which the last pass rebuilt chunks four times.
+Of 432 flips in the standby buffer, none that was older than 38 ms got through a swap. Before the fix 68 did.

@@ -8,3 +8,5 @@ one never answered. Found by a tester of the operator's tools.
 **Test.** `test_a_listed_worker_that_joined_under_its_host_s_name_is_one_worker`.
 
 **Cost.** None. While that worker is down, it is shown under both names.
+
+**Trying to break it.** A second tester reran the script that showed it, and found nothing more.

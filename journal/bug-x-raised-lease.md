@@ -10,3 +10,5 @@ operator's tools.
 **Test.** `test_reads_are_paced_by_the_lease_that_they_are_judged_by`.
 
 **Cost.** None. The link carries the reads that the shorter lease needs.
+
+**Trying to break it.** A second tester reran the script that showed it, and found nothing more.

@@ -9,3 +9,5 @@
 **Test.** Its case in `tests/deploy/alerts_test.yml`.
 
 **Cost.** A region of listed workers now raises both alerts.
+
+**Trying to break it.** A second tester reran the script that showed it, and found nothing more.

@@ -12,3 +12,5 @@ At first only the next piece ended that state, and a tester's mended stores stay
 **Tests.** `test_a_store_whose_disk_takes_no_write_is_out` and `test_a_store_is_back_once_its_disk_is_mended_though_it_has_nothing_to_write`.
 
 **Cost.** After a passing fault, a store is shown as out for up to 5 s more.
+
+**Trying to break it.** A tester found that a store stayed unready after its disk was mended. It now probes the disk.

@@ -10,3 +10,5 @@ operator's tools.
 **Test.** Three cases of `test_it_names_the_node_that_is_in_the_way`.
 
 **Cost.** After a move to a bucket, `wait` lasts until the uploads have ended.
+
+**Trying to break it.** A second tester reran the script that showed it, and found nothing more.
