@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 from collections.abc import Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -63,6 +64,12 @@ class Box:
         return self._process.wait(60)
 
     def close(self) -> None:
+        """The node is the box's child, and would outlive it and keep its port."""
+        pid = self._process.pid
+        if self._process.poll() is None:
+            for child in Path(f"/proc/{pid}/task/{pid}/children").read_text().split():
+                with suppress(ProcessLookupError):
+                    os.kill(int(child), signal.SIGKILL)
         self._process.kill()
         self._process.wait()
 

@@ -4,7 +4,7 @@ import asyncio
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import pytest
 
@@ -124,3 +124,15 @@ def test_a_relay_refuses_another_clusters_folder(tmp_path: Path) -> None:
     with pytest.raises(BadConfig, match="belongs to cluster 'old'"):
         start("new")
     start("old")
+
+
+@pytest.mark.parametrize(("head", "fetches_later"), [(12, False), (13, True)])
+def test_a_laggard_gets_no_whole_chain_over_the_link_while_another_worker_is_serving(
+    relay: Relay, head: int, fetches_later: bool
+) -> None:
+    series, prefetcher = Series(Attempt(2, 1, 1)), Mock()
+    relay._prefetcher = prefetcher
+    asyncio.run(ask_for_the_head(relay, "ninth"))
+    with patch.object(relay._registry, "_watcher", Mock(**{"state.version": head})):
+        relay._seeder._on_lacking(series, 1, True)
+    prefetcher.fetch_for_worker.assert_called_once_with(series, 1, fetches_later)

@@ -17,7 +17,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import PeerList, PendingVersion
+from weightrelay.protocol.announcements import PeerList, PendingVersion, Series
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.scheduler import TIMING, worker_timing
@@ -68,7 +68,7 @@ class Relay:
         self._for_siblings.check_is_of_use = _check_disk
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
-        self._seeder = Seeder(held, read, stall_s, self._prefetcher.fetch_for_worker)
+        self._seeder = Seeder(held, read, stall_s, self._on_lacking)
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
@@ -124,6 +124,11 @@ class Relay:
         await self._cache.accept(item, data)
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
+
+    def _on_lacking(self, series: Series, needed: int, needs_later: bool) -> None:
+        """A whole chain on the link would hold up the next version of a worker that is serving."""
+        needs_later = needs_later and not self._registry.has_fresh_worker()
+        self._prefetcher.fetch_for_worker(series, needed, needs_later)
 
     def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
         """Only stores hear from the trainer. Workers can apply only a delta before its commit."""

@@ -98,6 +98,12 @@ class WorkerRegistry:
             self._record(spread)
         await watcher.changes.until(lambda: (watcher.state, watcher.committed_at_s) != known)
 
+    def has_fresh_worker(self) -> bool:
+        oldest = max(self._watcher.state.version - MAX_BEHIND, 1)
+        return any(
+            it.is_connected and it.condition.version >= oldest for it in self._entries.values()
+        )
+
     def take_goodbye(self, condition: Condition) -> None:
         """It is taken for the worker last heard from under that name. If that is another worker,
         its next question puts the registry right."""
