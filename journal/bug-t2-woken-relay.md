@@ -22,3 +22,7 @@ cost the link 7.9 times a version's size in three runs, perhaps for that reason.
 
 **Cost.** If a relay fails when it holds a version whole, but before its sibling and the workers have it, the rest crosses only after a worker's stall of 5 s.
 A lying relay can bring that about. Not measured.
+
+**Trying to break it.** On real processes, a relay and a worker woke after 16 missed deltas, and the sibling was killed 1.5 s later. The next version
+took 2 s, against 38 s before the fix. Killing a relay in the last 4 s of a dense delta cost no more than before, in three tries. The narrow case under
+**Cost** was not hit, and no lying relay was tried.

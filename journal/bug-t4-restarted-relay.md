@@ -12,3 +12,6 @@ Found by the review of transfer.
 **Test.** `test_a_relay_that_restarts_in_mid_transfer_brings_in_its_share`.
 
 **Cost.** A lying relay can make a sibling that has just started download up to three old versions.
+
+**Trying to break it.** On real processes and a busy machine, a relay was killed and started again 2, 12 and 20 s into a delta that needs 25 s of the link.
+Five of six deltas took 26.9 to 28.7 s, and one 30.2 s. The link carried at most 1.08 times their size. Before the fix, three took 28.4 to 32.9 s.

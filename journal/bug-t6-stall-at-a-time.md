@@ -15,3 +15,8 @@ it has lost a file reads the other files through, and fetches all that are bad, 
 `test_relays_repair_all_of_a_version_s_damaged_files_after_one_stall` (over 120 s before, 15 s now), on virtual time.
 
 **Cost.** `Stalled` has one more field, which may be left out. A relay reads a whole version from its disk after losing one file of it.
+
+**Trying to break it.** A tester found that this fix could make a healthy worker late. With both relays' disks lost, a worker that was 16 behind and could
+not reach its peers had the whole chain sent ahead of the next version. That took 47 to 58 s in three runs on real processes, against 7 and 9 s before
+the fix, and 3 s when the workers could reach each other. On virtual time, a region whose relays were down for 38 deltas caught up in 67 s, and not 93.
+The repair of damaged files was only read.

@@ -12,3 +12,7 @@ any busy relay for frozen. The wait for a frozen store is not scaled, and was no
 **Test.** `test_a_frozen_relay_is_replaced_within_a_short_lease`.
 
 **Cost.** Under a lease shorter than 5 s, a relay that is short of CPU is taken for frozen sooner, and its share may then cross twice. Not measured.
+
+**Trying to break it.** On real processes with a lease of 2 s, a frozen relay cost no refusal in one run of 15 versions, where both workers refused before the fix.
+The cost showed too: pausing a relay for 1.8 and 2.4 s in a transfer of 12 s made the link carry 1.30 and 1.18 times the delta, against 1.06 before.
+A pause of 1.2 s cost nothing.
