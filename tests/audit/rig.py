@@ -1009,8 +1009,11 @@ class Rig:
         return await thread(self.c.bucket_takes_uploads)
 
     async def start_unadmitted(self, member):
-        """With no data and its old name, as a supervisor would. Nobody has removed it and added it again."""
+        """With no data and its old name, as the units in deploy/ would. Nobody has removed it and added it again."""
+        guard = [str(Path(__file__).parents[2] / "deploy/etcd-guard"), str(self.c.data_dir(member))]
         with patch.object(self.c, "_readmit"):
+            command = [*guard, *self.c._etcd_command(member)]
+        with patch.object(self.c, "_etcd_command", return_value=command):
             await thread(self.c.start, member, False)
         self.off.discard(member)
 
