@@ -11,3 +11,6 @@ The review of weakened promises listed seven things that no one had followed up.
 | A hung vLLM seems ready for 60 s | Real. A lower `step_timeout_s` would kill a server that is compiling a kernel. |
 | A killed vLLM leaks shared memory | Real, with several ranks on a CPU: one file for each. |
 | Starved stores | Still unexplained. |
+
+**Trying to break it.** There is no fix to attack. The four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
+and each fails. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.

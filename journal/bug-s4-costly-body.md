@@ -11,3 +11,7 @@ they will take.
 
 **Cost.** A few scans of each body, which were not measured. A request may have 4 million token ids at most. Those of all requests now count as 40 bytes more each,
 so a worker holds about 23 million at once, and answers 503 beyond that.
+
+**Trying to break it.** Bodies of up to 32 MB went to a real worker: 4 million floats, half a million lists or keys, huge integers, runs of escapes,
+and lists behind an escaped backslash. Each was answered or refused, and held up another client for 0.9 s at most. Compressed bodies are not inflated.
+Many costly bodies at once were not tried.

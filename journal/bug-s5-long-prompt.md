@@ -11,3 +11,7 @@ is ever queued on the thread. So steps and loads come between them, and a reques
 **Test.** `test_a_prompt_that_is_too_long_costs_little_and_ends_its_request`.
 
 **Cost.** A prompt that would have fitted with tokens of over 16 bytes on average is now a 400. Each prompt waits for one step of the running batch, which was not measured.
+
+**Trying to break it.** A prompt and a chat of 12 MB, 1,000 prompts that were each too long, 4 million ids or stop ids, and 400,000 biases held up
+another client for 0.8 s at most. But prompts that fit are served in the order they came: one request with 100 of 2,000 tokens made another client
+wait 23 s. No swap was made meanwhile.

@@ -10,3 +10,6 @@ ends sooner than `drain_s` after the replacement, nor within a second. If no dra
 **Test.** `test_a_drain_ends_early_only_to_keep_the_30_seconds` holds the rule. The case itself takes a minute of real time, and was run by hand.
 
 **Cost.** With an engine that needs 9 to 14 s to load, and versions that come during a load, requests that waited may be cut after as little as a second.
+
+**Trying to break it.** With loads of 9 s and of 13 s, eight versions each came 11 to 30 s apart, beside rollouts that outlast any drain. The slowest
+was served after 28.1 s, short requests always finished, and none was refused. Loads whose length varies were not tried.

@@ -9,3 +9,6 @@
 **Test.** `_slow_bodies`, in `test_the_api_is_openais_with_tags`.
 
 **Cost.** A gateway that is full may now refuse a request part of the way through its body.
+
+**Trying to break it.** Five hundred small chunked requests at once were all answered. Of forty of 30 MiB at once, 36 were answered and four got a
+503. A second round did the same, so the room is given back.

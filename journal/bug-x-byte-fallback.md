@@ -12,3 +12,5 @@
 
 **Trying to break it.** A tester ended a prompt with a real U+FFFD, which was taken for an unfinished character and repeated in the reply. A prompt of text is now
 known to be whole: `test_a_replacement_character_that_ends_a_text_is_not_repeated`. For token ids it is still open, since decoding gives the same for both.
+Prompts of ids that end inside an emoji got it whole, and sixty sampled replies of bytes and letters equalled the tokenizer's own decoding. But a reply that
+`max_tokens` ends inside a character may have more U+FFFD than it has bytes left over.

@@ -16,3 +16,4 @@ though they take memory once.
 
 **Trying to break it.** With a wider `dtype`, a tester got the zeroed row again, in transformers' own copy of the embedding. The engine now makes those copies
 itself, and fills them again after the build. That costs a second pass, and more memory for a moment where transformers joins experts. The test has that case too.
+In BF16, the same model had given the trainer's tokens on two versions in a row.

@@ -11,3 +11,7 @@ tokenize the reply otherwise than its ids say, so that is done only if no ids we
 **Test.** `test_a_chat_with_an_image_never_goes_on_without_it`. No model with images was run in SGLang.
 
 **Cost.** Such a rollout no longer outlasts a swap, unless it does without token ids.
+
+**Trying to break it.** Only with a stand-in for the client, and no engine. Images, sounds, videos and embeddings, in a user's or a tool's earlier
+message, were never continued by ids. Going on by text raises `TypeError` if `continue_final_message` is set and that message's content is a list of
+parts.

@@ -15,3 +15,5 @@ and LongRoPE up to two. Neither was measured.
 
 **Trying to break it.** A tester found that Llama 4 passes the trial, yet scales some queries by the cache's width. With `attn_temperature_tuning` it is now never
 padded, and so takes a pass for each prompt. The test has that case too.
+Sixteen other kinds of model, with sliding windows, ALiBi, learned positions, LongRoPE and experts among them, were within 0.0001 of their own forward pass,
+alone and beside a rollout of over 600 tokens.

@@ -12,3 +12,7 @@ mark never came, nothing tells an answer from none, so it ends with `abort`. Wit
 
 **Cost.** A model that doesn't end its reasoning with `</think>` needs the option. A rollout that is cut just after that mark and before its answer ends with
 `abort`, or, if it runs to `max_tokens`, has its unfinished answer in `reasoning`.
+
+**Trying to break it.** A swap cut twenty sampled chats through vLLM's `deepseek_r1` parser, some before the mark and some after it. In each,
+`reasoning` and `text` were just what the ids spell on either side of it. With `include_reasoning: false` no reasoning came out as text. Other parsers
+were not tried.

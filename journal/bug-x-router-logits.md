@@ -9,3 +9,6 @@
 **Test.** `test_a_model_that_is_trained_with_its_routers_logits_runs_in_a_batch`.
 
 **Cost.** None.
+
+**Trying to break it.** Mixtral, Qwen2-MoE, Qwen3-MoE, OLMoE, GraniteMoE and gpt-oss ran on a real worker with the setting on, with two choices, alone
+and beside a long rollout. All finished, with their own logprobs.
