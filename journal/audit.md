@@ -17,6 +17,8 @@ runs 1 and 2. Counts are of faults, publishes, rollouts and pins.
 | 5 | c6b7cde | 609077 | `replaced_trainer`, with 1,000 small tensors | 0, 53, 2,085, 487 | B12, B17 | |
 | 6 | 32214f2 | 936681 | all 16 new ones, `trainers`, `lost_machine` | 162, 350, 20,092, 3,660 | B2, B7, B8, B13, B16, B17, D2, D7, D11, D14, D15, D36, D38 | D4 |
 | 7 | 32214f2 | 74734 | `replaced_trainer` | 0, 53, 2,060, 475 | none | |
+| 8 | 4378546 | 529480 | all but `dense_row`, `woken_relay` and `frozen_relay` | 303, 736, 41,332, 6,956 | B2, B8, B13, B17 | |
+| 9 | 4378546, with etcd's guard in the rig | 529480 | `empty_disks` | 14, 8, 506, 84 | none | |
 
 Runs 1 and 6 together exercise 52 of the 69 promises, and each of those checks has caught its lie. Those that are not listed held. All 40 scenarios have not yet
 been run in one go. Run 5's B17 is real, and now has `small_tensors` to itself. Its B12 came of that: the checker takes a failed attempt to be of B17's size.
@@ -36,6 +38,19 @@ been run in one go. Run 5's B17 is real, and now has `small_tensors` to itself. 
 | `hostile_nodes` | B8, D14, D38; D4 unsure | One message froze both relays of a region, and another every store. |
 | `hostile_gateway` | B8, D14, D36 | Nested bodies froze a worker. Thirty-two unfinished chunked bodies kept out every other request. |
 | `small_tensors` | B17 | A thousand tensors of 4 kB made deltas of up to twice the size of XOR in planes. |
+
+## What broke in run 8, after the fixes
+
+It had eight cores of a busy machine, and ran four scenarios at a time, in five batches. It exercised 52 promises, and 32 of its 37 scenarios broke none.
+The checks were unchanged. The lie for D26 went uncaught in one batch, and that for D38 in run 9. Other batches caught both.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `empty_disks` | B2 | The rig started an empty member of etcd without [the guard](bug-l2-empty-disk.md) that `deploy/` now has. The log went backwards, the stores said so, and `export` was refused. No number was used again. The rig now uses the guard, and run 9 held. |
+| `chaos` | B13 | New. All that one relay sent was lost for 12 s. Afterwards the link carried 1.9 MB for a version of 0.33 MB, though its sibling had the two versions between. That fault alone did it again in two of four tries. Probably its requests waited in TCP, but we didn't trace them. |
+| `dark_region` | B13 | The check's fault, and not mended. The power cut destroyed the region's copies, so 21.2 MB of keyframe and chain crossed again, once, in 22.5 MB. The promise allows that, but the check allows only 3 s of the link for each fault. |
+| `split_relays` | B8, B13 | Known as T1. Versions crossed twice, and one took 36 s. |
+| `small_tensors` | B17 | Known. Deltas of up to 2.4 times XOR in planes. |
 
 ## What it doesn't reach
 
