@@ -17,3 +17,8 @@ a store that has no room for the older chain while two machines hold that, and o
 `lacks_room_for_older`. The time that vouching takes was not measured.
 If a large store dies while the small one is nearly full, one publish still waits for the dead one before the log releases the older chain,
 as with any full disk: 16 s with a `publish_timeout_s` of 15 s.
+
+**Trying to break it.** With two small stores, wiped, rotten and dead vouchers, rollbacks, restores and some 400 publishes near the disks' limits, no kept
+version was found on one machine alone. Two bugs are open, and e7a5425 had neither. With two smaller stores of unequal size, one stays behind the head
+(H17). And with a large store dead, a nearly full small one makes a rollback fail (H18). Both come of keeping [a diverging run's](bug-x-diverging-run.md)
+good versions, which stays, since losing those was worse. By reading, two stores that are both full could vouch for each other and both delete.

@@ -38,6 +38,14 @@ BUGS = [
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
     bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
     bug("T3", "dense_deltas_in_a_row_arrive_late", always_shows=False, needs_root=True),
+    bug(
+        "T20",
+        "a_relay_that_could_not_send_pulls_what_its_sibling_has",
+        always_shows=False,
+        needs_root=True,
+    ),
+    bug("H17", "two_smaller_stores_leave_one_behind_the_head", always_shows=False),
+    bug("H18", "a_smaller_store_and_a_dead_one_refuse_a_rollback", always_shows=False),
 ]
 
 
