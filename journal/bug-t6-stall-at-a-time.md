@@ -20,4 +20,4 @@ it has lost a file reads the other files through, and fetches all that are bad, 
 not reach its peers had the whole chain sent ahead of the next version. That took 47 to 58 s in three runs on real processes, against 7 and 9 s before
 the fix, and 3 s when the workers could reach each other. On virtual time, a region whose relays were down for 38 deltas caught up in 67 s, and not 93.
 The repair of damaged files was only read.
-A relay now fetches no whole chain while one of its own workers is serving. It knows only of those that ask it for the head.
+A relay now fetches a whole chain only if most of its subscribers ask for it, and none that reports to it is serving. The second condition alone left 30.6 s, and both give 6.4 s.

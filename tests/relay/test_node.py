@@ -13,11 +13,12 @@ from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import PendingVersion, Series
+from weightrelay.protocol.announcements import PendingVersion, Series, Stalled
 from weightrelay.protocol.reports import Condition, RegistryReport, Report
 from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.node import Relay
+from weightrelay.transfer.uploader import Subscriber
 
 NONCE = bytes(NONCE_BYTES)
 
@@ -136,3 +137,15 @@ def test_a_laggard_gets_no_whole_chain_over_the_link_while_another_worker_is_ser
     with patch.object(relay._registry, "_watcher", Mock(**{"state.version": head})):
         relay._seeder._on_lacking(series, 1, True)
     prefetcher.fetch_for_worker.assert_called_once_with(series, 1, fetches_later)
+
+
+def test_a_whole_chain_is_fetched_only_once_most_workers_have_said_that_they_need_it(
+    relay: Relay,
+) -> None:
+    prefetcher, workers = Mock(), [Subscriber() for _ in range(4)]
+    relay._prefetcher = prefetcher
+    relay._seeder._subscribers = dict.fromkeys(workers)
+    for worker in [workers[0], *workers[:3]]:
+        relay._seeder._on_message(worker, Stalled(Series(Attempt(2, 1, 1)), b"\1", True))
+    asked = prefetcher.fetch_for_worker.call_args_list
+    assert [call.args[2] for call in asked] == [False, False, False, True]

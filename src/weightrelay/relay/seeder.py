@@ -34,6 +34,8 @@ class Seeder(Uploader):
         self._on_lacking = on_lacking
         # What each stalled worker last asked for that had not arrived yet.
         self._waiting_for: dict[Subscriber, tuple[Series, int]] = {}
+        self._stall_s = stall_s
+        self._needed_later_at_s: dict[Subscriber, float] = {}
         held.listeners.append(self._on_change)
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
@@ -62,7 +64,15 @@ class Seeder(Uploader):
             if needed & self._held[series]:
                 self._help(subscriber, series)
             if lacking := needed & ~self._held[series]:
-                self._on_lacking(series, lacking, message.needs_later)
+                needs_later = message.needs_later and self._do_most_need_later(subscriber)
+                self._on_lacking(series, lacking, needs_later)
+
+    def _do_most_need_later(self, subscriber: Subscriber) -> bool:
+        """One worker can't speak for its region: it may just be unable to reach its peers."""
+        self._needed_later_at_s[subscriber] = now_s()
+        since_s = now_s() - 2 * self._stall_s
+        count = sum(at_s > since_s for at_s in self._needed_later_at_s.values())
+        return 2 * count > len(self._subscribers)
 
     def _help(self, subscriber: Subscriber, series: Series) -> None:
         del self._waiting_for[subscriber]
@@ -74,6 +84,7 @@ class Seeder(Uploader):
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._tracker.leave(subscriber)
         self._waiting_for.pop(subscriber, None)
+        self._needed_later_at_s.pop(subscriber, None)
         self._refresh_if_few()
 
     def _refresh_if_few(self) -> None:
