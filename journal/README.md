@@ -69,6 +69,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [fleet900](fleet900.md): 900 workers on one machine
 - [separate-machines](separate-machines.md): real machines, and real power cuts
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
+- [cost-of-correctness](cost-of-correctness.md): what the fixes of the bugs below cost in time
 - [soak](soak.md): whether anything grows over 500 versions
 
 **Trying to break it**
@@ -81,104 +82,104 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [supervision](supervision.md): one address that ended a region, and why no message can now
 - [bugs](bugs.md): each one found, with its cause and its fix
 - [simplifying](simplifying.md): what a reading of the whole tree found, and what went
-- [bug-l13-diff-overwrites-input](bug-l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input
-- [bug-w9-checkpoint-saved-again](bug-w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture
-- [bug-w15-another-cluster-s-history](bug-w15-another-cluster-s-history.md): W15, `log` and `explain` answered for another cluster
-- [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's Python code reached the workers
-- [bug-h12-refused-command-fences](bug-h12-refused-command-fences.md): H12, a refused `publish` command fenced off the trainer
-- [bug-w8-shards-taken-for-replicas](bug-w8-shards-taken-for-replicas.md): W8, half of a tensor-parallel model
-- [bug-w10-freed-tensors](bug-w10-freed-tensors.md): W10, a tensor whose memory was freed
-- [bug-w11-rounded-tensors](bug-w11-rounded-tensors.md): W11, scales and FP32 layers that were rounded
-- [bug-w12-published-names](bug-w12-published-names.md): W12, names under FSDP2, and replicated layers
-- [bug-w13-last-step-label](bug-w13-last-step-label.md): W13, the last weights under another step
-- [bug-f7-slow-vllm-start](bug-f7-slow-vllm-start.md): F7, a restarted vLLM that missed its 90 s
-- [bug-f1-cut-off-at-start](bug-f1-cut-off-at-start.md): F1, a new worker that is cut off said that nothing was published
-- [bug-w1-two-writers](bug-w1-two-writers.md): W1, a failed attempt's bits were served under its retry's tag
 - [unlanded](unlanded.md): work that never passed CI, and the bugs that it found
 
 **Bugs, one page each**
 
+- [bug-f1-cut-off-at-start](bug-f1-cut-off-at-start.md): F1, a new worker that is cut off said that nothing was published
+- [bug-f2-old-key](bug-f2-old-key.md): F2, a publish after the switch was signed with the old key
+- [bug-f3-f6-races-in-tests](bug-f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
+- [bug-f7-slow-vllm-start](bug-f7-slow-vllm-start.md): F7, a restarted vLLM that missed its 90 s
+- [bug-h1-restore-fails](bug-h1-restore-fails.md): H1, `restore` failed beside a full or slow store, and a worker waited for ever after it
+- [bug-h2-full-of-what-nobody-needs](bug-h2-full-of-what-nobody-needs.md): H2, publishing stopped on disks full of what nobody needed
+- [bug-h3-hung-store-disk](bug-h3-hung-store-disk.md): H3, one store's hung disk stopped export and the trainer
+- [bug-h3-workers-disk](bug-h3-workers-disk.md): H3, a hung disk kept a worker from every swap
+- [bug-h4-bad-config](bug-h4-bad-config.md): H4, one configuration stopped every vLLM
+- [bug-h4-tied-head](bug-h4-tied-head.md): H4, LoRA on a tied head
+- [bug-h5-retired-key](bug-h5-retired-key.md): H5, a worker could not start after a rotation
+- [bug-h6-rot-during-load](bug-h6-rot-during-load.md): H6, rot during an engine's load deadlocked the worker
+- [bug-h7-file-changes-size](bug-h7-file-changes-size.md): H7, a worker never joined while a small file kept changing size
+- [bug-h8-paused-reader](bug-h8-paused-reader.md): H8, a paused reader kept a restarted worker from serving
+- [bug-h9-one-rank-hangs-the-others](bug-h9-one-rank-hangs-the-others.md): H9, one rank hung the others
+- [bug-h10-forks](bug-h10-forks.md): H10, a forked child kept the publisher's port and memory, and hung in its calls
+- [bug-h11-close](bug-h11-close.md): H11, `close` hung a racing `publish`, and dropped the last version at exit
+- [bug-h12-generation-config](bug-h12-generation-config.md): H12, the callback stopped a run over its generation settings
+- [bug-h12-refused-command-fences](bug-h12-refused-command-fences.md): H12, a refused `publish` command fenced off the trainer
+- [bug-h13-model-of-no-bytes](bug-h13-model-of-no-bytes.md): H13, a model of no bytes was compacted for ever
+- [bug-h14-bare-errors](bug-h14-bare-errors.md): H14, a missing name and bare errors under FSDP2
+- [bug-h15-left-open](bug-h15-left-open.md): H15, seven things that the journal had left open
+- [bug-l1-lost-commit](bug-l1-lost-commit.md): L1, `publish` returned although its commit was lost
+- [bug-l2-empty-disk](bug-l2-empty-disk.md): L2, an empty store or member of etcd counted at once
+- [bug-l3-failed-read](bug-l3-failed-read.md): L3, one failed read deleted the last copy
+- [bug-l4-empty-witness](bug-l4-empty-witness.md): L4, `restore` took an empty store for a witness
+- [bug-l5-silence-taken-for-loss](bug-l5-silence-taken-for-loss.md): L5, a short outage made the trainer send a keyframe
+- [bug-l6-rollback-without-room](bug-l6-rollback-without-room.md): L6, a rollback released the version that it was reading
+- [bug-l7-bucket-mark](bug-l7-bucket-mark.md): L7, `publish` returned before the bucket had its mark
+- [bug-l8-false-mark](bug-l8-false-mark.md): L8, a false mark in the bucket chose what was restored
+- [bug-l9-restore-deletes-older-chain](bug-l9-restore-deletes-older-chain.md): L9, `restore` deleted the older chain
+- [bug-l10-t9-unasked-keyframe](bug-l10-t9-unasked-keyframe.md): L10 and T9, keyframes for a compaction that seemed stalled
+- [bug-l11-wait](bug-l11-wait.md): L11, `wait` took the unknown for well
+- [bug-l12-what-is-a-copy](bug-l12-what-is-a-copy.md): L12, files that counted as copies and were not
+- [bug-l13-diff-overwrites-input](bug-l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input
+- [bug-l14-four-stores](bug-l14-four-stores.md): L14, four stores were accepted
+- [bug-l15-bucket-and-restore](bug-l15-bucket-and-restore.md): L15, four gaps with a bucket
+- [bug-l16-rotten-history](bug-l16-rotten-history.md): L16, a restarted store lost a rotten history
 - [bug-s1-one-message](bug-s1-one-message.md): S1, one message froze a store or a relay
 - [bug-s2-announcements](bug-s2-announcements.md): S2, announcements and standing requests filled a node's memory
 - [bug-s3-pending-versions](bug-s3-pending-versions.md): S3, a relay believed its sibling's pending versions
-- [bug-s6-many-joins](bug-s6-many-joins.md): S6, a worker that joined many times starved its region
-- [bug-s8-roles](bug-s8-roles.md): S8, a worker reached nodes that it has no business with
-- [bug-f2-old-key](bug-f2-old-key.md): F2, a publish after the switch was signed with the old key
-- [bug-h5-retired-key](bug-h5-retired-key.md): H5, a worker could not start after a rotation
-- [bug-t5-lingering-relay](bug-t5-lingering-relay.md): T5 in part, a link's round trip excused a sibling that lingers
-- [bug-f3-f6-races-in-tests](bug-f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
-- [bug-w5-engines-round](bug-w5-engines-round.md): W5, engines that rounded the weights
-- [bug-w6-sglang-old-config](bug-w6-sglang-old-config.md): W6, SGLang's old configuration under a new tag
-- [bug-h12-generation-config](bug-h12-generation-config.md): H12, the callback stopped a run over its generation settings
-- [bug-h14-bare-errors](bug-h14-bare-errors.md): H14, a missing name and bare errors under FSDP2
-- [bug-h4-tied-head](bug-h4-tied-head.md): H4, LoRA on a tied head
-- [bug-w2-old-hashes](bug-w2-old-hashes.md): W2, a version was activated on hashes that were seconds old
-- [bug-w4-pin-then-gateway](bug-w4-pin-then-gateway.md): W4, a client of both `attach` and the gateway saw the version go back
-- [bug-w14-rotten-header](bug-w14-rotten-header.md): W14, a reader kept a rotten header's tensors after the repair
-- [bug-h6-rot-during-load](bug-h6-rot-during-load.md): H6, rot during an engine's load deadlocked the worker
-- [bug-w7-hole-at-a-swap](bug-w7-hole-at-a-swap.md): W7, with a stop string a swap cut a hole in a rollout's text
-- [bug-h7-file-changes-size](bug-h7-file-changes-size.md): H7, a worker never joined while a small file kept changing size
-- [bug-h8-paused-reader](bug-h8-paused-reader.md): H8, a paused reader kept a restarted worker from serving
-- [bug-h3-workers-disk](bug-h3-workers-disk.md): H3, a hung disk kept a worker from every swap
-- [bug-l8-false-mark](bug-l8-false-mark.md): L8, a false mark in the bucket chose what was restored
-- [bug-l9-restore-deletes-older-chain](bug-l9-restore-deletes-older-chain.md): L9, `restore` deleted the older chain
-- [bug-l4-empty-witness](bug-l4-empty-witness.md): L4, `restore` took an empty store for a witness
-- [bug-l15-bucket-and-restore](bug-l15-bucket-and-restore.md): L15, four gaps with a bucket
-- [bug-h1-restore-fails](bug-h1-restore-fails.md): H1, `restore` failed beside a full or slow store, and a worker waited for ever after it
-- [bug-l1-lost-commit](bug-l1-lost-commit.md): L1, `publish` returned although its commit was lost
-- [bug-l2-empty-disk](bug-l2-empty-disk.md): L2, an empty store or member of etcd counted at once
-- [bug-l7-bucket-mark](bug-l7-bucket-mark.md): L7, `publish` returned before the bucket had its mark
-- [bug-l14-four-stores](bug-l14-four-stores.md): L14, four stores were accepted
-- [bug-w3-step-back](bug-w3-step-back.md): W3, a worker went back when etcd lost one commit
-- [bug-w16-last-store-fooled](bug-w16-last-store-fooled.md): W16, an old disk or a proxy fooled the last store
-- [bug-l11-wait](bug-l11-wait.md): L11, `wait` took the unknown for well
-- [bug-x-wait-and-the-bucket](bug-x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
-- [bug-x-unwritable-store](bug-x-unwritable-store.md): `status` said OK while disks took no write
-- [bug-x-raised-lease](bug-x-raised-lease.md): raising `lease_s` made workers refuse
-- [bug-x-region-alert](bug-x-region-alert.md): no critical alert for a region of joined workers that was cut off
-- [bug-x-listed-and-joined](bug-x-listed-and-joined.md): a fleet installed as documented was at risk for ever
-- [bug-l3-failed-read](bug-l3-failed-read.md): L3, one failed read deleted the last copy
-- [bug-l12-what-is-a-copy](bug-l12-what-is-a-copy.md): L12, files that counted as copies and were not
-- [bug-l5-silence-taken-for-loss](bug-l5-silence-taken-for-loss.md): L5, a short outage made the trainer send a keyframe
-- [bug-l10-t9-unasked-keyframe](bug-l10-t9-unasked-keyframe.md): L10 and T9, keyframes for a compaction that seemed stalled
-- [bug-l6-rollback-without-room](bug-l6-rollback-without-room.md): L6, a rollback released the version that it was reading
-- [bug-h2-full-of-what-nobody-needs](bug-h2-full-of-what-nobody-needs.md): H2, publishing stopped on disks full of what nobody needed
-- [bug-h13-model-of-no-bytes](bug-h13-model-of-no-bytes.md): H13, a model of no bytes was compacted for ever
-- [bug-l16-rotten-history](bug-l16-rotten-history.md): L16, a restarted store lost a rotten history
-- [bug-h3-hung-store-disk](bug-h3-hung-store-disk.md): H3, one store's hung disk stopped export and the trainer
-- [bug-x-old-shards](bug-x-old-shards.md): a folder's old shards were published in place of its new weights
-- [bug-x-export-overtaken](bug-x-export-overtaken.md): an export of the head failed if a keyframe released its chain
-- [bug-x-frozen-bucket-stop](bug-x-frozen-bucket-stop.md): a frozen bucket kept a store from stopping
-- [bug-x-rotation-crosses-again](bug-x-rotation-crosses-again.md): a rotation made a version cross the link again
-- [bug-x-engine-writes](bug-x-engine-writes.md): a model's own code wrote into the verified buffer
-- [bug-x-byte-fallback](bug-x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes
-- [bug-x-neighbours-in-a-batch](bug-x-neighbours-in-a-batch.md): in the transformers engine, a rollout's logprobs depended on its neighbours
-- [bug-x-lost-image](bug-x-lost-image.md): a rollout went on after a swap without its image
-- [bug-s5-long-prompt](bug-s5-long-prompt.md): S5, one long prompt stopped the transformers engine
 - [bug-s4-costly-body](bug-s4-costly-body.md): S4, one request body froze a worker and took a gigabyte
-- [bug-t7-full-drain](bug-t7-full-drain.md): T7, a full drain before a slow load missed the 30 s
-- [bug-x-bodies-of-no-length](bug-x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused
-- [bug-h11-close](bug-h11-close.md): H11, `close` hung a racing `publish`, and dropped the last version at exit
-- [bug-h10-forks](bug-h10-forks.md): H10, a forked child kept the publisher's port and memory, and hung in its calls
-- [bug-h9-one-rank-hangs-the-others](bug-h9-one-rank-hangs-the-others.md): H9, one rank hung the others
-- [bug-x-diverging-run](bug-x-diverging-run.md): a few large deltas released every good version
-- [bug-x-relays-power-cut](bug-x-relays-power-cut.md): after a power cut no worker of the region started again
-- [bug-x-relays-foreign-folder](bug-x-relays-foreign-folder.md): a relay took another cluster's data for its own
-- [bug-x-relays-hung-disk](bug-x-relays-hung-disk.md): one relay's hung disk made its region stale
-- [bug-x-vllm-reloads](bug-x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
-- [bug-x-sglang-chat-logprobs](bug-x-sglang-chat-logprobs.md): a chat through SGLang lacked logprobs
-- [bug-x-no-tokenizer](bug-x-no-tokenizer.md): a version without a tokenizer was served with an empty one
-- [bug-x-fsdp1](bug-x-fsdp1.md): FSDP1 published tied weights twice
+- [bug-s5-long-prompt](bug-s5-long-prompt.md): S5, one long prompt stopped the transformers engine
 - [bug-s5-requests-to-servers](bug-s5-requests-to-servers.md): S5, one request killed SGLang, or had vLLM killed
-- [bug-x-sglang-images](bug-x-sglang-images.md): SGLang answered from an older version's image embeddings
-- [bug-x-sglang-tied-head](bug-x-sglang-tied-head.md): SGLang refused the checkpoint that it was started on
-- [bug-h4-bad-config](bug-h4-bad-config.md): H4, one configuration stopped every vLLM
-- [bug-x-reasoning-as-answer](bug-x-reasoning-as-answer.md): a swap turned a rollout's reasoning into its answer
-- [bug-x-router-logits](bug-x-router-logits.md): the transformers engine aborted every batch of a model with `output_router_logits`
-- [bug-x-minimum-on-rollout](bug-x-minimum-on-rollout.md): `/rollout` ignored `X-Min-Weights-Version`
-- [bug-h15-left-open](bug-h15-left-open.md): H15, seven things that the journal had left open
-- [bug-t6-stall-at-a-time](bug-t6-stall-at-a-time.md): T6, a region caught up, and relays repaired their files, a stall at a time
+- [bug-s6-many-joins](bug-s6-many-joins.md): S6, a worker that joined many times starved its region
+- [bug-s7-python-code-published](bug-s7-python-code-published.md): S7, a folder's Python code reached the workers
+- [bug-s8-roles](bug-s8-roles.md): S8, a worker reached nodes that it has no business with
 - [bug-t2-woken-relay](bug-t2-woken-relay.md): T2, a woken relay whose sibling failed sent old deltas ahead of the new one
 - [bug-t4-restarted-relay](bug-t4-restarted-relay.md): T4, a restarted relay owned pieces that it did not fetch
+- [bug-t5-lingering-relay](bug-t5-lingering-relay.md): T5 in part, a link's round trip excused a sibling that lingers
+- [bug-t6-stall-at-a-time](bug-t6-stall-at-a-time.md): T6, a region caught up, and relays repaired their files, a stall at a time
+- [bug-t7-full-drain](bug-t7-full-drain.md): T7, a full drain before a slow load missed the 30 s
 - [bug-t8-short-lease](bug-t8-short-lease.md): T8, a frozen relay outlasted a short lease
+- [bug-w1-two-writers](bug-w1-two-writers.md): W1, a failed attempt's bits were served under its retry's tag
+- [bug-w2-old-hashes](bug-w2-old-hashes.md): W2, a version was activated on hashes that were seconds old
+- [bug-w3-step-back](bug-w3-step-back.md): W3, a worker went back when etcd lost one commit
+- [bug-w4-pin-then-gateway](bug-w4-pin-then-gateway.md): W4, a client of both `attach` and the gateway saw the version go back
+- [bug-w5-engines-round](bug-w5-engines-round.md): W5, engines that rounded the weights
+- [bug-w6-sglang-old-config](bug-w6-sglang-old-config.md): W6, SGLang's old configuration under a new tag
+- [bug-w7-hole-at-a-swap](bug-w7-hole-at-a-swap.md): W7, with a stop string a swap cut a hole in a rollout's text
+- [bug-w8-shards-taken-for-replicas](bug-w8-shards-taken-for-replicas.md): W8, half of a tensor-parallel model
+- [bug-w9-checkpoint-saved-again](bug-w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture
+- [bug-w10-freed-tensors](bug-w10-freed-tensors.md): W10, a tensor whose memory was freed
+- [bug-w11-rounded-tensors](bug-w11-rounded-tensors.md): W11, scales and FP32 layers that were rounded
+- [bug-w12-published-names](bug-w12-published-names.md): W12, names under FSDP2, and replicated layers
+- [bug-w13-last-step-label](bug-w13-last-step-label.md): W13, the last weights under another step
+- [bug-w14-rotten-header](bug-w14-rotten-header.md): W14, a reader kept a rotten header's tensors after the repair
+- [bug-w15-another-cluster-s-history](bug-w15-another-cluster-s-history.md): W15, `log` and `explain` answered for another cluster
+- [bug-w16-last-store-fooled](bug-w16-last-store-fooled.md): W16, an old disk or a proxy fooled the last store
+- [bug-x-bodies-of-no-length](bug-x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused
+- [bug-x-byte-fallback](bug-x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes
+- [bug-x-diverging-run](bug-x-diverging-run.md): a few large deltas released every good version
+- [bug-x-engine-writes](bug-x-engine-writes.md): a model's own code wrote into the verified buffer
+- [bug-x-export-overtaken](bug-x-export-overtaken.md): an export of the head failed if a keyframe released its chain
+- [bug-x-frozen-bucket-stop](bug-x-frozen-bucket-stop.md): a frozen bucket kept a store from stopping
+- [bug-x-fsdp1](bug-x-fsdp1.md): FSDP1 published tied weights twice
+- [bug-x-listed-and-joined](bug-x-listed-and-joined.md): a fleet installed as documented was at risk for ever
+- [bug-x-lost-image](bug-x-lost-image.md): a rollout went on after a swap without its image
+- [bug-x-minimum-on-rollout](bug-x-minimum-on-rollout.md): `/rollout` ignored `X-Min-Weights-Version`
+- [bug-x-neighbours-in-a-batch](bug-x-neighbours-in-a-batch.md): in the transformers engine, a rollout's logprobs depended on its neighbours
+- [bug-x-no-tokenizer](bug-x-no-tokenizer.md): a version without a tokenizer was served with an empty one
+- [bug-x-old-shards](bug-x-old-shards.md): a folder's old shards were published in place of its new weights
+- [bug-x-raised-lease](bug-x-raised-lease.md): raising `lease_s` made workers refuse
+- [bug-x-reasoning-as-answer](bug-x-reasoning-as-answer.md): a swap turned a rollout's reasoning into its answer
+- [bug-x-region-alert](bug-x-region-alert.md): no critical alert for a region of joined workers that was cut off
+- [bug-x-relays-foreign-folder](bug-x-relays-foreign-folder.md): a relay took another cluster's data for its own
+- [bug-x-relays-hung-disk](bug-x-relays-hung-disk.md): one relay's hung disk made its region stale
+- [bug-x-relays-power-cut](bug-x-relays-power-cut.md): after a power cut no worker of the region started again
+- [bug-x-rotation-crosses-again](bug-x-rotation-crosses-again.md): a rotation made a version cross the link again
+- [bug-x-router-logits](bug-x-router-logits.md): the transformers engine aborted every batch of a model with `output_router_logits`
+- [bug-x-sglang-chat-logprobs](bug-x-sglang-chat-logprobs.md): a chat through SGLang lacked logprobs
+- [bug-x-sglang-images](bug-x-sglang-images.md): SGLang answered from an older version's image embeddings
+- [bug-x-sglang-tied-head](bug-x-sglang-tied-head.md): SGLang refused the checkpoint that it was started on
 - [bug-x-smaller-store](bug-x-smaller-store.md): a store with a smaller disk filled up with the kept keyframes
+- [bug-x-unwritable-store](bug-x-unwritable-store.md): `status` said OK while disks took no write
+- [bug-x-vllm-reloads](bug-x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
+- [bug-x-wait-and-the-bucket](bug-x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
