@@ -6,6 +6,7 @@ Found by the reviews of flaky and of weakened tests. These changes cost the prod
   now held until `publish` has returned. Its assertions are as they were.
 - The ranks' tests freed a port and bound it seconds later, when anyone might have it. It now stays reserved (`tests/ports.py`).
 - Seeds 21 and 23 of `_long_cut` are back in `test_heal.py`. They pass, but only because they now draw other runs: of seeds 1 to 40, 26 fails (T19).
+- `test_up.py` once failed because some other process ended while `glob` was looking into its folder in `/proc`. That look is now inside the guard.
 - Two limits are back as they were: 200 Mbit/s in `test_in_flight.py`, and 1.1 copies in `test_a_lone_piece_crosses_a_slow_link_once`.
 
 **Trying to break it.** A second reader found each change as strict as before, or stricter.

@@ -43,9 +43,9 @@ def processes_of(folder: Path) -> list[str]:
     """Nodes name the folder in their arguments, and the janitor names the cluster."""
     marks = (str(folder), load_cluster(folder / "cluster.toml").cluster)
     found = []
-    for path in Path("/proc").glob("[0-9]*/cmdline"):
-        with suppress(OSError):
-            arguments = path.read_text(errors="replace")
+    for process in Path("/proc").glob("[0-9]*"):
+        with suppress(OSError):  # It may end at any moment.
+            arguments = (process / "cmdline").read_text(errors="replace")
             found += [arguments] if any(mark in arguments for mark in marks) else []
     return found
 
