@@ -157,6 +157,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-w16-last-store-fooled](bug-w16-last-store-fooled.md): W16, an old disk or a proxy fooled the last store
 - [bug-x-bodies-of-no-length](bug-x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused
 - [bug-x-byte-fallback](bug-x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes
+- [bug-x-closed-between-reads](bug-x-closed-between-reads.md): a store that was stopping logged an unexpected error
 - [bug-x-diverging-run](bug-x-diverging-run.md): a few large deltas released every good version
 - [bug-x-engine-writes](bug-x-engine-writes.md): a model's own code wrote into the verified buffer
 - [bug-x-export-overtaken](bug-x-export-overtaken.md): an export of the head failed if a keyframe released its chain

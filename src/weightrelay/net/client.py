@@ -273,6 +273,11 @@ class Client:
             self._liveness.blame(address)
             reason = "no answer in time" if isinstance(error, TimeoutError) else _brief(error)
             raise Unavailable(f"{address}: {reason}") from None
+        except RuntimeError as error:
+            # aiohttp says this if the connection is closed on our side between two reads.
+            if str(error) != "Connection closed.":
+                raise
+            raise Unavailable(f"{address}: the connection has been closed") from None
 
 
 class _ConnectionPool:
