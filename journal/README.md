@@ -184,3 +184,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-unwritable-store](bug-x-unwritable-store.md): `status` said OK while disks took no write
 - [bug-x-vllm-reloads](bug-x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
 - [bug-x-wait-and-the-bucket](bug-x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
+- [bug-b17-small-tensors](bug-b17-small-tensors.md): B17, a delta of many small tensors

@@ -8,6 +8,9 @@ Found by the reviews of flaky and of weakened tests. These changes cost the prod
 - Seeds 21 and 23 of `_long_cut` are back in `test_heal.py`. They pass, but only because they now draw other runs: of seeds 1 to 40, 26 fails (T19).
 - `test_up.py` once failed because some other process ended while `glob` was looking into its folder in `/proc`. That look is now inside the guard.
 - Two limits are back as they were: 200 Mbit/s in `test_in_flight.py`, and 1.1 copies in `test_a_lone_piece_crosses_a_slow_link_once`.
+- CI runs every kind of fault, however few its cores.
+- The simulation's ledger forgives no rot at a swap, since [W2](bug-w2-old-hashes.md). `test_a_rank_lost_in_mid_publish_…` loses a rank whose own
+  pieces are half stored, which the campaign at 10 MB may not. A campaign's crowd has 7 workers for each relay, and the simulation's up to 22.
 
 **Trying to break it.** A second reader found each change as strict as before, or stricter.
 

@@ -36,7 +36,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--without", nargs="+", choices=KINDS, default=[], metavar="KIND")
     jobs = min(8, max(1, len(os.sched_getaffinity(0)) // _CORES_PER_CLUSTER))
     add("--jobs", type=int, default=jobs, help="how many clusters share the faults, side by side")
-    add("--crowds", action="store_true", help="give every cluster 14 workers under one relay")
+    add("--crowds", action="store_true", help="give every cluster one region of 14 workers")
     add("--gateway", action="store_true", help="give every worker an engine, and fail that too")
     add("--bucket", action="store_true", help="keep versions in an S3 server, and fail that too")
     add("--only", type=int, metavar="N", help="run just the cluster of this number")

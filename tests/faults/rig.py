@@ -26,7 +26,7 @@ from weightrelay.local.network import Loopback
 from weightrelay.local.processes import Processes
 from weightrelay.local.topology import BUCKET, plan_hosts
 
-# A crowd is one region, with 14 workers under one relay. Each cluster has a process of
+# A crowd is one region, with 14 workers. Each cluster has a process of
 # its own, which is told by this variable.
 CROWD_VARIABLE = "FAULTS_CROWD"
 IS_CROWD = bool(os.environ.get(CROWD_VARIABLE))

@@ -1,0 +1,19 @@
+# B17: a delta of many small tensors is larger than promised
+
+Found by a tester of the core, with the audit's `small_tensors`. It is open: `test_a_delta_is_no_larger_than_its_xor_in_byte_planes`.
+
+**Cause.** Each chunk is coded alone, and its tables and its size cost 50 to 170 bytes. That outweighs the coder's gain over XOR where a chunk has
+under a few hundred changes, and passes the promise's 64 kB with some thousand such chunks.
+
+**Tried.** Zstandard over a piece's body cures only the first row, so it was not worth a new format. Sizes are in kB, of BF16 that moves by one step.
+
+| Chunks | Words in each | Changed | Allowed | Now | With Zstandard |
+|---|---|---|---|---|---|
+| 2,000 | 2,048 | 3% | 200 | 222 | 180 |
+| 20,000 | 2,048 | 3% | 1,421 | 2,216 | 1,801 |
+| 20,000 | 32 | 63% | 251 | 1,341 | 346 |
+| 1,000 | 524,288 | 0.02% | 281 | 389 | 296 |
+| 2,000 | 16,384 | 3% | 1,149 | 957 | 951 |
+| 400 | 524,288 | 0.2% | 749 | 617 | 617 |
+
+**Left to try.** Have the kernel leave the streams of such chunks plain, and code them together for each piece.
