@@ -1,12 +1,14 @@
 """The model's small files, which travel with a version as byte tensors. See `weights.layout`."""
 
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from contextlib import closing
 from pathlib import Path
 
-from weightrelay.errors import BadWeights, Corrupt
+from weightrelay.errors import BadConfig, BadWeights, Corrupt
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.tensors import Tensors
+from weightrelay.storage.tensorfile import InputFile
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import FILE_PREFIX, Chunk, Layout, Tensor
 
@@ -35,12 +37,14 @@ _MODEL_FILES = (
 )
 
 
-def read_files(folder: str | os.PathLike[str]) -> dict[str, bytes]:
+def read_files(
+    folder: str | os.PathLike[str], read: Callable[[Path], bytes] = Path.read_bytes
+) -> dict[str, bytes]:
     """The configuration, tokenizer and chat template of a Hugging Face folder."""
     try:
         paths = [p for p in Path(folder).iterdir() if any(map(p.match, _MODEL_FILES))]
         _check({path.name: path.stat().st_size for path in paths if path.is_file()})
-        return {path.name: path.read_bytes() for path in paths if path.is_file()}
+        return {path.name: read(path) for path in paths if path.is_file()}
     except OSError as error:
         raise BadWeights(f"can't read {error.filename}: {error.strerror}; check it") from None
 
@@ -50,7 +54,7 @@ def contents_of(files: SmallFiles | None) -> dict[str, bytes] | None:
     if files is None:
         return None
     if not isinstance(files, Mapping):
-        return read_files(files) or None
+        return read_files(files, _read_finished) or None
     for name, data in files.items():
         if not (isinstance(name, str) and isinstance(data, bytes)):
             raise BadWeights(f"give each file as bytes under a string, unlike {name!r}")
@@ -75,6 +79,17 @@ class WithFiles(Tensors):
     def release(self) -> None:
         self._weights.release()
         super().release()
+
+
+def _read_finished(path: Path) -> bytes:
+    try:
+        with closing(InputFile(path)) as file:
+            file.check_has_no_writer()
+            data = file.read(0, file.size_bytes)
+            file.check_unchanged()
+    except (BadConfig, Corrupt) as error:
+        raise BadWeights(str(error)) from None
+    return data
 
 
 def _check(sizes_bytes: dict[str, int]) -> None:

@@ -7,15 +7,19 @@ that changes under us is an error, not a SIGBUS or a mixture of two checkpoints.
 import os
 import re
 import stat
-from contextlib import ExitStack
+from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Self
 
 import msgspec
 
 from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.runtime.host import is_open_for_writing
 from weightrelay.weights.header import LENGTH_BYTES, Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import Chunk, Layout
+
+# What may be about to replace a shard, as safetensors, rsync and downloaders name it.
+_TEMPORARY = re.compile(r"\.tmp\w{6}|.*\.safetensors\..+")
 
 
 class InputFile:
@@ -51,6 +55,11 @@ class InputFile:
         status = os.fstat(self._fd)
         if (status.st_size, status.st_mtime_ns) != (self.size_bytes, self.written_at_ns):
             raise Corrupt(f"{self.path} changed while it was read: wait for its writer")
+
+    def check_has_no_writer(self) -> None:
+        """One that is paused changes no time."""
+        if is_open_for_writing(self._fd):
+            raise Corrupt(f"{self.path} is open for writing: wait for its writer to close it")
 
     def close(self) -> None:
         if self._fd >= 0:
@@ -88,6 +97,15 @@ class TensorFiles:
         file, start_bytes = self._places[chunk.tensor.name]
         file.read_into(out[: chunk.size_bytes], start_bytes + chunk.offset_bytes)
         file.check_unchanged()
+
+    def check_have_no_writer(self) -> None:
+        """Not every reader can demand this: a worker has its buffers mapped for writing."""
+        for file in dict.fromkeys(file for file, _ in self._places.values()):
+            file.check_has_no_writer()
+        for path in self.path.glob("*") if len(self.shards) > 1 else ():
+            if _TEMPORARY.fullmatch(path.name):
+                with suppress(BadConfig), closing(InputFile(path)) as file:  # It may have gone.
+                    file.check_has_no_writer()
 
     def check_one_save(self) -> None:
         """A save over an older one replaces the shards one by one, and the index last.

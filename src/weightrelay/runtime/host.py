@@ -1,0 +1,75 @@
+"""What Linux can tell of this host's files."""
+
+import contextlib
+import ctypes
+import fcntl
+import os
+import signal
+import stat
+import struct
+import threading
+from concurrent.futures import Future
+from pathlib import Path
+
+# Linux's values, which Python lacks.
+_F_SETOWN_EX, _F_OWNER_TID = 15, 0
+_NETWORK_FILE_SYSTEMS = {0x6969, 0xFF534D42, 0xFE534D42}  # NFS, CIFS and SMB2
+
+
+def is_open_for_writing(fd: int) -> bool:
+    """As far as can be told: another host's writer doesn't show. `fd` must be read-only.
+
+    The kernel gives a read lease only on a file that nobody has open or mapped for writing. But it
+    gives one only to the file's owner, and a network's file system refuses for other reasons too.
+    """
+    error = _try_lease(fd)
+    if error is None:
+        return False
+    if isinstance(error, BlockingIOError) and _file_system(fd) not in _NETWORK_FILE_SYSTEMS:
+        return True
+    return _has_writer_in_proc(fd)
+
+
+def _try_lease(fd: int) -> OSError | None:
+    """A writer that comes during a lease has its holder sent SIGIO, which ends a process. So the
+    holder is a thread that blocks that signal, and ends with it."""
+    outcome = Future[OSError | None]()
+
+    def hold() -> None:
+        signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGIO])
+        try:
+            fcntl.fcntl(
+                fd, _F_SETOWN_EX, struct.pack("ii", _F_OWNER_TID, threading.get_native_id())
+            )
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+            fcntl.fcntl(fd, fcntl.F_SETLEASE, fcntl.F_UNLCK)
+        except OSError as error:
+            outcome.set_result(error)
+        else:
+            outcome.set_result(None)
+
+    threading.Thread(target=hold, name="weightrelay-lease", daemon=True).start()
+    return outcome.result()
+
+
+def _has_writer_in_proc(fd: int) -> bool:
+    """Among the processes that this user may look into."""
+    name, status = Path(f"/proc/self/fd/{fd}").readlink().name, os.fstat(fd)
+    for process in filter(str.isdigit, os.listdir("/proc")):  # noqa: PTH208
+        links: list[Path] = []
+        with contextlib.suppress(OSError):
+            links = list(Path("/proc", process, "fd").iterdir())
+        for link in links:
+            with contextlib.suppress(OSError):
+                # By its name first, since `stat` would hang on any file of a dead mount.
+                may_be_it = link.lstat().st_mode & stat.S_IWUSR and link.readlink().name == name
+                if may_be_it and os.path.samestat(link.stat(), status):
+                    return True
+    return False
+
+
+def _file_system(fd: int) -> int:
+    """Its magic number, which is the first field of `struct statfs`."""
+    fields = (ctypes.c_long * 32)()
+    ctypes.CDLL(None).fstatfs(fd, fields)
+    return int(fields[0]) & 0xFFFFFFFF
