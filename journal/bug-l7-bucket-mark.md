@@ -13,8 +13,21 @@ enough for them. A worker also names the last *confirmed* version when it asks i
 **Tests.** `test_publish_does_not_return_until_the_bucket_has_its_mark` and `test_a_worker_catches_up_to_the_last_confirmed_head`.
 
 **Cost.** A listing, a GET and a PUT between the commit and the return of `publish`. It was not measured. If the bucket fails just then, `publish` raises `Uncertain`, and
-the version is served. Should etcd then go back, and every store that saved it lose its disk, nothing remembers that number. Only stopping the workers
-with the bucket would prevent that.
+the version is served.
 
 **Trying to break it.** `publish` never returned without the mark. But a bucket's outage then kept workers from starting, which is
 now fixed.
+
+## The number of a version that has no mark
+
+**How it showed.** After such an `Uncertain`, etcd went back and every store lost its disk. The next `publish` gave the served number to other weights.
+
+**Fix.** The attempt itself is in the bucket before its commit. So an empty store that finds another empty one lists the bucket, and refuses a log that lacks
+an attempt which could still commit by the newest mark. `restore` skips that number, and commits the attempt if it is whole. A store leaves no mark until it has
+caught up, or a new fence in the old log could explain the attempt away.
+
+**Tests.** `test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again` and
+`test_new_stores_are_not_held_up_by_an_attempt_that_is_known_to_have_failed`.
+
+**Cost.** If two stores lose their disks between an attempt's last upload and its commit, and it never commits, the cluster waits for a `restore` though etcd is
+sound. The two cases look alike. The fault campaign runs one then, and only if it killed the trainer in mid-publish.

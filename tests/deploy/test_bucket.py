@@ -373,7 +373,6 @@ def test_publish_does_not_return_until_the_bucket_has_its_mark(lab: Lab) -> None
         lab.trainer.assert_served(lab.trainer.publish().number)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="L7: no mark tells of it")
 def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again(lab: Lab) -> None:
     local, right = lab.local, lab.local.config_path.read_text()
     with Gate(local.address("bucket")) as gate:
@@ -394,16 +393,32 @@ def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_agai
         with pytest.raises(weightrelay.Uncertain):
             lab.trainer.publish()
         wait_until(lambda: rollout(local, WORKER).json.get("version") == 2, "the worker")
+        served_hash = rollout(local, WORKER).json["hash"]
 
         lab.lose(*STORES, *MEMBERS)
         gate.refuses = lambda *_: False
         for name in MEMBERS:
             (local.dir / name).rename(local.data_dir(name))
         lab.start(*MEMBERS, *STORES)
-        lab.wait_for_stores("state", "up")
+        wait_until(lambda: "may have gone backwards" in str(local.status("store-1")["reason"]))
+        with pytest.raises(BadLog, match="it lacks version 2"):
+            weightrelay.Publisher(local.config_path)
+        restored = cli("restore", "--config", local.config_path)
+        assert restored.stdout.split()[-2:] == ["3", served_hash], restored.stderr
         lab.trainer.restart()
-        if lab.trainer.publish().number == 2:
-            pytest.fail("another version 2 was published")
+        lab.trainer.assert_served(lab.trainer.publish().number)
+
+
+def test_new_stores_are_not_held_up_by_an_attempt_that_is_known_to_have_failed(lab: Lab) -> None:
+    head = lab.trainer.publish()
+    failed, objects = lab.fail_a_publish()
+    wait_until(lambda: lab.mark().fence > failed.attempt.fence, "the new fence's mark")
+    lab.lose(*STORES)
+    for key, data in objects.items():
+        lab.bucket.put(key, data)
+    lab.start(*STORES)
+    lab.wait_for_stores("state", "up")
+    assert lab.trainer.publish().number == head.number + 1
 
 
 def test_a_mark_that_rots_on_the_servers_own_disk_does_not_stop_publishing(lab: Lab) -> None:

@@ -239,5 +239,13 @@ def lost_commit(entry: Entry) -> BadLog:
     )
 
 
+def commit_in_doubt(version: int) -> BadLog:
+    return BadLog(
+        f"the log may have gone backwards (it lacks version {version}, which is in the bucket, and"
+        " the stores that could tell whether that was served have lost their disks):"
+        f" {RESTORE_ADVICE}"
+    )
+
+
 def _changed(state: LogState, **fields: object) -> LogState:
     return msgspec.structs.replace(state, revision=state.revision + 1, **fields)

@@ -175,9 +175,9 @@ class Stores:
         await self._on_two(lambda address: retry(lambda: ask(address), timeout_s))
         return list(states)
 
-    async def all_marks(self, *, but: str) -> list[LogState]:
+    async def all_marks(self, *, but: str) -> list[Mark]:
         """Of every store but the one of that name."""
-        marks: list[LogState] = []
+        marks: list[Mark] = []
 
         async def ask(store: StoreNode) -> None:
             try:
@@ -186,7 +186,7 @@ class Stores:
                 raise Unavailable(f"{store.name} has not answered ({error})") from None
             if mark.store != store.name:
                 raise Unavailable(f"{store.name}'s address is that of {mark.store}")
-            marks.append(mark.seen)
+            marks.append(mark)
 
         await gather_or_cancel(*(ask(it) for it in self._client.cluster.stores if it.name != but))
         return marks

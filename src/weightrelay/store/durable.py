@@ -128,7 +128,9 @@ class DurableBucket(DurableStore):
     async def read_log(self) -> LogState:
         mark = await self.read_mark()
         self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
-        if (state := await self._reader.read()).is_after(mark):
+        state = await self._reader.read()
+        # Until it has caught up, it can't tell that this log is not one that has gone back.
+        if state.is_after(mark) and self._high_water.caught_up:
             await self._bucket.ask(self._bucket.marks.add, state)
         return state
 

@@ -79,6 +79,9 @@ class Store:
             cluster.cluster, folder, of_store=True, has_bucket=bool(cluster.bucket)
         )
         self._tethers = Tethers(cluster, client)
+        self._async_bucket = bucket = (
+            AsyncBucket(cluster, self._keys.sign) if cluster.bucket else None
+        )
         self._reader = reader = Reader(
             node.name,
             cluster.settings,
@@ -86,9 +89,7 @@ class Store:
             self._high_water,
             Stores(cluster, client),
             self._tethers,
-        )
-        self._async_bucket = bucket = (
-            AsyncBucket(cluster, self._keys.sign) if cluster.bucket else None
+            bucket,
         )
         self._scheduler = Scheduler()
         self._fetcher = Fetcher(

@@ -12,7 +12,8 @@ import math
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.protocol.freshness import read_period_s
-from weightrelay.protocol.log import LogState, check_follows
+from weightrelay.protocol.log import LogState, check_follows, commit_in_doubt
+from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -22,6 +23,7 @@ from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
+from weightrelay.store.async_bucket import AsyncBucket
 
 _READY_S = 5.0
 _SECOND_TIMEOUT_S = 2.0
@@ -39,12 +41,14 @@ class Reader:
         high_water: HighWaterMark,
         stores: Stores,
         tethers: Tethers,
+        bucket: AsyncBucket | None = None,
     ) -> None:
         self._name = name
         self._log = log
         self._high_water = high_water
         self._stores = stores
         self._tethers = tethers
+        self._bucket = bucket
         self._period_s = min(1.0, read_period_s(settings.lease_s))
         self._checked_at_s = -math.inf  # Its mark includes all that was confirmed before then.
         self._asking_etcd = SingleFlight[int, list[LogState]]()
@@ -151,16 +155,22 @@ class Reader:
         try:
             # A bucket's mark is checked too, but won't do alone: it may be as new as this disk.
             marks = await self._marks_of_the_others()
+            in_doubt = 0
+            if self._bucket and not all(mark.caught_up for mark in marks):
+                # Both stores that saved the last commit may have lost it.
+                in_doubt = await self._bucket.version_in_doubt()
             state = await self._read()
             for mark in marks:
-                check_follows(state, mark)
+                check_follows(state, mark.seen)
+            if state.version < in_doubt:
+                raise commit_in_doubt(in_doubt)
         except WeightRelayError as error:
             self._lack = str(error)
             raise
         self._high_water.note_caught_up()
         await self._high_water.save()
 
-    async def _marks_of_the_others(self) -> list[LogState]:
+    async def _marks_of_the_others(self) -> list[Mark]:
         try:
             return await self._stores.all_marks(but=self._name)
         except Unavailable as error:
