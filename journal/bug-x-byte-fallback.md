@@ -10,7 +10,8 @@
 
 **Cost.** One more short decoding for each token, which was not measured.
 
-**Trying to break it.** A tester ended a prompt with a real U+FFFD, which was taken for an unfinished character and repeated in the reply. A prompt of text is now
-known to be whole: `test_a_replacement_character_that_ends_a_text_is_not_repeated`. For token ids it is still open, since decoding gives the same for both.
+**Trying to break it.** A tester ended a prompt with a real U+FFFD, which was taken for an unfinished character and repeated in the reply. That was W17. A prompt
+alone decodes the same in both cases, so the choice is now made once the reply's first character is whole: two halves of a character make more U+FFFD apart than together
+(`test_true_replacement_characters_are_told_from_halves_wherever_a_prompt_ends`).
 Prompts of ids that end inside an emoji got it whole, and sixty sampled replies of bytes and letters equalled the tokenizer's own decoding. But a reply that
 `max_tokens` ends inside a character may have more U+FFFD than it has bytes left over.

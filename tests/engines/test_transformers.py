@@ -1,6 +1,7 @@
 """The transformers engine, against models that transformers loads afresh from disk."""
 
 import asyncio
+import itertools
 import json
 import math
 import shutil
@@ -328,9 +329,16 @@ def test_a_replacement_character_that_ends_a_text_is_not_repeated() -> None:
     assert spelled_in_bytes("\ufffd".encode(), b"bc", as_text=True) == "bc"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="It looks like half a character")
 def test_a_replacement_character_that_ends_token_ids_is_not_repeated() -> None:
     assert spelled_in_bytes("\ufffd".encode(), b"bc") == "bc"
+
+
+def test_true_replacement_characters_are_told_from_halves_wherever_a_prompt_ends() -> None:
+    for letters in itertools.product(["\ufffd", "\ufffd" * 4, "\N{GRINNING FACE}", "b"], repeat=3):
+        said = ("".join(letters) + "c").encode()
+        for at in range(len(said)):
+            whole = said[:at].decode(errors="ignore")
+            assert whole + spelled_in_bytes(said[:at], said[at:]) == said.decode(), (said, at)
 
 
 LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "short_factor": [1.0] * 32}

@@ -10,7 +10,7 @@ from typing import NamedTuple
 from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.worker.engine import WITHHELD, Json
 
-_LEAD_TOKENS = 5  # Some tokenizers spell a token by what comes before it.
+_KEPT_TOKENS = 11  # Some tokenizers spell a token by what comes before it.
 _CHARACTER_TOKENS = 4  # at most, for one that is spelled in bytes
 _PARTIAL = "\ufffd"  # The rest of this character is in a later token.
 
@@ -74,7 +74,7 @@ class Choice:
         wanted = (isinstance(asked, Chat) and asked.max_completion_tokens) or asked.max_tokens
         room = reply.vocabulary.context_tokens - len(prompt_ids)
         self._max_tokens = min(wanted or room, room)
-        self._spelled, self._unspelled = list[int](), list[int]()
+        self._spelled, self._unspelled = prompt_ids[-_KEPT_TOKENS:], list[int]()
         self._held = ""  # It may turn out to begin a stop string.
         self._text_length = 0
 
@@ -84,8 +84,6 @@ class Choice:
 
     def add(self, token: Token, likeliest: list[Token]) -> Json:
         """Returns the token's chunk. One that stops the choice has its id reported, but no text."""
-        if not self.ids:
-            self._begin_spelling()
         self.ids.append(token.id)
         if token.id in self.reply.stop_ids:
             self.finish_reason = "stop"
@@ -96,33 +94,41 @@ class Choice:
         self._text_length += len(spelled)
         return self._chunk(self._release(spelled), self._logprobs(token, likeliest, offset))
 
-    def _begin_spelling(self) -> None:
-        """A prompt of token ids may end in the middle of a character, which is then the reply's."""
-        ids, asked = self.prompt_ids, self.reply.asked
-        if isinstance(asked, Chat) or isinstance(asked.prompts[self._index // asked.n], str):
-            self._spelled = self._lead(ids)
-            return
-        ends = range(len(ids), max(-1, len(ids) - _CHARACTER_TOKENS), -1)
-        leads = ((end, self._lead(ids[max(0, end - 2 * _LEAD_TOKENS) : end])) for end in ends)
-        whole = ((end, lead) for end, lead in leads if not self._decode(lead).endswith(_PARTIAL))
-        end, self._spelled = next(whole, (len(ids), self._lead(ids)))
-        self._unspelled = ids[end:]
-
-    def _lead(self, ids: list[int]) -> list[int]:
-        """The last few, from the start of a character. Begun inside one, a tokenizer with byte
-        fallback would spoil every byte that follows."""
-        leads = [ids[-_LEAD_TOKENS - more :] for more in range(_CHARACTER_TOKENS)]
-        return next((it for it in leads if not self._decode(it).startswith(_PARTIAL)), leads[0])
-
     def _decode(self, ids: list[int]) -> str:
         return self.reply.vocabulary.decode(ids, self.reply.asked.skip_special_tokens)
 
     def _spell(self) -> str:
-        before, after = self._decode(self._spelled), self._decode(self._spelled + self._unspelled)
-        if after.endswith(_PARTIAL) and self.finish_reason is None:
+        """The text of the tokens that have none yet, once they end with a whole character."""
+        lead, text = self._with_lead()
+        if text.endswith(_PARTIAL) and self.finish_reason is None:
             return ""
-        self._spelled, self._unspelled = self._lead(self._spelled + self._unspelled), []
-        return after[len(before if after.startswith(before) else before.rstrip(_PARTIAL)) :]
+        ids = lead + self._unspelled
+        self._spelled, self._unspelled = ids[-_KEPT_TOKENS:], []
+        if _PARTIAL not in text + (before := self._decode(lead)):
+            return text[len(before) :]
+        # A prompt of token ids may end in the middle of a character, which is then the reply's.
+        for end in range(len(lead), max(-1, len(lead) - _CHARACTER_TOKENS), -1):
+            if text.startswith(before := self._decode(ids[:end])) and not (
+                before.endswith(_PARTIAL) and self._parts_a_character(ids, end)
+            ):
+                return text[len(before) :]
+        return text[len(self._decode(lead).rstrip(_PARTIAL)) :]
+
+    def _with_lead(self) -> tuple[list[int], str]:
+        """The last few spelled tokens, and their text with the unspelled. Begun inside a character,
+        a tokenizer with byte fallback would spoil every byte that follows."""
+        tried = []
+        for more in range(_CHARACTER_TOKENS):
+            lead = self._spelled[more - _KEPT_TOKENS :]
+            tried.append((lead, text := self._decode(lead + self._unspelled)))
+            if not text.startswith(_PARTIAL):
+                return lead, text
+        return min(tried, key=lambda it: it[1].count(_PARTIAL))
+
+    def _parts_a_character(self, ids: list[int], at: int) -> bool:
+        """Half a character looks like a true U+FFFD, but then the other half makes more of them."""
+        whole, *parts = (self._decode(it).count(_PARTIAL) for it in (ids, ids[:at], ids[at:]))
+        return sum(parts) > whole
 
     def _release(self, spelled: str) -> str:
         text, self._held = self._held + spelled, ""
