@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import json
 import os
 import re
@@ -24,7 +25,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.worker.engine import Json, Load, Route, Setup
-from weightrelay.worker.serving.replies import as_reply, encode, join
+from weightrelay.worker.serving.replies import Tally, as_reply, encode, join
 
 K_PROJ = "model.layers.1.self_attn.k_proj.weight"
 EMBEDDING = "model.embed_tokens.weight"
@@ -139,6 +140,72 @@ class TestContract(Contract):
             cases.append({"stop": "never", "prompt": "hi", "echo": True, "return_token_ids": False})
         for case in cases:
             assert reply(**case) == reply(**case, prompt_logprobs=0), case
+
+
+class TestCutsWithoutTokenIds:
+    """vLLM counts the tokens in each chunk, and a seed gives the same ones again."""
+
+    THINK, END = 298, 299
+
+    @pytest.fixture(scope="class")
+    @classmethod
+    def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
+        folder = tmp_path_factory.mktemp("vllm")
+        options = kit.options("--dtype=float32", "--enforce-eager", "--reasoning-parser", "qwen3")
+        subject = subject_in(folder, options)
+        path = subject.versions[0] / "tokenizer.json"
+        marked = path.read_text().replace(f"<{cls.THINK}>", "<think>")
+        path.write_text(marked.replace(f"<{cls.END}>", "</think>"))
+        with driving(subject, folder) as driver:
+            yield driver, driver.load(subject.versions[0])
+
+    def cuts(
+        self, served: tuple[Driver, Load], route: Route, count: int, **asked: object
+    ) -> Iterator[tuple[int, int, Json]]:
+        """For each chunk: its choice, that one's number of tokens, and what a cut makes of it."""
+        (driver, load), whole = served, dict[str, Any]()
+        counted = {"include_usage": True, "continuous_usage_stats": True}
+        request = driver.request(
+            load, route, stop="never", return_token_ids=False, stream_options=counted, **asked
+        )
+        tally = Tally(request, count)
+        for chunk in driver.run(driver.collect(request)):
+            tally.note(chunk)
+            join(whole, chunk)
+            for index in (choice["index"] for choice in chunk["choices"]):
+                join(cut := copy.deepcopy(whole), tally.ending())
+                choice = json.loads(encode(as_reply(cut)))["choices"][index]
+                yield index, chunk["usage"]["completion_tokens"], choice
+
+    def test_an_echo_has_all_its_text(self, served: tuple[Driver, Load]) -> None:
+        asked: Json = {"prompt": ["hi", "ho", "A"], "n": 2, "echo": True, "max_tokens": 20}
+        asked |= {"temperature": 2, "seed": 1, "allowed_token_ids": list(range(32, 58))}
+        cuts = list(self.cuts(served, "completions", 6, **asked))
+        wholes = {index: choice["text"] for index, _, choice in cuts}
+        for index, count, choice in cuts:
+            prompt = asked["prompt"][index // 2]
+            assert choice["text"] == prompt + wholes[index][len(prompt) :][:count]
+            assert len(choice["text"]) == len(prompt) + count and not choice["token_ids"]
+
+    def test_an_answer_has_all_its_text_and_none_of_its_hidden_reasoning(
+        self, served: tuple[Driver, Load]
+    ) -> None:
+        asked: Json = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 60}
+        asked |= {"temperature": 2, "allowed_token_ids": [*range(32, 58), self.END]}
+        for asked["seed"] in range(100):  # until there is some reasoning, and a long enough answer
+            made = ids(served[0].ask(served[1], "chat/completions", **asked))
+            marks = [
+                at for at, token in enumerate([*made, self.END, self.END]) if token == self.END
+            ]
+            if (begin := marks[0] + 1) > 3 and (end := marks[1]) > begin + 12:
+                break
+        answer = bytes(33 + token for token in made[begin:end]).decode()
+        cuts = self.cuts(served, "chat/completions", 1, include_reasoning=False, **asked)
+        said = {count: choice["message"] for _, count, choice in cuts if count <= end}
+        assert len(said) > 1
+        for count, message in said.items():
+            assert message["content"] == answer[: max(0, count - begin)]
+            assert not message.get("reasoning")
 
 
 class LikeAFreshServer:

@@ -1,7 +1,6 @@
 import json
+from collections.abc import Iterator
 from typing import Any
-
-import pytest
 
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld, announce_stops
 from weightrelay.worker.engine import WITHHELD, Json, Request
@@ -67,17 +66,19 @@ def test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string() -> None:
         return bytes(ids).decode(errors="replace")
 
     def step(index: int, made: str, end: str | None = None, **delta: str) -> Json:
-        ids = list(made.encode())
+        withheld.note(index, [], ids := list(made.encode()))
         return {"index": index, "delta": delta, "token_ids": ids, "finish_reason": end}
 
     body, headers = announce_stops({"model": "m", "stream": True, "stop": ["</a>"]}, "reasoning")
     withheld = Withheld(headers[STOPS_HEADER].encode(), decode)
     tally, chunks = Tally(Request("", "chat/completions", body), 3), []
-    for chunk in (
-        chat(step(0, "think", reasoning="th"), step(1, "b</"), step(2, "hm")),
-        chat(step(0, "|answ\u00e9r", reasoning="ink", content="ans")),
-        chat(step(1, "a>", "stop", content="b")),
-    ):
+
+    def vllm() -> Iterator[Json]:
+        yield chat(step(0, "think", reasoning="th"), step(1, "b</"), step(2, "hm"))
+        yield chat(step(0, "|answ\u00e9r", reasoning="ink", content="ans"))
+        yield chat(step(1, "a>", "stop", content="b"))
+
+    for chunk in vllm():
         chunks.append(json.loads(withheld.add_to(b"data: %b\n\n" % encode(chunk))[6:]))
         tally.note(chunks[-1])
     assert WITHHELD not in json.dumps(chunks)
@@ -87,34 +88,45 @@ def test_a_cut_gives_up_the_text_that_was_held_back_for_a_stop_string() -> None:
     assert not any(choice["token_ids"] for choice in choices)
 
 
-def text_after_a_cut(asked: Json, made: bytes, sent: str) -> str:
-    """vLLM has made these tokens, of which 0 is special, and has sent this much of their text."""
+def text_after_a_cut(asked: Json, *steps: tuple[bytes, str | None]) -> str:
+    """In each step vLLM makes some tokens, of which 0 is special, and sends a text or no chunk."""
 
     def decode(ids: list[int], skip_special_tokens: bool) -> str:
         return bytes(ids).decode().replace("\0", "" if skip_special_tokens else "<end>")
 
-    body, headers = announce_stops({"model": "m", "stream": True} | asked, "content")
-    ids = list(made) if body.get("return_token_ids") else None
-    event = b"data: %b\n\n" % encode(
-        chat({"index": 0, "delta": {"content": sent}, "token_ids": ids})
-    )
-    if headers:
-        event = Withheld(headers[STOPS_HEADER].encode(), decode).add_to(event)
-    tally = Tally(Request("", "chat/completions", body), 1)
-    tally.note(chunk := json.loads(event[6:]))
-    return str(joined(chunk, tally.ending())["choices"][0]["message"]["content"])
+    field = "text" if "prompt" in asked else "content"
+    body, headers = announce_stops({"model": "m", "stream": True} | asked, field)
+    withheld, chunks = Withheld(headers[STOPS_HEADER].encode(), decode), []
+    tally = Tally(Request("", "completions" if field == "text" else "chat/completions", body), 1)
+    for made, sent in steps:
+        withheld.note(0, [], made)
+        if sent is not None:
+            said = {"text": sent} if field == "text" else {"delta": {"content": sent}}
+            event = b"data: %b\n\n" % encode(chat({"index": 0, "token_ids": None} | said))
+            chunks.append(json.loads(withheld.add_to(event)[6:]))
+            tally.note(chunks[-1])
+    [choice] = joined(*chunks, tally.ending())["choices"]
+    return str(choice.get("message", choice)[field])
 
 
 def test_a_cut_gives_up_what_a_tool_parser_holds_back() -> None:
     tools: Json = {"tools": [{}], "return_token_ids": True}
-    assert text_after_a_cut(tools | {"stop": "</a>"}, b"abcd\0", "abcd<e") == "abcd<end>"
-    assert text_after_a_cut(tools | {"stop": "</a>"}, b"ab<tcde", "ab") == "ab<tcde"
-    assert text_after_a_cut(tools, b"ab<t", "ab") == "ab<t"
+    assert text_after_a_cut(tools | {"stop": "</a>"}, (b"abcd\0", "abcd<e")) == "abcd<end>"
+    assert text_after_a_cut(tools | {"stop": "</a>"}, (b"ab<tcde", "ab")) == "ab<tcde"
+    assert text_after_a_cut(tools, (b"ab<t", "ab")) == "ab<t"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W7: with echo, vLLM gives no ids")
 def test_a_cut_gives_up_the_end_of_an_echo_that_has_no_token_ids() -> None:
-    assert text_after_a_cut({"echo": True, "stop": "</a>"}, b"abcde", "ab") == "abcde"
+    echo: Json = {"prompt": "a", "echo": True, "stop": "</a>"}
+    assert text_after_a_cut(echo, (b"abcde", "aab")) == "aabcde"
+    assert text_after_a_cut(echo, (b"a", "a"), (b"bcde", "ab")) == "aabcde"
+
+
+def test_a_cut_gives_up_the_end_of_an_answer_and_none_of_a_hidden_reasoning() -> None:
+    asked, thought = {"include_reasoning": False, "stop": "</a>"}, (b"about it|", None)
+    assert text_after_a_cut(asked, thought, (b"abcde", "ab")) == "abcde"
+    assert text_after_a_cut(asked, thought, (b"ab<tcde", "ab")) == "ab<tcde"
+    assert text_after_a_cut(asked, thought, (b"xyz", "xyz")) == "xyz"  # as Harmony's parser sends
 
 
 def test_a_whole_chat_reply_is_streamed_as_a_chunk() -> None:

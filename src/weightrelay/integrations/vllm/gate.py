@@ -11,6 +11,8 @@ import logging
 import os
 import time
 from collections.abc import Awaitable, Callable
+from contextvars import ContextVar
+from functools import cache
 from typing import Any
 
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
@@ -29,6 +31,7 @@ Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 
 log = logging.getLogger(__name__)
+_withheld: ContextVar[Withheld | None] = ContextVar("withheld", default=None)  # of this request
 
 
 class Gate:
@@ -71,6 +74,8 @@ class Gate:
 
         stops = headers.get(STOPS_HEADER.encode())
         withheld = Withheld(stops, _engine(scope).renderer.tokenizer.decode) if stops else None
+        _withheld.set(withheld)
+        _show_outputs_of(_engine(scope))
 
         async def send_while_held(message: Message) -> None:
             if withheld and message.get("more_body"):  # Each such message is one event.
@@ -99,6 +104,18 @@ class Gate:
 
 def _engine(scope: Message) -> Any:
     return scope["app"].state.engine_client
+
+
+@cache
+def _show_outputs_of(engine: Any) -> None:
+    """Lets a request's `Withheld` see its tokens. vLLM has no hook for that."""
+    generate = engine.generate
+
+    def generate_in_sight(prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
+        outputs, withheld = generate(prompt, sampling, *more, **options), _withheld.get()
+        return withheld.follow(outputs, sampling.n) if withheld else outputs
+
+    engine.generate = generate_in_sight
 
 
 async def _body(receive: Receive) -> bytes:

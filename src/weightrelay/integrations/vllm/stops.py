@@ -4,9 +4,15 @@ vLLM sends a token's id at once, but keeps the last characters to itself until t
 tool parser holds back more. If a swap cut the request, that text would be lost. So the gate spells
 the ids too, and adds to each chunk what has not been sent. The stopping is left to vLLM, and so a
 reply that isn't cut is vLLM's own.
+
+The chunks of an echo, and of a chat that hides its reasoning, have no ids. So the gate takes them
+from vLLM's engine, on their way to the code that makes the chunks.
 """
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import AsyncGenerator, Callable, Sequence
+from itertools import chain
+from typing import Any
 
 import msgspec
 
@@ -26,6 +32,7 @@ class Stops(msgspec.Struct, frozen=True):
     skips_special: bool
     wants_ids: bool
     first_field: str  # where its text begins
+    echoes: bool  # A completion's first chunk then begins with its prompt.
 
 
 def announce_stops(body: Json, first_field: str) -> tuple[Json, dict[str, str]]:
@@ -38,9 +45,10 @@ def announce_stops(body: Json, first_field: str) -> tuple[Json, dict[str, str]]:
         return body, {}
     # A tool parser turns the skipping off.
     skips_special = body.get("skip_special_tokens") is not False and not has_tools
-    stops = Stops(lag, skips_special, wants_ids, first_field)
-    # With ids, vLLM would echo no text of the prompt.
-    body = body if body.get("echo") else body | {"return_token_ids": True}
+    echoes = first_field == "text" and bool(body.get("echo"))
+    stops = Stops(lag, skips_special, wants_ids, first_field, echoes)
+    # With ids vLLM sends a chunk even for a step that has no text, but echoes no prompt.
+    body = body if echoes else body | {"return_token_ids": True}
     return body, {STOPS_HEADER: msgspec.json.encode(stops).decode()}
 
 
@@ -48,8 +56,9 @@ class _Choice(msgspec.Struct):
     field: str
     spelled: list[int]  # the last tokens, from the start of a character
     unspelled: list[int] = []
-    tail: str = ""  # the last `lag` characters
-    unsent: str | None = ""  # None once a parser has taken something out of the text
+    unsent: str = ""
+    steps: list[Sequence[int]] = []  # the tokens that vLLM has made, until their chunk comes
+    has_begun: bool = False
 
 
 class Withheld:
@@ -58,36 +67,59 @@ class Withheld:
     def __init__(self, header: bytes, decode: Callable[..., str]) -> None:
         self._stops = msgspec.json.decode(header, type=Stops)
         self._decode = decode
-        self._prompt_ids: list[int] = []
+        self._prompt_count = 0
         self._choices: dict[int, _Choice] = {}
+
+    def follow(self, outputs: AsyncGenerator[Any, None], n: int) -> AsyncGenerator[Any, None]:
+        """Takes what vLLM generates for the request's next prompt, and passes it on unchanged."""
+        first_index, self._prompt_count = self._prompt_count * n, self._prompt_count + 1
+
+        async def noting() -> AsyncGenerator[Any, None]:
+            async with contextlib.aclosing(outputs):
+                async for output in outputs:
+                    for it in output.outputs:
+                        self.note(first_index + it.index, output.prompt_token_ids, it.token_ids)
+                    yield output
+
+        return noting()
+
+    def note(self, index: int, prompt_ids: list[int] | None, ids: Sequence[int]) -> None:
+        new = _Choice(self._stops.first_field, (prompt_ids or [])[-_LEAD_TOKENS:])
+        self._choices.setdefault(index, new).steps.append(list(ids))
 
     def add_to(self, event: bytes) -> bytes:
         if not event.startswith(b"data: {"):
             return event
         chunk = msgspec.json.decode(event.removeprefix(b"data: "))
         for part in (chunk, *chunk.get("choices", ())):
-            self._prompt_ids = part.get("prompt_token_ids") or self._prompt_ids
-            if part is not chunk and not part.get("finish_reason"):
+            # A chat's role and its echo come from no step, and lack even the key.
+            if "token_ids" in part and not part.get("finish_reason"):
                 self._add_to_choice(part)
             if not self._stops.wants_ids:
                 part.update({key: None for key in ("token_ids", "prompt_token_ids") if key in part})
         return b"data: %b\n\n" % msgspec.json.encode(chunk)
 
     def _add_to_choice(self, part: Json) -> None:
-        new = _Choice(self._stops.first_field, self._prompt_ids[-_LEAD_TOKENS:])
-        choice, made = self._choices.setdefault(part["index"], new), part.get("delta", part)
-        for token in part.get("token_ids") or ():
+        choice, made = self._choices[part["index"]], part.get("delta", part)
+        # A completion has a chunk for each step, and with several prompts the steps run ahead.
+        # A chat's never do, and those of a hidden reasoning have no chunk.
+        count = len(choice.steps) if "delta" in part else 1
+        steps, choice.steps = choice.steps[:count], choice.steps[count:]
+        for token in chain(*steps):
             self._spell(choice, token)
-        choice.field = next((it for it in reversed(_TEXTS) if made.get(it)), choice.field)
-        if made.get("tool_calls"):  # A call that is cut is of no use.
-            choice.field = ""
-        sent = "".join(made.get(field) or "" for field in _TEXTS)
-        if choice.unsent is not None:
-            is_in_step = choice.unsent.startswith(sent) and not made.get("tool_calls")
-            choice.unsent = choice.unsent[len(sent) :] if is_in_step else None
-        withheld = choice.tail if choice.unsent is None else choice.unsent
-        if choice.field and withheld:
-            part[WITHHELD] = {choice.field: withheld}
+        texts = {field: made[field] for field in _TEXTS if made.get(field)}
+        sent, lag = "".join(texts.values()), self._stops.lag
+        if made.get("tool_calls") or (self._stops.echoes and not choice.has_begun):
+            choice.unsent = _last(choice.unsent, lag)
+        elif len(steps) == 1 and choice.unsent.startswith(sent):
+            choice.unsent = choice.unsent[len(sent) :]
+        else:
+            choice.unsent = _after(choice.unsent, next(reversed(texts.values()), ""), lag)
+        choice.has_begun = True
+        # A call that is cut is of no use.
+        choice.field = "" if made.get("tool_calls") else next(reversed(texts), choice.field)
+        if choice.field and choice.unsent:
+            part[WITHHELD] = {choice.field: choice.unsent}
 
     def _spell(self, choice: _Choice, token: int) -> None:
         choice.unspelled.append(token)
@@ -96,9 +128,20 @@ class Withheld:
             for ids in (choice.spelled, choice.spelled + choice.unspelled)
         )
         if len(after) > len(before) and not after.endswith(_PARTIAL):
-            text, lag = after[len(before) :], self._stops.lag
-            choice.tail = (choice.tail + text)[-lag:] if lag else ""
-            choice.unsent = None if choice.unsent is None else choice.unsent + text
+            choice.unsent += after[len(before) :]
             choice.spelled, choice.unspelled = choice.unspelled, []
         elif after == before and not after.endswith(_PARTIAL):  # It was skipped.
             choice.unspelled = []
+
+
+def _last(text: str, count: int) -> str:
+    return text[max(0, len(text) - count) :]
+
+
+def _after(spelled: str, sent: str, lag: int) -> str:
+    """What follows `sent`, when a parser has taken out something that came before it."""
+    parsed = spelled.removesuffix(_last(spelled, lag))
+    if spelled.endswith(sent) and not parsed.endswith(sent):  # This parser reads the tokens.
+        return ""
+    at = parsed.rfind(sent)
+    return spelled[len(parsed) if at < 0 else at + len(sent) :]
