@@ -185,3 +185,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-reloads](bug-x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
 - [bug-x-wait-and-the-bucket](bug-x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
 - [bug-b17-small-tensors](bug-b17-small-tensors.md): B17, a delta of many small tensors
+- [bug-x-bad-vouchers](bug-x-bad-vouchers.md): copies deleted on the word of a rotting or a full store
+- [bug-h17-h18-unequal-stores](bug-h17-h18-unequal-stores.md): H17 and H18, a small store stayed behind or refused a rollback

@@ -19,6 +19,7 @@ If a large store dies while the small one is nearly full, one publish still wait
 as with any full disk: 16 s with a `publish_timeout_s` of 15 s.
 
 **Trying to break it.** With two small stores, wiped, rotten and dead vouchers, rollbacks, restores and some 400 publishes near the disks' limits, no kept
-version was found on one machine alone. Two bugs are open, and e7a5425 had neither. With two smaller stores of unequal size, one stays behind the head
+version was found on one machine alone. Two bugs were found, and e7a5425 had neither. With two smaller stores of unequal size, one stays behind the head
 (H17). And with a large store dead, a nearly full small one makes a rollback fail (H18). Both come of keeping [a diverging run's](bug-x-diverging-run.md)
-good versions, which stays, since losing those was worse. By reading, two stores that are both full could vouch for each other and both delete.
+good versions, which stays, since losing those was worse. [Both are fixed](bug-h17-h18-unequal-stores.md), as are
+[two ways to delete on a bad word](bug-x-bad-vouchers.md).

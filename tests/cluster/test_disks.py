@@ -323,6 +323,25 @@ def test_a_smaller_store_leaves_the_older_versions_to_two_others_and_keeps_up(
     assert out.read_bytes().endswith(trainer.history[1].tobytes())
 
 
+def test_a_rollback_makes_room_by_releasing_what_is_older_than_the_chain_that_it_reads(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=limited(20, keyframe_every=20))
+    trainer = train(local, size_bytes=500_000)
+    trainer.publish()
+    rng, data, noisy = np.random.default_rng(0), trainer.synth.data, list[str]()
+    for version in range(2, 5):
+        noise = {f"noise{it}": rng.integers(0, 256, len(data), np.uint8) for it in range(version)}
+        noisy.append(trainer.publisher.publish({**trainer.synth.tensors, **noise}).hash)
+        said = f'version={version} msg="compacted a keyframe"'
+        wait_until(lambda said=said: any(said in local.log_path(s).read_text() for s in STORES))  # type: ignore[misc]
+    assert cli("wait", "--timeout", 30, "--config", local.config_path).returncode == 0
+    set_limit(local, STORES, max(local.status(it)["disk_bytes"] for it in STORES) / KEYFRAME_BYTES)
+
+    rolled_back = cli("rollback", 3, "--config", local.config_path)
+    assert noisy[1] in rolled_back.stdout, rolled_back.stderr
+
+
 def test_a_relay_whose_disk_hangs_leaves_its_share_to_the_other(
     launch: Launch, train: Train
 ) -> None:

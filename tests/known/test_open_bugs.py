@@ -44,8 +44,6 @@ BUGS = [
         always_shows=False,
         needs_root=True,
     ),
-    bug("H17", "two_smaller_stores_leave_one_behind_the_head", always_shows=False),
-    bug("H18", "a_smaller_store_and_a_dead_one_refuse_a_rollback", always_shows=False),
 ]
 
 

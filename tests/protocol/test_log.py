@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Fenced
@@ -122,6 +123,13 @@ def test_a_pinned_chain_is_not_released_until_the_next_commit_or_fence() -> None
     assert floors(commit(pinned, 8, entry(6, fence=2), entry(5))) == (3, 3)
     newer_is_pinned = record_keyframe(take_fence(named, 8, 15.0, pinned=3), keyframe)
     assert release_older_chain(newer_is_pinned, keyframe).floor == 3
+
+
+def test_what_is_older_than_the_pinned_keyframe_may_be_released() -> None:
+    keyframes = tuple(Keyframe(entry(it), KEYFRAME_BYTES, compacted=True) for it in (1, 3, 5))
+    pinned = take_fence(replace(log_of(5), keyframes=keyframes), 8, 15.0, pinned=3)
+    assert release_older_chain(pinned, keyframes[2]) == pinned
+    assert release_older_chain(pinned, keyframes[1]).keyframes == keyframes[1:]
 
 
 def test_a_model_of_no_bytes_is_compacted_no_more_often_than_another() -> None:

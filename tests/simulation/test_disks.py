@@ -3,21 +3,22 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
 from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from tests.simulation.fleet import STORES, TRAINERS
+from tests.simulation.fleet import AMPLE_BYTES, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.world import Trouble
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import Missing
+from weightrelay.errors import Missing, NoSpace
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
 from weightrelay.store.node import Store
@@ -231,3 +232,84 @@ def _status_after_rot_with_no_room_for_the_older_chain(fleet: RealFleet) -> dict
 def test_a_store_with_no_room_for_the_older_chain_says_when_its_rot_is_repaired() -> None:
     status = play(_status_after_rot_with_no_room_for_the_older_chain)
     assert status["version"] == status["head"] and not status["is_rotting"]
+
+
+def _restart_full_and_lacking_the_head(fleet: RealFleet, store: str) -> None:
+    fleet.kill(store)
+    (fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[-1].pieces()[0])).unlink()
+    fleet.limits_bytes[store] = fleet.used_bytes(store)
+    fleet.start(store)
+
+
+def _fewest_copies(fleet: RealFleet) -> int:
+    """Of all that the log keeps."""
+    return min(map(fleet.copies, [*fleet.ledger.chain(0), *fleet.ledger.chain()]))
+
+
+def _copies_once_two_stores_have_left_the_older_chain(fleet: RealFleet) -> int:
+    """The first is slow to delete, and has come into some room by the time that it is asked."""
+    _stop_with_an_older_chain(fleet)
+    (first, second, _), world, remove = STORES, fleet.world, PieceCache.remove
+    older, slowed = fleet.ledger.chain(0)[0].manifest.attempt, list[str]()
+
+    async def remove_slowly(cache: PieceCache, is_doomed: Callable[[Attempt], bool]) -> None:
+        if world.current.name == first and is_doomed(older) and not slowed:
+            slowed.append(first)
+            await asyncio.sleep(20)
+        await remove(cache, is_doomed)
+
+    def fill_up(replicator: Replicator, *_: object) -> None:
+        raise NoSpace("there is none to spare for the older chain")
+
+    with (
+        patch.object(PieceCache, "remove", remove_slowly),
+        patch.object(Replicator, "_check_room_for_older", fill_up),
+    ):
+        _restart_full_and_lacking_the_head(fleet, first)
+        assert world.run_until(lambda: slowed, 60)
+        fleet.limits_bytes[first] = AMPLE_BYTES
+        _restart_full_and_lacking_the_head(fleet, second)
+        world.run(90)
+    return _fewest_copies(fleet)
+
+
+def test_two_full_stores_do_not_each_delete_on_the_word_of_the_other() -> None:
+    assert play(_copies_once_two_stores_have_left_the_older_chain) == 2
+
+
+def _holders_of_an_older_piece_that_has_rotted_on_one(fleet: RealFleet) -> list[str]:
+    """That store has found other damage, and its scrub has not come this far."""
+    _stop_with_an_older_chain(fleet)
+    full, rotting, _ = STORES
+    name = str(fleet.ledger.chain(0)[0].pieces()[0])
+    paths = {store: fleet._folder(store) / "attempts" / name for store in STORES}
+    good = paths[full].read_bytes()
+
+    async def scrub_slowly(*_: object, **__: object) -> None:
+        await asyncio.sleep(1000)
+
+    with patch.object(PieceCache, "scrub", scrub_slowly):
+        fleet.kill(rotting)
+        paths[rotting].write_bytes(good[::-1])
+        (fleet._folder(rotting) / "rotting").touch()
+        fleet.start(rotting)
+        _restart_full_and_lacking_the_head(fleet, full)
+        fleet.world.run(90)
+    return [it for it, path in paths.items() if path.exists() and path.read_bytes() == good]
+
+
+def test_no_copy_is_deleted_on_the_word_of_a_store_that_is_known_to_rot() -> None:
+    assert len(play(_holders_of_an_older_piece_that_has_rotted_on_one)) == 2
+
+
+def _copies_once_a_second_store_is_full(fleet: RealFleet) -> int:
+    _stop_with_an_older_chain(fleet)
+    for store in STORES[:2]:
+        _restart_full_and_lacking_the_head(fleet, store)
+        fleet.world.run(30)
+        fleet.limits_bytes[store] = fleet.used_bytes(store) + 100
+    return _fewest_copies(fleet)
+
+
+def test_the_older_chain_is_released_once_a_second_store_has_no_room_for_the_head() -> None:
+    assert play(_copies_once_a_second_store_is_full) == 3

@@ -67,6 +67,11 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     def is_older_chain_pinned(self) -> bool:
         return any(keyframe.version == self.pinned for keyframe in self.keyframes[:-1])
 
+    @property
+    def oldest_needed(self) -> Keyframe:
+        """What is before this keyframe may go if room is short: a rollback's, or the newest."""
+        return next((it for it in self.keyframes if it.version == self.pinned), self.keyframes[-1])
+
     def is_after(self, other: "LogState") -> bool:
         """Two heads share a revision if the log lost another change, and a commit made it up."""
         place = self.epoch, self.revision, self.version
@@ -146,11 +151,11 @@ def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogS
     return _changed(state, keyframes=tuple(kept), compacting=None)
 
 
-def release_older_chain(state: LogState, newest: Keyframe) -> LogState:
-    """For disks that are short of room, once two machines hold `newest`."""
-    if len(state.keyframes) < 2 or state.keyframes[-1] != newest or state.is_older_chain_pinned:
+def release_older_chain(state: LogState, kept: Keyframe) -> LogState:
+    """For disks that are short of room, once two machines hold `kept`. All before that goes."""
+    if kept not in state.keyframes[1:] or kept != state.oldest_needed:
         return state
-    return _changed(state, keyframes=(newest,))
+    return _changed(state, keyframes=state.keyframes[state.keyframes.index(kept) :])
 
 
 def supersede_compaction(state: LogState) -> LogState:

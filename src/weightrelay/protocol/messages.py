@@ -17,6 +17,7 @@ class Replicate(msgspec.Struct, frozen=True, array_like=True):
 
     attempt: Attempt
     keyframe: Keyframe | None = None  # where the chain begins: by default, the log's newest
+    frees_others: bool = False  # Other copies will be deleted on the strength of the answer.
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):

@@ -56,14 +56,24 @@ class Replicator:
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
         self._durables = durables
         self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
+        self._leaving_before = 0  # It may be about to delete the versions before this one.
 
     async def replicate(self, wish: Replicate) -> Progress:
         """No missing pieces means that the version and its chain are in the durable stores.
 
         It answers within a moment all the same, so that the asker can see whether it is gaining.
         """
+        if wish.frees_others:
+            self._check_can_be_relied_on(wish)
         route = await self._route_to_replicate(wish)
         return Progress(sum([await self._hold(each, wish, route) for each in self._durables]))
+
+    def _check_can_be_relied_on(self, wish: Replicate) -> None:
+        """Its word rests on a listing. Both doubts pass by themselves, and the asker retries."""
+        if self._blobs.rot.is_suspected:
+            raise Unavailable("this store has found damage on its disk, and is checking the rest")
+        if wish.keyframe and wish.keyframe.version < self._leaving_before:
+            raise Unavailable("this store is full, and is leaving the older versions to others")
 
     async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
         """Returns how many items are still missing."""
@@ -152,7 +162,7 @@ class Replicator:
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
         state = await self._reader.read()
         if state.head is not None and state.compacting == keyframe.entry:
-            await self._stores.replicate(Replicate(state.head.attempt, keyframe))
+            await self._stores.replicate(Replicate(state.head.attempt, keyframe, frees_others=True))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
@@ -161,7 +171,7 @@ class Replicator:
         await self._log.change(supersede_compaction)
         state = await self._reader.read()
         if _may_release(state):
-            await self._make_room_for_newest(state)
+            await self._make_room_for_kept(state)
             await self._release_older_chain(state)
 
     def shortfall_bytes(self, state: LogState) -> int:
@@ -195,13 +205,13 @@ class Replicator:
     async def _leave_older_to_others(self, state: LogState) -> bool:
         """Deletes this disk's copy of the older chain, to make room for what the head needs.
 
-        The log still keeps those versions, so two other machines must first vouch for them all.
-        Returns whether anything went.
+        The log still keeps those versions, so two other machines must first vouch for them all. If
+        one of them is full too, the log releases them instead. Returns whether anything went.
         """
-        newest = state.keyframes[-1]
+        kept = state.oldest_needed
 
         def is_older(attempt: Attempt) -> bool:
-            return attempt.version < newest.version
+            return attempt.version < kept.version
 
         def holds_older_pieces() -> bool:
             attempts = filter(is_older, self._blobs.attempts())
@@ -209,39 +219,50 @@ class Replicator:
 
         if not (state.head and _may_release(state) and await in_thread(None, holds_older_pieces)):
             return False
-        wishes = [Replicate(state.head.attempt, it) for it in (newest, state.keyframes[0])]
-        wishes += [Replicate(it.entry.attempt, it) for it in state.keyframes[1:-1]]
+        oldest, *between, newest = state.keyframes
+        wishes = [Replicate(state.head.attempt, it, frees_others=True) for it in (newest, oldest)]
+        # Set before it asks, so that of two stores that ask each other, one at least is refused.
+        self._leaving_before = kept.version
         try:
-            for wish in wishes:
+            for wish in [*wishes, *map(_keyframe_alone, between)]:
                 await self._stores.replicate_on_others(wish, but=self._name)
-        except (Missing, NoSpace, Unavailable):
+            latest = await self._reader.read()
+            if latest.epoch != state.epoch or latest.oldest_needed.version < kept.version:
+                return False
+            logger.warning("this disk is full, so it leaves versions before %d", kept.version)
+            await self._cache.remove(is_older)
+        except (Missing, Unavailable):
             return False
-        latest = await self._reader.read()
-        if latest.epoch != state.epoch or latest.is_older_chain_pinned:
-            return False
-        logger.warning("this disk is full, so it leaves versions before %d", newest.version)
-        await self._cache.remove(is_older)
+        except NoSpace:
+            await self._release_older_chain(state)
+            await self.collect(self._durables[0], await self._reader.read())
+        finally:
+            self._leaving_before = 0
         return True
 
-    async def _make_room_for_newest(self, state: LogState) -> None:
-        """A store whose older chain leaves it no room for the newer keyframe could never be the
-        second to hold that. So it deletes its own copy of that chain, once another store has
+    async def _make_room_for_kept(self, state: LogState) -> None:
+        """A store whose older chain leaves it no room for the keyframe that stays could never be
+        the second to hold that. So it deletes its own copy of that chain, once another store has
         the keyframe."""
-        newest = state.keyframes[-1]
-        step = Step(await named_manifest(self._cache, newest.entry), newest.compacted)
-        if await in_thread(None, self._blobs.lacking_bytes, step, newest.size_bytes):
-            await self._stores.replicate_on_one(Replicate(newest.entry.attempt, newest))
-            logger.warning("this disk is full, so it drops versions before %d", newest.version)
-            await self._cache.remove(lambda attempt: attempt.version < newest.version)
+        kept = state.oldest_needed
+        step = Step(await named_manifest(self._cache, kept.entry), kept.compacted)
+        if await in_thread(None, self._blobs.lacking_bytes, step, kept.size_bytes):
+            await self._stores.replicate_on_one(_keyframe_alone(kept))
+            logger.warning("this disk is full, so it drops versions before %d", kept.version)
+            await self._cache.remove(lambda attempt: attempt.version < kept.version)
 
     async def _release_older_chain(self, state: LogState) -> None:
-        """Only the newer keyframe takes its place. The deltas after that are needed either way, and
-        a store may have no room for them until this is done."""
-        newest = state.keyframes[-1]
-        await self._stores.replicate(Replicate(newest.entry.attempt, newest))
-        await self._log.change(lambda latest: release_older_chain(latest, newest))
-        logger.warning("the disks are short of room, so versions before %d go", newest.version)
+        """Only the keyframe that stays takes its place. The deltas after that are needed either
+        way, and a store may have no room for them until this is done."""
+        kept = state.oldest_needed
+        await self._stores.replicate(_keyframe_alone(kept))
+        await self._log.change(lambda latest: release_older_chain(latest, kept))
+        logger.warning("the disks are short of room, so versions before %d go", kept.version)
 
 
 def _may_release(state: LogState) -> bool:
-    return bool(older_chain_bytes(state)) and not state.is_older_chain_pinned
+    return bool(older_chain_bytes(state)) and state.oldest_needed != state.keyframes[0]
+
+
+def _keyframe_alone(keyframe: Keyframe) -> Replicate:
+    return Replicate(keyframe.entry.attempt, keyframe, frees_others=True)
