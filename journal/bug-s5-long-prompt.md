@@ -14,4 +14,5 @@ is ever queued on the thread. So steps and loads come between them, and a reques
 
 **Trying to break it.** A prompt and a chat of 12 MB, 1,000 prompts that were each too long, 4 million ids or stop ids, and 400,000 biases held up
 another client for 0.8 s at most. But prompts that fit are served in the order they came: one request with 100 of 2,000 tokens made another client
-wait 23 s. No swap was made meanwhile.
+wait 23 s. No swap was made meanwhile. Now requests take turns, a prompt each, and the running batch makes a token after each prompt
+(`test_a_request_of_many_prompts_takes_turns_with_others`). So a batch fills more slowly, by one step for each prompt, which was not measured.

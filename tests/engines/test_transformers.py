@@ -1,6 +1,7 @@
 """The transformers engine, against models that transformers loads afresh from disk."""
 
 import asyncio
+import contextlib
 import itertools
 import json
 import math
@@ -394,6 +395,24 @@ def test_a_model_that_does_not_use_the_cache_is_refused(
         start().load(save(tiny_model(1, kind), tmp_path / "m"))
 
 
+def test_a_request_of_many_prompts_takes_turns_with_others(start: Start, model: Path) -> None:
+    load, read = (driver := start()).load(model), list[int]()
+
+    def note(_: object, given: Any) -> None:
+        if given[0].shape[1] > 1:
+            read.append(given[0].shape[1])
+
+    async def ask_both() -> None:
+        many = driver.request(load, prompt=[PROMPT] * 60)
+        async with contextlib.aclosing(driver.engine.generate(many)) as chunks:
+            await anext(chunks)
+            await driver.collect(driver.request(load, prompt=PROMPT[:3], max_tokens=4))
+
+    model_in(driver).register_forward_pre_hook(note)
+    driver.run(ask_both())
+    assert 3 in read and len(read) < 15
+
+
 def test_a_prompt_that_is_too_long_costs_little_and_ends_its_request(
     start: Start, model: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -521,6 +540,7 @@ def test_a_new_host_serves_from_its_worker_alone(launch: Launch, model: Path) ->
         for seed in range(3):
             trained = tiny_model(seed, "llama", tie_word_embeddings=True).float()
             version = publisher.publish(trained, files=model)
+            local.wait_for_version(1, timeout_s=300)  # It imports transformers first.
             extra = {"min_weights_version": version.number, "return_token_ids": True}
             reply: Any = client.chat.completions.create(
                 model=MODEL,

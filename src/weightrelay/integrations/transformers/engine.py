@@ -37,7 +37,7 @@ class TransformersEngine:
         self._thread = ThreadPoolExecutor(1, "engine")
         self._tokenizing = asyncio.Lock()
         self._token: str | None = None
-        self._waiting: deque[Prompt] = deque()
+        self._waiting: deque[deque[Prompt]] = deque()  # for each request, which take turns
         self._inboxes: dict[Reply, asyncio.Queue[Json | Unavailable]] = {}
         self._runner: asyncio.Task[None] | None = None
         self.policy: Policy | None = None
@@ -68,7 +68,7 @@ class TransformersEngine:
         self._policy_for(request)  # A load may have begun meanwhile.
         reply = Reply(self._model_name, asked, prompts_ids, policy.vocabulary)
         inbox = self._inboxes[reply] = asyncio.Queue()
-        self._waiting.extend(reply.prompts)
+        self._waiting.append(deque(reply.prompts))
         if self._runner is None or self._runner.done():
             self._runner = asyncio.create_task(self._run(policy.new_batch()))
         unfinished = len(reply.prompts) * asked.n
@@ -91,25 +91,28 @@ class TransformersEngine:
         return self.policy
 
     async def _run(self, batch: "Batch") -> None:
-        """Prompts join between two tokens of the others, so none waits for a batch to finish."""
+        """One prompt joins between two tokens of the others. So none waits for a batch to finish,
+        and no token for more than one prompt to be read."""
         try:
             while (prompt := self._next_prompt(len(batch))) or len(batch):
                 if prompt:
                     self._deliver(await in_thread(self._thread, batch.join, prompt))
-                else:
-                    self._deliver(await in_thread(self._thread, batch.advance))
+                self._deliver(await in_thread(self._thread, batch.advance))
         except Exception as error:  # Whatever torch raises, these clients must hear of it.
             logger.exception("the model failed")
             self._fail_all(f"the model failed: {error}")
 
     def _next_prompt(self, running: int) -> Prompt | None:
-        while self._waiting and not self._waiting[0].reply.is_wanted:
+        while self._waiting and not self._waiting[0][0].reply.is_wanted:
             self._waiting.popleft()
-        if self._waiting and (
-            not running or running + len(self._waiting[0].choices) <= self._options.max_batch
+        if not self._waiting or (
+            running and running + len(self._waiting[0][0].choices) > self._options.max_batch
         ):
-            return self._waiting.popleft()
-        return None
+            return None
+        prompts = self._waiting.popleft()
+        if len(prompts) > 1:
+            self._waiting.append(prompts)
+        return prompts.popleft()
 
     def _deliver(self, made: list[tuple[Choice, Json]]) -> None:
         for choice, chunk in made:
