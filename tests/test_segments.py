@@ -58,6 +58,17 @@ def test_without_ids_it_goes_on_by_text_for_a_bounded_time() -> None:
     assert (body["continue_final_message"], body["max_tokens"]) == (True, 7)
 
 
+def test_a_final_message_of_parts_goes_on_in_its_last_part() -> None:
+    def begun(text: str) -> list[Any]:
+        parts = [{"type": "text", "text": it} for it in ("a", text)]
+        return [*ASKED, {"role": "assistant", "content": parts}]
+
+    client: Any = Scripted(*[{"message": {"content": "c"}}] * 3)
+    options: Any = {"continue_final_message": True, "max_segments": 3}
+    asyncio.run(segments.chat(client, messages=begun("b"), max_tokens=9, **options))
+    assert client.asked[-1][1]["messages"] == begun("bcc")
+
+
 def test_a_rollout_cut_at_its_last_token_is_finished() -> None:
     client = Scripted({"message": {"content": "a"}, "token_ids": [2] * 9})
     assert client.chat().finish_reason == "length"

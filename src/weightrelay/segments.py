@@ -185,11 +185,21 @@ def _continuation(first: _Json, rollout: Rollout) -> _Json:
         return body | {"prompt": body["prompt"] + rollout.text}
     *messages, last = body["messages"]
     if body.get("continue_final_message"):
-        messages += [last | {"content": last["content"] + rollout.text}]
+        messages += [last | {"content": _extended(last.get("content"), rollout.text)}]
     else:
         messages += [last, {"role": "assistant", "content": rollout.text}]
     resumed = {"continue_final_message": True, "add_generation_prompt": False}
     return body | resumed | {"messages": messages}
+
+
+def _extended(content: str | list[_Json] | None, text: str) -> str | list[_Json]:
+    """The text joins the last part, since an engine would put a line break before a new one."""
+    if not content or isinstance(content, str):
+        return f"{content or ''}{text}"
+    *parts, last = content
+    if "text" not in last:
+        return [*content, {"type": "text", "text": text}]
+    return [*parts, last | {"text": last["text"] + text}]
 
 
 def _as_completion(body: _Json) -> _Json:
