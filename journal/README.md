@@ -187,3 +187,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-b17-small-tensors](bug-b17-small-tensors.md): B17, a delta of many small tensors
 - [bug-x-bad-vouchers](bug-x-bad-vouchers.md): copies deleted on the word of a rotting or a full store
 - [bug-h17-h18-unequal-stores](bug-h17-h18-unequal-stores.md): H17 and H18, a small store stayed behind or refused a rollback
+- [bug-x-sglang-choices](bug-x-sglang-choices.md): a cut unfinished SGLang's finished choices, and its last chunk was dropped
+- [bug-x-files-left-behind](bug-x-files-left-behind.md): named chat templates and `hf_quant_config.json` were not published
+- [bug-x-final-message-of-parts](bug-x-final-message-of-parts.md): `segments.chat` raised TypeError

@@ -128,6 +128,16 @@ def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) 
             check(lab)
 
 
+def test_an_engine_s_own_last_chunk_reaches_the_client(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings("tests.faults.engine:TrailingEngine")) as lab:
+        *_, last = lab.ask(stream=True, max_tokens=2)
+        for reply in (last, lab.ask(max_tokens=2)):
+            assert reply.to_dict().get("sglext") == {"routed_experts": "AAAA"}
+        assert last.usage is None
+
+
 def _completions(lab: Lab) -> None:
     raw = lab.client.completions.with_raw_response.create(
         model="policy", prompt="hi", max_tokens=5, n=2, extra_body={"return_token_ids": True}

@@ -21,6 +21,7 @@ from weightrelay.local.launcher import LocalCluster
 WORKER = "us-worker-1"
 # Random bytes don't compress, and these fill more than two chunks.
 FILES = {
+    "additional_chat_templates/tool_use.jinja": b"{{ tools }}",
     "config.json": b"{}",
     "empty": b"",
     "tokenizer.json": np.random.default_rng(1).bytes(2_500_001),

@@ -108,6 +108,34 @@ class TestSglang(Contract):
         assert len(own) == 6 and not ids(chunks)
         assert [t["logprob"] for t in found] == pytest.approx([t["logprob"] for t in own], abs=1e-3)
 
+    def test_a_cut_leaves_a_choice_finished_that_has_met_its_stop_string(
+        self, driver: Driver
+    ) -> None:
+        """Each choice is of A and B, and most of them soon have a B."""
+        load = driver.load(driver.subject.versions[0])
+        asked = {"messages": HELLO, "n": 8, "stop": "B", "temperature": 1, "max_tokens": 200}
+        asked |= {"logit_bias": {"32": 100, "33": 97}, "return_output_ids_in_sglext": True}
+        chunks = driver.ask(load, "chat/completions", return_token_ids=False, **asked)
+        parts = [choice for chunk in chunks for choice in chunk["choices"]]
+        first_end = next(at for at, it in enumerate(parts) if it.get("finish_reason"))
+        assert any(it["delta"].get("content") for it in parts[first_end:])
+        made, usage = chunks[-2]["sglext"]["output_ids"], chunks[-1]["usage"]
+        for index in range(8):
+            said = "".join(it["delta"].get("content") or "" for it in choices(chunks, index))
+            assert said == "A" * made[index].count(32)
+        assert usage["completion_tokens"] == sum(map(len, made))
+        assert usage["prompt_tokens"] == len("user: hello\nassistant:")
+        assert len({chunk["id"] for chunk in chunks}) == 1
+
+    def test_a_cut_chat_has_the_text_of_its_tokens_though_it_may_begin_a_stop_string(
+        self, driver: Driver
+    ) -> None:
+        load = driver.load(driver.subject.versions[0])
+        asked = {"messages": HELLO, "stop": "AAAC", "temperature": 1, "max_tokens": 60}
+        chunks = driver.ask(load, "chat/completions", logit_bias={"32": 99, "33": 99}, **asked)
+        for part in choices(chunks):
+            assert part["delta"]["content"] == bytes(33 + it for it in part["token_ids"]).decode()
+
     def test_what_sglang_would_ignore_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
         version = driver.subject.versions[0]
         head = {"lm_head.weight": torch.zeros(300, 256)}

@@ -91,3 +91,13 @@ class ScribblingEngine(StandinEngine):
         if load.version == 1:
             load.data[:] = bytes(len(load.data))
         await super().load(load)
+
+
+class TrailingEngine(StandinEngine):
+    """It ends with a chunk that has no choice, as SGLang does for its routed experts."""
+
+    async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        async for chunk in super().generate(request):
+            if not chunk["choices"]:
+                yield chunk | {"usage": None, "sglext": {"routed_experts": "AAAA"}}
+            yield chunk

@@ -11,3 +11,11 @@ def test_no_code_is_taken_from_a_folder_whatever_its_name(tmp_path: Path) -> Non
     for name in [*taken, *(f"{stem}.{kind}" for stem in stems for kind in ("py", "pyc", "pkl"))]:
         (tmp_path / name).write_text("{}")
     assert read_files(tmp_path).keys() == taken
+
+
+def test_named_chat_templates_and_a_quantization_are_taken(tmp_path: Path) -> None:
+    taken = {"additional_chat_templates/tool_use.jinja", "hf_quant_config.json"}
+    (tmp_path / "additional_chat_templates").mkdir()
+    for name in [*taken, "additional_chat_templates/code.py"]:
+        (tmp_path / name).write_text("{}")
+    assert read_files(tmp_path).keys() == taken

@@ -12,6 +12,7 @@ import json
 import math
 import re
 from collections.abc import AsyncGenerator
+from functools import partial
 from itertools import starmap, zip_longest
 from pathlib import Path
 from typing import Annotated, Any
@@ -21,6 +22,7 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.precision import beyond, dtype_for
+from weightrelay.integrations.sglang_choices import Chunks, as_choices
 from weightrelay.integrations.sglang_folder import check_unchanged
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
@@ -29,7 +31,7 @@ from weightrelay.integrations.streams import (
     read_chunks,
     streamed,
 )
-from weightrelay.publisher.files import read_files
+from weightrelay.publisher.files import QUANTIZATION_FILES, read_files
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.segments import has_media
@@ -58,6 +60,7 @@ _INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
 _TEXT_CONFIGS = ("thinker_config", "llm_config", "language_config", "text_config")
 # It can't be asked which parameters it keeps in FP32, but these it does.
 _KEPT_WIDE = re.compile(r"[._](scale|scale_inv|scale_2|e_score_correction_bias)$")
+_QUANTIZED = re.compile(r"(weight|input|\b[kv])_scale|\.(qweight|weight_packed)$")
 
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -149,9 +152,15 @@ class SglangEngine:
             )
         check_sizes(request.body)
         _check_numbers(request.body, self._vocabulary_size)
-        async with contextlib.aclosing(self._ask(request.route, request.body)) as chunks:
+        async with contextlib.aclosing(self._ask(request)) as chunks:
+            async for chunk in chunks:
+                yield chunk
+
+    async def _proven(self, token: str, chunks: Chunks) -> Chunks:
+        """Of one reply of the server's."""
+        async with contextlib.aclosing(chunks):
             first = await anext(chunks, None)
-            if first is None or not await self.holds(request.token):
+            if first is None or not await self.holds(token):
                 raise Unavailable("SGLang has been restarted, and has lost that version")
             yield first
             async for chunk in chunks:
@@ -164,6 +173,8 @@ class SglangEngine:
         server, (_, last_hash) = await self._get("/server_info"), await self._held()
         folder_hash = await in_thread(None, check_unchanged, self._model_dir, last_hash, server)
         await in_thread(None, _check_precision, load, config, server)
+        if server.get("quantization") and not _quantized_by(self._model_dir, config):
+            raise BadConfig("SGLang would quantize the weights: start it without --quantization")
         return config, server, folder_hash
 
     async def _held(self) -> tuple[str, str]:
@@ -198,13 +209,19 @@ class SglangEngine:
         async with posting(_NAME, self._session, route, body) as reply:
             return await reply.read()
 
-    def _ask(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
-        """SGLang's chat stream has no token ids, and no logprobs for a token that has no text."""
-        if route == "completions" or not (body.get("return_token_ids") or body.get("logprobs")):
-            return self._stream(route, body)
-        if body.get("return_token_ids") or (_is_plain(body) and not self._splits_reasoning):
-            return self._chat_by_ids(body)
-        return self._whole_chat(body)
+    def _ask(self, request: Request) -> Chunks:
+        """SGLang's chat stream has no token ids, and no logprobs for a token that has no text. Nor
+        does it say that a choice has ended until all have, so a cut would leave it unfinished."""
+        route, body, proven = request.route, request.body, partial(self._proven, request.token)
+        if route == "completions":
+            return proven(self._stream(route, body))
+        if body.get("return_token_ids") or body.get("logprobs"):
+            if body.get("return_token_ids") or (_is_plain(body) and not self._splits_reasoning):
+                return proven(self._chat_by_ids(body))
+            return proven(self._whole_chat(body))
+        if (count := body.get("n") or 1) == 1:
+            return proven(self._stream(route, body))
+        return as_choices([proven(self._stream(route, body | {"n": 1})) for _ in range(count)])
 
     async def _whole_chat(self, chat: Json) -> AsyncGenerator[Json, None]:
         body = chat | {"stream": False, "stream_options": None}
@@ -287,6 +304,8 @@ def _check_folder(load: Load, model_dir: Path) -> Json:
     _check_files(load, model_dir)
     config = _read_config(model_dir)
     _check_tensors(load, model_dir, config)
+    if said := _quantized_by(model_dir, config):
+        _check_quantized(load, said)
     return config
 
 
@@ -324,6 +343,12 @@ def _check_tensors(load: Load, model_dir: Path, config: Json) -> None:
     """SGLang keeps the old bits of a tensor that it isn't given."""
     with TensorFiles(model_dir) as started_on:
         wanted = {(tensor.name, tensor.shape) for tensor in started_on.layout.tensors}
+        narrow = {it.name: it.dtype for it in started_on.layout.tensors if it.dtype.bits < 16}
+    for it in load.layout.tensors:
+        if (dtype := narrow.get(it.name, it.dtype)) != it.dtype:
+            raise BadWeights(
+                f"SGLang would round {it.name} to {dtype.name}, as in {model_dir}: publish it so"
+            )
     given = {(tensor.name, tensor.shape) for tensor in load.layout.tensors}
     if config.get("tie_word_embeddings"):
         _check_tie(load)
@@ -359,8 +384,21 @@ def _check_precision(load: Load, config: Json, server: Json) -> None:
             raise BadWeights(
                 f"SGLang may round {tensor.name} to {dtype}: name it in the publisher's dtype"
             )
-    if server.get("quantization") and "quantization_config" not in config:
-        raise BadConfig("SGLang would quantize the weights: start it without --quantization")
+
+
+def _quantized_by(model_dir: Path, config: Json) -> str | None:
+    """The file which tells SGLang that the weights are quantized, whatever its arguments are."""
+    if config.get("quantization_config") or config.get("compression_config"):
+        return "config.json"
+    return next((name for name in QUANTIZATION_FILES if (model_dir / name).exists()), None)
+
+
+def _check_quantized(load: Load, said_by: str) -> None:
+    if not any(_QUANTIZED.search(it.name) or it.dtype.bits < 16 for it in load.layout.tensors):
+        raise BadWeights(
+            f"version {load.version} is not quantized, but SGLang's {said_by} says so, and it would"
+            " round the weights: start it on a folder that doesn't"
+        )
 
 
 def _picked_dtype(config: Json) -> str:

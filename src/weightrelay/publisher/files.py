@@ -10,14 +10,17 @@ from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.tensors import Tensors
 from weightrelay.storage.tensorfile import InputFile
 from weightrelay.weights.dtypes import DTYPES
-from weightrelay.weights.layout import FILE_PREFIX, Chunk, Layout, Tensor
+from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Chunk, Layout, Tensor
 
 SmallFiles = Mapping[str, bytes] | str | os.PathLike[str]
 
+# Engines take these in place of a `quantization_config` in config.json.
+QUANTIZATION_FILES = ("hf_quant_config.json", "quant_model_description.json")
 # What an engine needs. A checkpoint also holds the optimizer and the trainer's state, which are
 # large or change every step, and perhaps Python code, which nobody should ship unawares. So no
 # pattern leaves a file's kind open.
 _MODEL_FILES = (
+    *QUANTIZATION_FILES,
     "added_tokens.json",
     "chat_template.jinja",
     "chat_template.json",
@@ -40,11 +43,13 @@ _MODEL_FILES = (
 def read_files(
     folder: str | os.PathLike[str], read: Callable[[Path], bytes] = Path.read_bytes
 ) -> dict[str, bytes]:
-    """The configuration, tokenizer and chat template of a Hugging Face folder."""
+    """The configuration, tokenizer and chat templates of a Hugging Face folder."""
     try:
         paths = [p for p in Path(folder).iterdir() if any(map(p.match, _MODEL_FILES))]
-        _check({path.name: path.stat().st_size for path in paths if path.is_file()})
-        return {path.name: read(path) for path in paths if path.is_file()}
+        paths += Path(folder).glob(f"{TEMPLATES_FOLDER}/*.jinja")
+        named = {str(path.relative_to(folder)): path for path in paths if path.is_file()}
+        _check({name: path.stat().st_size for name, path in named.items()})
+        return {name: read(path) for name, path in named.items()}
     except OSError as error:
         raise BadWeights(f"can't read {error.filename}: {error.strerror}; check it") from None
 

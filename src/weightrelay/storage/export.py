@@ -21,6 +21,7 @@ from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.storage.chain import Supply, find_kept
 from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
 from weightrelay.storage.stores import Stores
+from weightrelay.weights.folder import place_for
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Layout
 
@@ -89,6 +90,7 @@ def _open_outputs(
     if as_folder:
         try:
             path.mkdir(parents=True, exist_ok=True)
+            paths = {name: place_for(path, name) for name in layout.files}
         except OSError as error:
             raise BadConfig(f"can't make {path}: {error.strerror}; write elsewhere") from None
     fd = outputs.enter_context(output_file(path / WEIGHTS_FILE if as_folder else path))
@@ -97,7 +99,7 @@ def _open_outputs(
     places = {name: _Place(fd, len(header) + start) for name, start in starts.items()}
     if as_folder:
         for name, file in layout.files.items():
-            places[file.name] = _Place(outputs.enter_context(output_file(path / name)), 0)
+            places[file.name] = _Place(outputs.enter_context(output_file(paths[name])), 0)
     return places
 
 

@@ -28,6 +28,7 @@ FILE_PREFIX = "__file__/"
 MAX_FILES = 64
 MAX_FILES_BYTES = 128 << 20  # together
 WEIGHTS_FILE = "model.safetensors"  # beside them, in a Hugging Face folder
+TEMPLATES_FOLDER = "additional_chat_templates"  # the only folder that a file may be in
 
 
 @dataclass(frozen=True, slots=True)
@@ -170,10 +171,11 @@ def _check(tensor: Tensor) -> None:
 def _check_files(files: dict[str, Tensor]) -> None:
     """Workers make these files, so a name may neither leave its folder nor pass for the weights."""
     for name, file in files.items():
-        if not re.fullmatch(r"\w[\w.-]{0,127}", name, re.ASCII) or ".safetensors" in name:
+        is_plain = re.fullmatch(rf"({TEMPLATES_FOLDER}/)?\w[\w.-]{{0,127}}", name, re.ASCII)
+        if not is_plain or ".safetensors" in name or name == TEMPLATES_FOLDER:
             raise Corrupt(
                 f"a version can't carry a file named {name[:200]!r}: use up to 128 letters, digits"
-                " and '_.-', with no folder and no '.safetensors'"
+                f" and '_.-', with no '.safetensors' and no folder but {TEMPLATES_FOLDER}"
             )
         if file.dtype.name != "U8" or len(file.shape) != 1:
             raise Corrupt(f"{FILE_PREFIX} is reserved for files: rename tensor {file.name!r}")

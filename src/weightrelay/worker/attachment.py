@@ -25,9 +25,9 @@ from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Corrupt, PinRevoked, Stale
 from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
+from weightrelay.weights.folder import files_in
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
-from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 
@@ -49,8 +49,7 @@ class Weights:
     @cached_property
     def files(self) -> dict[str, bytes]:
         """The small files that were published with it. Ask while it is pinned."""
-        paths = sorted(self.folder.glob("*"))
-        return {path.name: path.read_bytes() for path in paths if path.name != WEIGHTS_FILE}
+        return files_in(self.folder) if self.folder.exists() else {}  # It may have been revoked.
 
     @property
     def revoked(self) -> bool:

@@ -26,6 +26,7 @@ from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
+from weightrelay.weights.folder import place_for
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
@@ -83,7 +84,8 @@ class Buffer:
         self.folder.mkdir(0o750)
         (self.folder / WEIGHTS_FILE).symlink_to(Path("..", self.path.name))
         for name, file in self.layout.files.items():
-            self._small_files[file.name] = MappedFile.create(self.folder / name, file.size_bytes)
+            path = place_for(self.folder, name, 0o750)
+            self._small_files[file.name] = MappedFile.create(path, file.size_bytes)
         return self._weights_file.view
 
     def map_privately(self) -> MappedFile:

@@ -16,7 +16,8 @@ from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
 import msgspec
 
 from weightrelay.errors import BadConfig
-from weightrelay.weights.layout import WEIGHTS_FILE, Layout
+from weightrelay.weights.folder import files_in
+from weightrelay.weights.layout import Layout
 
 T = TypeVar("T")
 
@@ -41,7 +42,7 @@ class Load:
 
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""
-        return {f.name: f.read_bytes() for f in self.folder.iterdir() if f.name != WEIGHTS_FILE}
+        return files_in(self.folder)
 
 
 @dataclass(frozen=True, slots=True)

@@ -22,6 +22,7 @@ from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
 from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
 from weightrelay.runtime.logging import logger
+from weightrelay.weights.folder import write_files
 from weightrelay.worker.engine import Setup
 
 _POLL_S = 0.1
@@ -157,8 +158,7 @@ class Server:
         folder = self._folder / "model"
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
-        for name, content in self.files.items():
-            (folder / name).write_bytes(content)
+        write_files(folder, self.files)
         return str(folder.absolute())
 
 

@@ -200,7 +200,8 @@ class _Stream:
         self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
 
     async def add(self, chunk: Json) -> None:
-        if chunk["choices"] or self._wants_usage:
+        # Other chunks than the usage may have no choice either, such as SGLang's routed experts.
+        if chunk["choices"] or not chunk.get("usage") or self._wants_usage:
             if not self.response.prepared:
                 await self.response.prepare(self._http)
             await self.response.write(_event(as_chunk(chunk) | self._tag))
