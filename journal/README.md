@@ -190,3 +190,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-choices](bug-x-sglang-choices.md): a cut unfinished SGLang's finished choices, and its last chunk was dropped
 - [bug-x-files-left-behind](bug-x-files-left-behind.md): named chat templates and `hf_quant_config.json` were not published
 - [bug-x-final-message-of-parts](bug-x-final-message-of-parts.md): `segments.chat` raised TypeError
+- [bug-d44-older-nodes](bug-d44-older-nodes.md): D44, older stores ignored the log's new fields

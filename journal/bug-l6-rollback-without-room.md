@@ -14,7 +14,7 @@ second try. If the version has gone by the time of the fence, nobody is fenced.
 `test_a_pinned_chain_is_not_released_until_the_next_commit_or_fence`.
 
 **Cost.** A rollback into the older chain needs room for its delta beside both chains, and compaction waits for it. The log's record has
-a new last field, which older records lack and may. A store of the release before doesn't know of the pin.
+a new last field, which older records lack and may. A store that doesn't know of the pin [refuses the log](bug-d44-older-nodes.md).
 
 **Trying to break it.** On disks of 2.4 and 3 keyframes, with stores killed and wiped, 114 publishes and 11 rollbacks all
 succeeded. None of those ran out of room.

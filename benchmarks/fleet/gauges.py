@@ -8,7 +8,6 @@ from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Literal
 
-import msgspec
 from prometheus_client.parser import text_string_to_metric_families
 
 from benchmarks.fleet.usage import Usage
@@ -16,6 +15,7 @@ from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.protocol.log import LogState
+from weightrelay.storage.etcd import decode_state
 
 
 @dataclass(frozen=True)
@@ -87,7 +87,7 @@ def read_log(cluster: LocalCluster, member: str = "etcd-1") -> LogState:
     key = f"/weightrelay/{cluster.cluster.cluster}/state"
     query = {"key": base64.b64encode(key.encode()).decode(), "serializable": True}
     [pair] = cluster.probe(member).ask_json("/v3/kv/range", query)["kvs"]
-    return msgspec.json.decode(base64.b64decode(pair["value"]), type=LogState)
+    return decode_state(base64.b64decode(pair["value"]))
 
 
 def nic_bytes(cluster: LocalCluster, name: str, counter: Literal["received", "sent"]) -> int:

@@ -5,12 +5,11 @@ import base64
 import json
 from typing import Any
 
-import msgspec
-
 from tests.simulation.fleet import Fleet
 from tests.simulation.loop import settle
 from tests.simulation.wire import Reply, Request
 from weightrelay.protocol.log import LogState
+from weightrelay.storage.etcd import decode_state
 
 _STATE_KEY = base64.b64encode(b"/weightrelay/sim/state").decode()
 
@@ -37,7 +36,7 @@ def state_in(log: dict[str, tuple[Any, int]]) -> LogState:
 
 
 def _state(value: str) -> LogState:
-    return msgspec.json.decode(base64.b64decode(value), type=LogState)
+    return decode_state(base64.b64decode(value))
 
 
 def _range(fleet: Fleet, arguments: Any) -> dict[str, object]:

@@ -28,6 +28,11 @@ T = TypeVar("T")
 _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
+_FORMAT = 2
+# A node of the first format reads the first eleven fields of a record, and would act on them though
+# it ignores the rest. So those are a log that it refuses, under a name that tells its operator why.
+_NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
+_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0]
 
 
 class _Pair(msgspec.Struct):
@@ -40,6 +45,11 @@ class _Pair(msgspec.Struct):
 class _Range(msgspec.Struct):
     header: dict[str, str]
     kvs: list[_Pair] = []
+
+
+class _Record(msgspec.Struct):
+    format: Natural
+    state: msgspec.Raw
 
 
 class _Transaction(msgspec.Struct):
@@ -112,13 +122,13 @@ class Log:
         pairs = await self._get("state")
         if not pairs:
             return LogState(self._name), "0"
-        return _decode(pairs[0].value, LogState), pairs[0].mod_revision
+        return decode_state(pairs[0].value), pairs[0].mod_revision
 
     async def _get(self, key: str) -> list[_Pair]:
         return (await self._call("range", {"key": self._key(key)}, _Range)).kvs
 
     async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
-        writes = [self._put("state", new)]
+        writes = [self._put("state", [*_STAND_IN, {"format": _FORMAT, "state": new}])]
         if new.head != old.head:
             expired = {
                 "key": self._key(_history_key(0)),
@@ -174,7 +184,7 @@ async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sightin
     query = {"key": _key(cluster_name, "state"), "serializable": not linearizable}
     match await _call(post, "range", query, _Range):
         case _Range({"member_id": member}, [pair]):
-            state = _decode(pair.value, LogState)
+            state = decode_state(pair.value)
             return Sighting(member, state, pair.create_revision, pair.version - state.revision)
         case _Range({"member_id": member}, []):
             return Sighting(member, LogState(cluster_name), None, 0)
@@ -208,7 +218,17 @@ def _history_key(version: int) -> str:
     return f"versions/{version:019d}"
 
 
-def _decode(value: bytes, kind: type[T]) -> T:
+def decode_state(value: bytes) -> LogState:
+    """In this format, or in the first, which was the bare state."""
+    if (fields := _decode(value, list[msgspec.Raw])) and _decode(fields[0], str) == _NOTICE:
+        record = _decode(fields[-1], _Record)
+        if record.format > _FORMAT:
+            raise BadLog("the log is in a newer format: upgrade weightrelay on this machine")
+        return _decode(record.state, LogState)
+    return _decode(value, LogState)
+
+
+def _decode(value: bytes | msgspec.Raw, kind: type[T]) -> T:
     try:
         return msgspec.json.decode(value, type=kind)
     except (msgspec.DecodeError, UnicodeError, RecursionError, WeightRelayError) as error:
