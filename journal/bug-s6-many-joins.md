@@ -2,16 +2,27 @@
 
 **How it showed.** Found by the review of security. No version was served in 90 s.
 
-**Cause.** The tracker dealt seeds, peers and help to connections, and a worker can open any number.
+**Cause.** The tracker dealt seeds, peers and help to connections, and a worker can open any number. By saying that they had stalled, these also
+had the relay choke everybody, again and again.
 
-**Fix.** It deals them among the hosts that connections come from. If all come from one host, it goes by connections as before.
+**Fix,** in three parts.
 
-**Still open.** An attacker that shares its victims' address still wins, since they also share one certificate. A tester showed that one with 40 addresses does too. Only a credential for
-each worker would tell them apart, or a tracker that knew who had really passed a piece on.
+1. The tracker deals among the hosts that connections come from. A tester showed that this does nothing against an attacker with 40 addresses, or with that of its victims.
+2. A worker that stalls three times for the same item, which the relay holds, is unchoked beside the quota. Nothing that another says can delay or undo that.
+   A bootstrapping worker needs seven stalls. A few are drawn sooner by lot, and feed the rest.
+3. A stall replaces one of a worker's peers, so the attacker soon had every place, and each victim needed a copy from a relay. A worker now keeps two picks that have really delivered.
 
-**Tests.** `test_a_host_that_joins_many_times_…` in `tests/protocol/test_tracker.py`. The last two tests there show what is open.
+We did not have workers vouch for each other, since an attacker's names would vouch for each other too.
 
-**Cost.** None with one worker on each host, or with all on one. A host with few workers is seeded as often as one with many, and with
-several on each host a relay may help more stalled workers at once. That was not measured.
+| 25 victims and 200 joins at each relay, on virtual time; one run each | Worst lag, from one address; from many | Copies of a delta from both relays |
+|---|---|---|
+| Part 1 alone | 41; 32 s, and a new worker had not joined after 60 s | up to 26 |
+| With part 2 | 21; 16 s | up to 26 |
+| With part 3 | 11; 11 s | about 2, and at most 7 |
 
-**Trying to break it.** See what is still open, above.
+**What is left.** A worker can still load a relay, as the threat model says. One that fills a relay's NIC with downloads slows what the relay sends to others.
+
+**Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
+
+**Cost.** `Stalled` has one more field, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:
+a cold one with empty relays took 247 s and not 293, and one whose loops were 600 times slower drew 6.9 copies and not 5.6.

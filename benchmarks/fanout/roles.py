@@ -99,8 +99,13 @@ class Relay(Node):
         )
 
     def on_stall_report(self, subscription: Subscription, series: Series, needed: int) -> None:
-        if needed & self.held[series]:
-            peers = self._tracker.help(subscription, series.version, self.clock.now_s)
+        if held := needed & self.held[series]:
+            worker, now_s = subscription.subscriber, self.clock.now_s
+            assert isinstance(worker, Worker)
+            peers = self._tracker.help(subscription, series.version, now_s)
+            self._tracker.rescue(
+                subscription, series, held, now_s, is_bootstrapping=not worker.version
+            )
             self._list_peers(subscription, peers)
             self.announce_to(subscription, self.held.series)
         if needed & ~self.held[series] and (series.version == 1 or not series.compacted):

@@ -1,5 +1,6 @@
 import random
 from collections import Counter
+from itertools import product
 
 import pytest
 from hypothesis import given
@@ -171,21 +172,40 @@ def test_once_a_second_host_has_left_the_first_one_s_workers_take_turns_again() 
     assert [tracker.shown_to(worker, V1).bit_count() for worker in range(6)] == [1] * 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: nothing tells them apart")
-def test_one_that_joins_many_times_from_its_victims_own_address_does_not_use_up_the_help() -> None:
-    tracker = region(46)
-    for round_ in range(6):
-        for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker))]:
-            tracker.help(worker, 1, round_ * STALL_S)
-    assert unchoked(tracker) >= set(range(6))
+def stall(tracker: Tracker[int], worker: int, round_: int, items: int = 1, **how: bool) -> None:
+    tracker.help(worker, 1, round_ * STALL_S, is_owed=how.get("is_owed", True))
+    tracker.rescue(worker, V1, items, round_ * STALL_S, is_bootstrapping=how.get("is_new", False))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S6: each address counts as a host")
-def test_one_that_joins_many_times_from_many_addresses_does_not_use_up_the_help() -> None:
+@pytest.mark.parametrize(("is_new", "rounds"), [(False, 3), (True, 7)])
+@pytest.mark.parametrize("alias", ["honest", "alias {}"])
+def test_one_that_joins_many_times_from_any_addresses_cannot_keep_help_from_the_others(
+    alias: str, is_new: bool, rounds: int
+) -> None:
     tracker = Tracker[int](random.Random(0), STALL_S)
     for worker in range(46):
-        tracker.join(worker, f"w{worker}:1", "honest" if worker < 6 else f"alias {worker}")
-    for round_ in range(6):
-        for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker))]:
-            tracker.help(worker, 1, round_ * STALL_S)
+        tracker.join(worker, f"w{worker}:1", "honest" if worker < 6 else alias.format(worker))
+    for round_ in range(rounds):
+        for worker in [*range(6, 46), *(set(range(6)) - unchoked(tracker)), *range(6, 46)]:
+            stall(tracker, worker, round_, is_new=is_new and worker < 6)
     assert unchoked(tracker) >= set(range(6))
+
+
+def test_workers_that_stall_for_other_items_each_time_are_not_rescued() -> None:
+    """Their peers are bringing those, however slowly."""
+    tracker = region(10)
+    for round_, worker in product(range(10), range(10)):
+        tracker.rescue(worker, V1, 1 << round_, round_ * STALL_S, is_bootstrapping=False)
+    assert not unchoked(tracker)
+
+
+def test_a_few_are_rescued_first_and_one_that_the_relay_is_too_slow_for_is_choked_again() -> None:
+    tracker, counts = region(100), []
+    for round_ in range(3):
+        for worker in range(100):
+            tracker.rescue(worker, V1, 1, round_ * STALL_S, is_bootstrapping=False)
+        counts.append(len(unchoked(tracker)))
+    for worker in range(100):
+        stall(tracker, worker, 3)
+    assert counts[0] == 0 < counts[1] < 15 and counts[2] == 100
+    assert len(unchoked(tracker)) <= 2

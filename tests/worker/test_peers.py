@@ -95,3 +95,19 @@ def test_a_fourth_caller_takes_the_place_of_a_pick() -> None:
         assert await worker.hear("liar:1", "d:1") == [f"{name}:1" for name in "bcwxyz"]
 
     asyncio.run(scenario())
+
+
+def test_stalls_do_not_cost_a_worker_its_last_two_peers_that_have_delivered() -> None:
+    async def scenario() -> None:
+        worker, stalled = Worker(), Stalled(Series(Attempt(1, 1, 1)), b"\1")
+        await worker.hear("liar:1", "a:1", "b:1")
+        for peer in await worker.hear("honest:1", "c:1"):
+            worker.peers.note_delivery(peer)
+        kept = []
+        for number in range(12):
+            worker.peers.report_stall(stalled)
+            await worker.hear("liar:1", f"x:{number}")
+            kept.append({"b:1", "c:1"} & {*await worker.hear("honest:1", f"y:{number}")})
+        assert (kept[4], kept[-1]) == ({"b:1", "c:1"}, set())
+
+    asyncio.run(scenario())

@@ -162,6 +162,7 @@ class Stalled(_Message, frozen=True, tag=3):
     series: Series
     needed: Bitmap
     needs_later: bool = False  # the later versions too, which no peer of this worker seems to hold
+    is_bootstrapping: bool = False
 
 
 # From a source to a subscriber.

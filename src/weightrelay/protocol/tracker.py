@@ -9,7 +9,9 @@ The relay then *unchokes* a few, which means that it announces to them all that 
 and it introduces the stalled workers to each other.
 
 All workers show the same certificate, so one may connect any number of times. Seeds, lists of peers
-and help are therefore shared out among the hosts that connections come from.
+and help are therefore shared out among the hosts that connections come from. But it may have many
+hosts, or its victims'. So a worker that goes on lacking what the relay holds is *rescued*: it is
+unchoked by its own wait alone, and only its own word chokes it again.
 """
 
 import math
@@ -40,6 +42,10 @@ _LEAST_UNCHOKED = 2
 # 30 s. It grows by the second if unchoked workers have stalled, since the relay may be overloaded.
 _FAST_GROWTH, _SLOW_GROWTH = 8, 2
 _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
+# A worker is sure to be rescued after this many more stalls. One that is bootstrapping has longer,
+# and costs far more. Until then its chance grows from one in `_RESCUE_ODDS`, so that the first few
+# can feed the rest.
+_RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
 
 
 def owned_by(rank: int, relay_count: int, series: Series) -> int:
@@ -60,11 +66,24 @@ def _turns(count: int) -> list[int]:
 
 
 @dataclass
+class _Wait:
+    """Items that a stalled worker has kept asking for, though the relay held them."""
+
+    series: Series
+    items: int
+    began_s: float
+    asked_at_s: float
+
+
+@dataclass
 class _Worker:
     address: str
     host: str
     seeded: ItemSet = field(default_factory=ItemSet)
     unchoked_version: int = 0
+    wait: _Wait | None = None
+    rescued_version: int = 0
+    rescued_at_s: float = -math.inf
 
 
 @dataclass
@@ -148,7 +167,8 @@ class Tracker(Generic[W]):
         """The items of a series that may be announced to this worker."""
         if (known := self._workers.get(worker)) is None:
             return 0
-        is_unchoked = series.version <= known.unchoked_version or len(self._workers) == 1
+        last_shown = max(known.unchoked_version, known.rescued_version)
+        is_unchoked = series.version <= last_shown or len(self._workers) == 1
         return ALL if is_unchoked else known.seeded[series]
 
     def help(self, worker: W, version: int, now_s: float, *, is_owed: bool = True) -> list[str]:
@@ -165,6 +185,8 @@ class Tracker(Generic[W]):
             self._round = self._round.next(now_s, self._stall_s)
         if is_owed and version <= known.unchoked_version and worker not in self._round.stalled:
             self._round.unhelped.add(self._host_of(worker))
+        if is_owed and version <= known.rescued_version:
+            known.wait, known.rescued_version, known.rescued_at_s = None, 0, -math.inf
         if len(self._round.unhelped) > _MOST_UNHELPED:
             self._round = _Round(now_s)
             for other in self._workers.values():
@@ -173,6 +195,32 @@ class Tracker(Generic[W]):
             # One that lacks a version needs the later ones too.
             known.unchoked_version = max(known.unchoked_version, version, self._newest_version)
         return self._sample(self._round.stalled, worker) or self._sample(self._workers, worker)
+
+    def rescue(
+        self, worker: W, series: Series, items: int, now_s: float, *, is_bootstrapping: bool
+    ) -> None:
+        """For a stalled worker that needs these items, which the relay holds.
+
+        Others can use up the quota of `help`, and have its workers choked, merely by saying that
+        they have stalled. Nothing that they say counts here. One that has just been rescued is not
+        made to wait again, or it would soon be too far behind.
+        """
+        if (known := self._workers.get(worker)) is None:
+            return
+        recently_s, wait = now_s - 3 * self._stall_s, known.wait
+        if not wait or wait.asked_at_s < recently_s:
+            wait = known.wait = _Wait(series, items, now_s, now_s)
+        chance = 0.0
+        if wait.series == series:
+            if not wait.items & items:
+                wait = known.wait = _Wait(series, items, now_s, now_s)
+            wait.items, wait.asked_at_s = wait.items & items, now_s
+            most = _BOOTSTRAP_RESCUE_STALLS if is_bootstrapping else _RESCUE_STALLS
+            if stalls := min(round((now_s - wait.began_s) / self._stall_s), most):
+                chance = _RESCUE_ODDS ** (stalls / most - 1)
+        if known.rescued_at_s > recently_s or (chance and self._rng.random() < chance):
+            known.rescued_version = max(known.rescued_version, series.version, self._newest_version)
+            known.rescued_at_s = now_s
 
     def _host_of(self, worker: W) -> Hashable:
         """If all come from one address, as behind a proxy, only connections tell them apart."""

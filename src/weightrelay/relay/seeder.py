@@ -33,7 +33,7 @@ class Seeder(Uploader):
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
         # What each stalled worker last asked for that had not arrived yet.
-        self._waiting_for: dict[Subscriber, tuple[Series, int]] = {}
+        self._waiting_for: dict[Subscriber, Stalled] = {}
         self._stall_s = stall_s
         self._needed_later_at_s: dict[Subscriber, float] = {}
         held.listeners.append(self._on_change)
@@ -46,9 +46,9 @@ class Seeder(Uploader):
     def _on_change(self, series: Series) -> None:
         if not self._held[series]:
             self._tracker.forget(series)
-        for subscriber, (asked, needed) in list(self._waiting_for.items()):
-            if asked == series and needed & self._held[series]:
-                self._help(subscriber, series)
+        for subscriber, stalled in list(self._waiting_for.items()):
+            if stalled.series == series:
+                self._help_if_held(subscriber, stalled)
 
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return self._tracker.shown_to(subscriber, series)
@@ -60,9 +60,8 @@ class Seeder(Uploader):
             self._refresh_if_few()
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
-            self._waiting_for[subscriber] = series, needed
-            if needed & self._held[series]:
-                self._help(subscriber, series)
+            self._waiting_for[subscriber] = message
+            self._help_if_held(subscriber, message)
             if lacking := needed & ~self._held[series]:
                 needs_later = message.needs_later and self._do_most_need_later(subscriber)
                 self._on_lacking(series, lacking, needs_later)
@@ -74,10 +73,16 @@ class Seeder(Uploader):
         count = sum(at_s > since_s for at_s in self._needed_later_at_s.values())
         return 2 * count > len(self._subscribers)
 
-    def _help(self, subscriber: Subscriber, series: Series) -> None:
+    def _help_if_held(self, subscriber: Subscriber, stalled: Stalled) -> None:
+        series = stalled.series
+        if not (held := unpack(stalled.needed) & self._held[series]):
+            return
         del self._waiting_for[subscriber]
         is_owed = bool(subscriber.owed)
         peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
+        self._tracker.rescue(
+            subscriber, series, held, now_s(), is_bootstrapping=stalled.is_bootstrapping
+        )
         subscriber.send(PeerList(peers))
         self._announce_all_to(subscriber)
 

@@ -5,9 +5,9 @@ peers has two. A peer that fails is simply replaced: nobody has a place that oth
 """
 
 import asyncio
+import math
 import statistics
 from collections.abc import Callable
-from itertools import product
 from typing import Any
 
 from aiohttp import web
@@ -36,6 +36,9 @@ _MOST_PEERS = 2 * PICKED_PEERS
 # newcomers find room, and one of this worker's own picks is then dropped.
 _MOST_CALLERS = PICKED_PEERS + 1
 _MOST_SUBSCRIBERS = 32
+# A relay's lists may name mostly workers that pass nothing on. So stalls don't cost a worker its
+# last picks that have really delivered, until it has stalled many times with nothing from them.
+_PROVEN_KEPT, _PROOF_STALLS = PICKED_PEERS - 1, 8
 
 
 class Peers(Uploader):
@@ -61,6 +64,8 @@ class Peers(Uploader):
         self._addresses: dict[Subscriber, str] = {}
         self._callers: dict[Subscriber, str] = {}  # those of them that have picked this worker
         self._replacing: set[str] = set()  # the relays whose next list is to replace a peer
+        self._stalls = 0
+        self._delivered_at: dict[str, int] = {}  # for each peer, by the count of stalls
         self._losses = Notifier()
 
     async def keep_enough(self) -> None:
@@ -74,9 +79,14 @@ class Peers(Uploader):
 
     def report_stall(self, stalled: Stalled) -> None:
         """Peers repeat their announcements. Relays answer with workers that have stalled too."""
+        self._stalls += 1
         self._replacing.update(self._relays())
         for source in self._fetcher.sources:
             self._fetcher.send(source, stalled)
+
+    def note_delivery(self, source: str) -> None:
+        if source in self._subscriptions:
+            self._delivered_at[source] = self._stalls
 
     def take_list(self, relay: str, addresses: list[str]) -> None:
         self._untried[relay] = list(addresses)
@@ -109,11 +119,17 @@ class Peers(Uploader):
 
     def _drop_one(self, relay: str) -> None:
         """Of the picks from that relay's lists, the oldest that is overdue, or else idle."""
-        for state, (address, lister) in product([State.OVERDUE, State.IDLE], self._picked.items()):
-            if lister == relay and self._scheduler.state_of(address) is state:
-                del self._picked[address]
-                self._subscriptions[address].cancel()
-                return
+        own = [address for address, lister in self._picked.items() if lister == relay]
+        overdue = [it for it in own if self._scheduler.state_of(it) is State.OVERDUE]
+        idle = [it for it in own if self._scheduler.state_of(it) is State.IDLE]
+        proven = list(filter(self._is_proven, self._picked))
+        spare = idle if len(proven) > _PROVEN_KEPT else [it for it in idle if it not in proven]
+        for address in [*overdue, *spare][:1]:
+            del self._picked[address]
+            self._subscriptions[address].cancel()
+
+    def _is_proven(self, address: str) -> bool:
+        return self._stalls - self._delivered_at.get(address, -math.inf) < _PROOF_STALLS
 
     def _subscribe(self, address: str) -> None:
         async def subscribe() -> None:
@@ -125,6 +141,7 @@ class Peers(Uploader):
         def on_end(task: asyncio.Task[None]) -> None:
             mark_seen(task)
             del self._subscriptions[address]
+            self._delivered_at.pop(address, None)
             if (relay := self._picked.pop(address, None)) and not task.cancelled():
                 self._pick_from(relay)
             self._losses.announce()

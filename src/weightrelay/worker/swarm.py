@@ -291,6 +291,7 @@ class Swarm:
         else:
             opened = self._open_signed(item, data)
         self._watcher.timeline.mark_received(attempt_of(item).version, source)
+        self._peers.note_delivery(source)
         self._put(item, _Cached(data, opened))
         return opened
 
@@ -306,7 +307,8 @@ class Swarm:
         """If a peer is serving, the region may hold the later versions. And a whole chain on the
         link would hold up that peer's next version."""
         needs_later = not (series.compacted or self._has_fresh_peer())
-        self._peers.report_stall(Stalled(series, pack(needed), needs_later))
+        is_bootstrapping = not self._buffers.version
+        self._peers.report_stall(Stalled(series, pack(needed), needs_later, is_bootstrapping))
 
     def _has_fresh_peer(self) -> bool:
         peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]
