@@ -24,6 +24,7 @@ from weightrelay.protocol.announcements import (
     SourceFrame,
     Stalled,
     StandingRequest,
+    pack,
     positions,
 )
 from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler
@@ -210,7 +211,6 @@ def test_a_store_takes_only_so_many_subscriptions_from_one_host() -> None:
     assert 6 <= handled.call_count <= 100
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T15: each batch is a whole bitmap")
 def test_a_compaction_of_140_gb_keeps_to_a_relay_s_5_kb_a_second_of_control_traffic() -> None:
     """Three stores announce their pieces as they make them, though no relay may ask for one yet."""
     held = ItemSet(PieceName(SERIES.attempt, index, compacted=True) for index in range(8500))
@@ -218,6 +218,12 @@ def test_a_compaction_of_140_gb_keeps_to_a_relay_s_5_kb_a_second_of_control_traf
     uploader._subscribers[relay] = None
     uploader._announce_all_to(relay)
     relay.take_outbox()
-    held.add(PieceName(SERIES.attempt, 8500, compacted=True))
-    uploader._send_batch()
-    assert 3 * len(messages.encode(relay.take_outbox())) / TIMING.link_announce_s <= 5000
+    sent_bytes, batches = 0, 60
+    for number in range(batches):
+        if number < 50:
+            held.add(PieceName(SERIES.attempt, 8500 + number, compacted=True))
+        uploader._send_batch()
+        sent_bytes += len(messages.encode(relay.take_outbox()))
+    assert 3 * sent_bytes / (batches * TIMING.link_announce_s) <= 5000 / 3  # beside all the rest
+    [series] = held.series
+    assert relay.announced[series].held == pack(held[series])

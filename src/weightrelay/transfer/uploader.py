@@ -45,6 +45,8 @@ Read = Callable[[Item], AsyncGenerator[tuple[memoryview, bool], None]]
 
 # TLS keeps a buffer as large as the largest frame for as long as the connection lasts.
 _FRAME_BYTES = 256 << 10
+# What a store's announcements of a compaction may cost a relay's link, on average, in each batch.
+_COMPACTION_BYTES_PER_BATCH = 200
 
 
 class Subscriber:
@@ -255,6 +257,7 @@ class LinkUploader(Uploader):
     most_owed = 1 << 14
     # A relay needs one, but many may share an address, and a lost connection lingers.
     most_per_host = 64
+    _batches = 0
 
     def announce(self, series: Series) -> None:
         for subscriber in self._subscribers:
@@ -266,6 +269,21 @@ class LinkUploader(Uploader):
         await self._changes.until(lambda: self._changed)
         await asyncio.sleep(TIMING.link_announce_s)
         self._send_batch()
+
+    def _send_batch(self) -> None:
+        """A large compaction changes a long bitmap for minutes, while no relay is waiting for it.
+        So that skips batches. A relay that does miss a piece asks, and is told at once."""
+        self._batches += 1
+        put_off = [
+            series
+            for series in self._changed
+            if series.compacted
+            and self._batches % (1 + len(pack(self._held[series])) // _COMPACTION_BYTES_PER_BATCH)
+        ]
+        for series in put_off:
+            del self._changed[series]
+        super()._send_batch()
+        self._changed.update(dict.fromkeys(put_off))
 
     def _on_message(self, subscriber: Subscriber, message: FromSubscriber) -> None:
         if isinstance(message, StandingRequest):
