@@ -192,3 +192,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-final-message-of-parts](bug-x-final-message-of-parts.md): `segments.chat` raised TypeError
 - [bug-d44-older-nodes](bug-d44-older-nodes.md): D44, older stores ignored the log's new fields
 - [bug-t15-compaction-announced](bug-t15-compaction-announced.md): T15, a compaction's announcements filled the link's allowance
+- [bug-x-false-confirmation](bug-x-false-confirmation.md): a store's unsigned word stopped the publisher

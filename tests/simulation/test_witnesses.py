@@ -5,12 +5,16 @@ import errno
 from typing import Any
 from unittest.mock import patch
 
+from msgspec.structs import replace
+
 from tests.simulation.fleet import MEMBERS, OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble
+from weightrelay.protocol.log import LogState
 from weightrelay.storage.high_water_mark import HighWaterMark
+from weightrelay.storage.stores import Stores
 
 
 def _wipe(fleet: RealFleet, store: str) -> None:
@@ -251,3 +255,21 @@ def _wake_a_worker_beside_an_unconfirmed_head(fleet: RealFleet) -> list[int | No
 
 def test_a_worker_catches_up_to_the_last_confirmed_head() -> None:
     assert play(_wake_a_worker_beside_an_unconfirmed_head) == [1, 1]
+
+
+def _publishes_on_after_a_false_confirmation(fleet: RealFleet) -> bool:
+    confirm, lies = Stores.confirm, [1 << 31]
+
+    async def exaggerate(*arguments: Any, **options: Any) -> list[LogState]:
+        states = await confirm(*arguments, **options)
+        if lies and fleet.world.current.name in TRAINERS:
+            states[0] = replace(states[0], revision=lies.pop())
+        return states
+
+    with patch.object(Stores, "confirm", exaggerate):
+        head = fleet.ledger.head
+        return fleet.world.run_until(lambda: max(fleet.ledger.returned_s) > head + 3, 90)
+
+
+def test_the_unsigned_state_in_a_confirmation_does_not_stop_the_publisher() -> None:
+    assert play(_publishes_on_after_a_false_confirmation)

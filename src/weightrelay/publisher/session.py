@@ -155,8 +155,7 @@ class Session:
         """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
         with _uncertainty(manifest):
             for state in await self.stores.confirm(manifest.entry, self._timeout_s):
-                _check_epoch(state, epoch)
-                self._seen = self._seen.or_later(state)
+                _check_epoch(state, epoch)  # No more is believed of it, as it is not signed.
 
 
 def _check_epoch(state: LogState, epoch: int) -> None:
