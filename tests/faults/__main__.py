@@ -122,7 +122,6 @@ def main() -> int:
     options, began_s = parse_arguments(), time.monotonic()
     if options.gateway:
         os.environ[GATEWAY_VARIABLE] = "yes"
-        options.without.append("reader_killed_with_pin")
     if options.bucket:
         os.environ.update({BUCKET_VARIABLE: "yes", **s3.CREDENTIALS})
     skipped = {

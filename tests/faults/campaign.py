@@ -14,12 +14,21 @@ from random import Random
 import msgspec
 
 from tests.faults import checker, history
-from tests.faults.damage import Damage, excuses
+from tests.faults.damage import Damage, excuses, older_may_go
 from tests.faults.history import Published, Publishing, now
 from tests.faults.injectors.disks import back_up
 from tests.faults.injectors.processes import killed
 from tests.faults.kinds import DISKS
-from tests.faults.rig import FLEET, IS_CROWD, LONG_ROLLOUT_S, Broken, NoEffect, Rig, within
+from tests.faults.rig import (
+    FLEET,
+    IS_CROWD,
+    LONG_ROLLOUT_S,
+    SETTINGS,
+    Broken,
+    NoEffect,
+    Rig,
+    within,
+)
 from tests.faults.schedule import Episode, Strike, draw, plan
 from weightrelay.errors import WeightRelayError
 
@@ -73,7 +82,8 @@ class Campaign:
         rig.start_trainer()
         clients = self._start_load()
         rig.settle()
-        audit = rig.start_client("audit", "--every-s", _AUDIT_EVERY_S, lasting=True)
+        kept = "--kept", SETTINGS.keyframe_every
+        audit = rig.start_client("audit", *kept, "--every-s", _AUDIT_EVERY_S, lasting=True)
         for name in FLEET.having(*DISKS):
             back_up(rig, name)
         rig.settle()
@@ -83,7 +93,7 @@ class Campaign:
             self._play(episode, _TRIES)
         rig.stop_clients(rig.trainer, audit)
         rig.converge()
-        last_audit = rig.start_client("audit")
+        last_audit = rig.start_client("audit", *kept)
         rig.wait_for("the last audit", lambda: not rig.is_running(last_audit))
         rig.stop_clients(*clients)
         rig.wait_for("`status` to find no risk", lambda: not rig.is_at_risk())
@@ -105,8 +115,6 @@ class Campaign:
         workers = [f"--worker={name}" for name in FLEET.having("worker")[:_READERS]]
         rate = ("--rate", _ROLLOUTS_PER_WORKER_PER_S)
         load = self._rig.start_client("load", *options, *rate, lasting=True)
-        if self._rig.local.cluster.engine:  # Readers may be ahead of an engine.
-            return [load]
         return [load, self._rig.start_client("reader", *options, *workers, lasting=True)]
 
     def _strike(self, episode: Episode, standing: Damage) -> list[Strike]:
@@ -116,7 +124,10 @@ class Campaign:
         fault = strike.fault.aim(self._rig) if strike.fault.aim else strike.fault
         damage = fault.damage
         self._await_moment(strike)
-        name = recorder.fault(strike.kind, fault.nodes, **excuses(FLEET, damage, standing))
+        may_go = older_may_go(FLEET, damage, standing)
+        name = recorder.fault(
+            strike.kind, fault.nodes, older_may_go=may_go, **excuses(FLEET, damage, standing)
+        )
         print(f"{time.strftime('%X')} {now():.2f} {strike.kind} {fault.nodes}", flush=True)
         try:
             with ExitStack() as stack:

@@ -7,13 +7,13 @@ import argparse
 import math
 import sys
 from collections import Counter
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import msgspec
 
 from tests.faults.history import History, Rollout, read
-from tests.faults.promises import PROMISES
+from tests.faults.promises import OF_PINS_TOO, PROMISES
 from tests.faults.timeline import Outage, Timeline
 
 # A history with none of one of these shows nothing, whatever its faults.
@@ -53,7 +53,10 @@ class Report:
 
 
 def check(history: History) -> Report:
-    timeline = Timeline(history)
+    timeline = with_pins = Timeline(history)
+    if any(rollout.via == "gateway" for rollout in history.of(Rollout)):
+        records = [r for r in history.records if not (isinstance(r, Rollout) and r.via == "pin")]
+        timeline = Timeline(replace(history, records=records))
     counts = Counter(dict.fromkeys(ESSENTIAL + OPTIONAL, 0))
     counts.update(
         faults=len(timeline.outages),
@@ -62,7 +65,7 @@ def check(history: History) -> Report:
     )
     violations = []
     for promise in PROMISES:
-        for kind, at, wrong in promise(timeline):
+        for kind, at, wrong in promise(with_pins if promise in OF_PINS_TOO else timeline):
             counts[kind] += 1
             if wrong:
                 violations.append(Violation(promise.__name__, at, wrong, _last_fault(timeline, at)))

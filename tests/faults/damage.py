@@ -92,3 +92,10 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
         publishing_must_fail=BUCKET in damage.down or max(map(len, spares_down)) > 1,
         exports_may_fail=len(sound) < 2,
     )
+
+
+def older_may_go(fleet: Fleet, own: Damage, standing: Damage) -> bool:
+    """One full store releases nothing, unless a second fault keeps another from taking a write."""
+    damage, stores = own | standing, Names(fleet.having("store"))
+    faults = len(damage.full & stores) + (standing != Damage())
+    return (bool(damage.full & stores) and faults > 1) or stores | {BUCKET} <= damage.erased

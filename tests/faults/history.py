@@ -13,11 +13,12 @@ A run, in order:
            been fenced off. Give every trainer of a run the same seed.
        python -m tests.faults.load [--seed N] [--rate PER_WORKER_PER_S] [--long-s S] [--worker W]...
            HTTP rollouts, on all workers by default. Asks each once more before it ends.
-           If they have an engine it asks their gateways, and then no reader may be recorded.
+           If they have an engine it asks their gateways.
        python -m tests.faults.reader --worker W... [--seed N] [--long-s S] [--hold]
            Pins, on the workers' host. With --hold it prints "pinned" and keeps that pin for ever.
-       python -m tests.faults.audit [--version N] [--every-s S]
+       python -m tests.faults.audit [--version N] [--kept N] [--every-s S]
            Exports a version, by default the head, and hashes it. Exits 1 if it could not.
+           With --kept, also the last N versions: all, or with --every-s one of them each time.
 
 2. Round each fault it writes `Fault`, injects, `struck`, waits, `healing`, heals, `healed`:
 
@@ -86,6 +87,7 @@ class Run(Record, frozen=True):
     scrub_pause_s: float = 10.0
     send_keyframe_every: int = 200
     stop_timeout_s: float = 30.0
+    keyframe_every: int = 2  # So many of the last versions must be kept.
 
 
 class Opened(Record, frozen=True):
@@ -210,6 +212,9 @@ class Fault(Record, frozen=True):
     publishing_must_fail: bool = False
     # More than one machine of the trainer's region is gone, or out of the auditor's reach.
     exports_may_fail: bool = False
+    # Too few stores have room, or only the head's chain is promised to outlast this. Versions that
+    # are older than the head once it has healed may be gone.
+    older_may_go: bool = False
 
 
 class FaultStep(Record, frozen=True):

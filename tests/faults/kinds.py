@@ -144,6 +144,22 @@ def disk_rot(role: str, rng: Random) -> Fault:
     return Fault([name], Damage(erased=Names([name])), inject)
 
 
+def failing_reads(rng: Random) -> Fault:
+    name = _one(rng, "store")
+    return Fault([name], Damage(erased=Names([name])), lambda rig: disks.unreadable(rig, [name]))
+
+
+def failing_reads_everywhere(_: Random) -> Fault:
+    names = FLEET.having("store")
+    damage = Damage(down=Names(["trainer"]), erased=Names(names))
+    return Fault([*names, "trainer"], damage, lambda rig: disks.all_unreadable(rig, names))
+
+
+def failing_writes(rng: Random) -> Fault:
+    name = _one(rng, "store")
+    return Fault([name], Damage(erased=Names([name])), lambda rig: disks.read_only(rig, name))
+
+
 def memory_rot(idle: bool, rng: Random) -> Fault:
     worker, seed = _one(rng, "worker"), rng.getrandbits(32)
     stopped, inject = (["trainer"], disks.idle_memory_rotted) if idle else ([], disks.memory_rotted)
@@ -294,7 +310,8 @@ def all_stores_lost(with_log: bool, _: Random) -> Fault:
 
 def objects_then_stores_lost(rng: Random) -> Fault:
     names, seed = FLEET.having("store"), rng.getrandbits(32)
-    return Fault(names, _lost(names), lambda rig: buckets.objects_then_stores_lost(rig, seed))
+    damage = _lost(names) | Damage(erased=Names([BUCKET]))
+    return Fault(names, damage, lambda rig: buckets.objects_then_stores_lost(rig, seed))
 
 
 def stop(role: str, rng: Random) -> Fault:
@@ -337,6 +354,9 @@ KINDS: dict[str, Kind] = {
     **{f"full_disk_{role}": Kind(partial(full_disks, role, 1), "root") for role in DISKS},
     "full_disks_of_two_stores": Kind(partial(full_disks, "store", 2), "root"),
     **{f"disk_rot_{role}": Kind(partial(disk_rot, role)) for role in DISKS},
+    "failing_reads_store": Kind(failing_reads),
+    "failing_reads_of_all_stores": Kind(failing_reads_everywhere, alone=True),
+    "failing_writes_store": Kind(failing_writes, "root"),
     "wire_rot": Kind(wire_rot, "root"),
     "memory_rot": Kind(partial(memory_rot, False)),
     "memory_rot_while_idle": Kind(partial(memory_rot, True), alone=True),

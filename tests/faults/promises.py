@@ -76,7 +76,8 @@ def _audited(t: Timeline, audit: Audit) -> Verdict:
     else:
         holds = any(call.in_doubt for call in calls)
     wrong = f"with the head at {head}, an export of {asked} gave other weights: {audit.hash[:12]}"
-    return _hold("exports", audit.at, holds, wrong)
+    is_older = audit.version is not None and audit.version < head
+    return _hold("older_exports" if is_older else "exports", audit.at, holds, wrong)
 
 
 def _highest_number(t: Timeline, call: Call) -> int:
@@ -91,11 +92,21 @@ def _must_export(t: Timeline, audit: Audit) -> bool:
         return False
     if audit.version is None:
         return True
-    # It is kept until there are two newer keyframes, or one from the trainer. Any version may be
-    # compacted.
-    newer = t.head_at_most(audit.at) - audit.version
-    after = t.by_version.get(audit.version + 1)
-    return newer == 0 or bool(newer == 1 and after and after.result and not after.result.keyframe)
+    head = t.head_at_most(audit.at)
+    if head == audit.version:
+        return True
+    if audit.version not in t.by_version or head - audit.version >= t.run.keyframe_every:
+        return False
+    # A store may act on a lack of room until the requests of that time have ended.
+    shortages = (o for o in t.outages if o.fault.older_may_go and o.fault.at <= audit.at)
+    if any(audit.version < t.head_at_most(o.healed + t.run.publish_timeout_s) for o in shortages):
+        return False
+    # A keyframe from the trainer releases all before it. A restore's is only recorded as one.
+    later = (t.by_version.get(version) for version in range(audit.version + 1, head + 1))
+    return not any(
+        call and call.result and call.result.keyframe and call.sent.publisher != "restore"
+        for call in later
+    )
 
 
 def numbered(t: Timeline) -> Verdicts:
@@ -525,3 +536,6 @@ PROMISES: tuple[Callable[[Timeline], Verdicts], ...] = (
     forwarded,
     converged,
 )
+# Beside an engine, a pin may be ahead of it, and must not count as the engine's being up to date.
+# So only these see the pins, and they see them together with the engine's answers.
+OF_PINS_TOO = (tagged, exact, forward, fresh, cut_off)

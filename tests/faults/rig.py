@@ -317,4 +317,5 @@ def _describe_run() -> history.Run:
         scrub_pause_s=SETTINGS.scrub_pause_s,
         stop_timeout_s=SETTINGS.stop_timeout_s,
         send_keyframe_every=SETTINGS.send_keyframe_every,
+        keyframe_every=SETTINGS.keyframe_every,
     )

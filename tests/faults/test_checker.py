@@ -141,6 +141,36 @@ def test_the_stores_keep_what_was_returned(audit: Audit, excused: bool, broken: 
 
 
 @pytest.mark.parametrize(
+    ("version", "since", "broken"),
+    [
+        (2, "nothing", set()),
+        (3, "nothing", {"safe"}),
+        (3, "a keyframe", set()),
+        (3, "a restore", {"safe"}),
+        (3, "a shortage", set()),
+        (5, "a shortage", {"safe"}),
+    ],
+)
+def test_all_of_the_last_versions_are_kept(version: int, since: str, broken: set[str]) -> None:
+    story = Story(5, keyframe_every=4)
+    story.fault(510, 520, older_may_go=since == "a shortage")
+    attempt = story.begin(599, "6", by="restore" if since == "a restore" else "p")
+    is_keyframe = since in ("a keyframe", "a restore")
+    story.add(Published(attempt, "returned", 6, "6", keyframe=is_keyframe, at=600))
+    story.add(Audit(610, version, error="gone", at=611))
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("then_s", "broken"), [(201, {"forward"}), (240, {"forward", "timely"})])
+def test_a_pin_binds_an_engine_but_does_not_stand_in_for_it(then_s: int, broken: set[str]) -> None:
+    story = Story()
+    story.publish(200, 2)
+    story.answer(200.5, 2, via="pin", seen=("2",))
+    story.answer(then_s, 1, via="gateway")
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
     ("outcome", "broken"),
     [("uncertain", set()), (None, set()), ("failed", {"tagged", "numbered"})],
 )

@@ -2,7 +2,7 @@ from random import Random
 
 import pytest
 
-from tests.faults.damage import Damage, Excuses, Names, excuses
+from tests.faults.damage import Damage, Excuses, Names, excuses, older_may_go
 from tests.faults.kinds import KINDS
 from tests.faults.rig import FLEET
 from tests.faults.schedule import plan
@@ -46,6 +46,14 @@ def test_a_second_fault_excuses_what_only_the_two_together_do() -> None:
     }
     full = Damage(full=Names(["store-1"]))
     assert excused(full, down("store-2")) == {"publishing_may_fail": True}
+
+
+def test_one_full_store_alone_must_cost_no_version() -> None:
+    full, well = Damage(full=Names(["store-1"])), Damage()
+    assert not older_may_go(FLEET, full, well)
+    assert not older_may_go(FLEET, down("store-1"), down("store-2"))
+    assert older_may_go(FLEET, down("store-2"), full)
+    assert older_may_go(FLEET, Damage(full=Names(["store-1", "store-2"])), well)
 
 
 def test_workers_must_go_on_serving_with_one_store_left() -> None:

@@ -97,6 +97,8 @@ MUTATIONS = [Mutation(*fields) for fields in [
      "[await self.stores.quorum_read(self._timeout_s)]"),
     ("an empty store counts at once", "amnesia", "storage/high_water_mark.py",
      "loaded is not None or not of_store", "True"),
+    ("a restore takes an empty store for a witness", "amnesia", "publisher/restore.py",
+     "[*self.silences, *self.emptied]", "self.silences"),
     ("an unconfirmed head is activated", "amnesia", "store/head_server.py",
      "await self._reader.is_confirmed_soon(state)", "True"),
     ("a store vouches alone", "amnesia", "store/reader.py",

@@ -46,6 +46,8 @@ class Schedule:
         world.run(fleet.shape.lease_s * rng.random())
         self._ledger.counts["faults"] += 1
         rng.choice((self._lose_an_unread_commit, self._lose_a_commit_and_a_disk))()
+        if rng.random() < 0.5:  # The operator doesn't wait for the stores that are down.
+            fleet.start(OPERATOR)
         world.run(fleet.shape.lease_s * rng.uniform(1, 3))
         self._heal()
         fleet.start(OPERATOR)

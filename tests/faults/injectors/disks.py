@@ -1,4 +1,4 @@
-"""Disks that are lost, old, full or rotten, and memory that is rotten."""
+"""Disks that are lost, old, full, failing or rotten, and memory that is rotten."""
 
 import errno
 import os
@@ -16,7 +16,7 @@ from msgspec.structs import replace
 from tests.faults.history import Published, Publishing, new_id, now
 from tests.faults.injectors.processes import frozen, killed
 from tests.faults.machines import shrunk
-from tests.faults.rig import FLEET, Broken, Rig, confirm, within
+from tests.faults.rig import FLEET, PATIENCE_S, Broken, Rig, confirm, within
 
 # Enough that most long rollouts read one, so that an unnoticed fault shows in the answers.
 FLIPS_PER_BUFFER = 300
@@ -152,6 +152,67 @@ def disk_rotted(rig: Rig, name: str, share: float, seed: int) -> Iterator[None]:
     yield
     if FLEET.hosts[name].role == "store":
         rig.wait_for(f"{name} to drop its rotten files", lambda: all(map(is_repaired, rotten)))
+
+
+@contextmanager
+def unreadable(rig: Rig, names: Sequence[str]) -> Iterator[None]:
+    """Every read of the pieces and manifests that they now hold fails with EIO, and then works.
+
+    A link to a process's memory, whose first page is never mapped, stands in for each file. The
+    store may rename, replace or delete it. Whatever name it has in the end gets the file back.
+    """
+    stash = rig.folder / "data" / f"{new_id()}.stash"
+    folders = [rig.local.data_dir(name) / "attempts" for name in names]
+
+    def files() -> list[Path]:
+        return [path for folder in folders for path in _files(folder)]
+
+    def have_noticed() -> bool:
+        return all("damaged on disk" in rig.local.log_path(n).read_text()[at:] for n, at in marks)
+
+    stash.mkdir()
+    with frozen(rig, names):
+        marks = [(name, len(rig.local.log_path(name).read_text())) for name in names]
+        for number, path in enumerate(files()):
+            shutil.move(path, stash / f"{number}.kept")
+            (stash / str(number)).symlink_to("/proc/self/mem")
+            path.symlink_to(stash / str(number))
+    try:
+        confirm(within(10, have_noticed), "no read failed")
+        yield
+    finally:
+        with frozen(rig, names):
+            for path in filter(Path.is_symlink, files()):
+                kept = path.readlink().with_suffix(".kept")
+                path.unlink()
+                shutil.move(kept, path)
+        shutil.rmtree(stash)
+
+
+@contextmanager
+def all_unreadable(rig: Rig, stores: Sequence[str]) -> Iterator[None]:
+    """No store has a good copy meanwhile, and no trainer is there to send a keyframe afterwards."""
+    with killed(rig, ["trainer"]):
+        rig.converge(version=max(rig.local.status(store)["head"] for store in stores))
+        with unreadable(rig, stores):
+            yield
+        rig.command("wait", f"--timeout={PATIENCE_S}")
+
+
+@contextmanager
+def read_only(rig: Rig, name: str) -> Iterator[None]:
+    """As a file system becomes after an error. It can't while a file is open for writing."""
+
+    def remount(mode: str) -> bool:
+        command = ["mount", f"-oremount,{mode}", os.fspath(rig.local.data_dir(name))]
+        return subprocess.run(command, capture_output=True, check=False).returncode == 0
+
+    confirm(within(5, partial(remount, "ro")), "a file was always open for writing")
+    try:
+        yield
+    finally:
+        if not remount("rw"):
+            raise Broken(f"can't make {name}'s disk writable again")
 
 
 @contextmanager
