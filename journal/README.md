@@ -193,3 +193,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-d44-older-nodes](bug-d44-older-nodes.md): D44, older stores ignored the log's new fields
 - [bug-t15-compaction-announced](bug-t15-compaction-announced.md): T15, a compaction's announcements filled the link's allowance
 - [bug-x-false-confirmation](bug-x-false-confirmation.md): a store's unsigned word stopped the publisher
+- [bug-h15-quota](bug-h15-quota.md): H15, compaction restarted for ever under a quota
+- [bug-x-read-only-accounts](bug-x-read-only-accounts.md): failed deletions were counted as freed

@@ -85,15 +85,32 @@ def test_a_reservation_counts_against_other_optional_work(blobs: DiskBlobStore) 
     assert (blobs.shortfall_bytes(250), blobs.shortfall_bytes(260)) == (0, 10)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="H15: statvfs doesn't show a quota"
-)
 def test_a_keyframe_that_has_run_into_a_quota_is_not_begun_again(blobs: DiskBlobStore) -> None:
     over_quota = Mock(side_effect=OSError(errno.EDQUOT, "over quota"))
     with patch("weightrelay.storage.disk.write_file", over_quota):
         with pytest.raises(NoSpace):
             blobs.put_reserved(LAST, bytes(300))
         assert_only_the_keyframe_is_gone(blobs)
+
+
+def test_it_is_begun_again_once_the_quota_has_room_for_all_of_it(blobs: DiskBlobStore) -> None:
+    over_quota = Mock(side_effect=OSError(errno.EDQUOT, "over quota"))
+    with patch("weightrelay.storage.disk.write_file", over_quota), pytest.raises(NoSpace):
+        blobs.put_reserved(LAST, bytes(300))
+    with patch("os.posix_fallocate", over_quota), pytest.raises(NoSpace, match="quota"):
+        blobs.reserve(STEP, 600)
+    assert over_quota.call_args.args[1:] == (0, 600)
+    blobs.reserve(STEP, 600)
+    blobs.put_reserved(FIRST, bytes(300))
+
+
+def test_what_could_not_be_deleted_still_counts(blobs: DiskBlobStore) -> None:
+    read_only = Mock(side_effect=OSError(errno.EROFS, "read-only"))
+    with patch("os.rename", read_only), patch("os.unlink", read_only):
+        blobs.remove(ATTEMPT)
+    assert blobs.used_bytes == 400
+    blobs.remove(ATTEMPT)
+    assert blobs.used_bytes == 0
 
 
 @pytest.mark.xfail(strict=True, raises=NoSpace, reason="H15: each node keeps its own accounts")

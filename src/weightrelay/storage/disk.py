@@ -35,6 +35,7 @@ _HEADROOM = 0.05
 # No piece may take the last of a file system, where the node must still save the log's state.
 _SMALL_FILES_BYTES = 256 << 10
 _SET_ASIDE = "damaged-"  # before the name of a file that has failed a read
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
 _NOT_THE_DISKS_FAULT = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)
 
 
@@ -146,6 +147,7 @@ class DiskBlobStore(BlobStore):
         self._reservations: dict[Attempt, _Reservation] = {}
         self._outgrown_bytes: dict[Attempt, int] = {}  # what a keyframe is known to need at least
         self._writing_bytes = 0
+        self._may_have_quota = False  # It has refused an optional write that seemed to fit.
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self._root)
         for item in [item for attempt in self.attempts() for item in self.items(attempt)]:
@@ -226,6 +228,8 @@ class DiskBlobStore(BlobStore):
                 size_bytes = max(size_bytes, self._outgrown_bytes.get(attempt, 0))
                 self._reservations[attempt] = _Reservation(size_bytes, held_bytes, missing)
             self._check_reservation(attempt)
+            if self._may_have_quota:
+                self._check_quota(attempt)
 
     def put_reserved(self, name: PieceName, data: bytes | bytearray) -> None:
         """An optional write. Once the rest of its keyframe no longer fits, all of it is deleted."""
@@ -238,6 +242,7 @@ class DiskBlobStore(BlobStore):
             try:
                 self._write(name, data)
             except NoSpace:
+                self._may_have_quota = True
                 if reservation.missing:
                     self.remove_compacted(name.attempt)
                 raise
@@ -263,6 +268,27 @@ class DiskBlobStore(BlobStore):
             raise NoSpace(
                 f"compaction needs {decimal(short_bytes)} more under {self._root}: {self._advice()}"
             )
+
+    def _check_quota(self, attempt: Attempt) -> None:
+        """No count of free space shows a quota, so the file system is asked for the room itself."""
+        if not (wanted_bytes := self._reservations[attempt].wanted_bytes):
+            return
+        trial = self._partial / "trial"
+        try:
+            write_file(trial, b"", durable=False)
+            with trial.open("r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, wanted_bytes)
+        except OSError as error:
+            if error.errno in _NO_ROOM:  # Any other is left for a real write to meet.
+                self.remove_compacted(attempt)
+                raise NoSpace(
+                    f"compaction needs {decimal(wanted_bytes)} under {self._root}, which its file"
+                    " system refuses: free some space, or raise the quota"
+                ) from None
+        finally:
+            with contextlib.suppress(OSError):
+                trial.unlink()
+        self._may_have_quota = False
 
     def _give_way_to(self, item: Item) -> bool:
         """Deletes whatever is needed least. Returns False if there is no such thing."""
@@ -314,7 +340,7 @@ class DiskBlobStore(BlobStore):
                 self._writing_bytes -= len(data)
             with contextlib.suppress(OSError):
                 partial.unlink()
-            if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno in _NO_ROOM:
                 raise self._full("free some space") from None
             self.write_trouble = f"can't write to its disk: {error.strerror}"
             raise
@@ -409,6 +435,7 @@ class DiskBlobStore(BlobStore):
                     doomed = self._root / str(attempt)
             size_bytes = _size_of(doomed)
             shutil.rmtree(doomed, ignore_errors=True)
+            size_bytes -= _size_of(doomed)  # The disk may have turned read-only.
             with self._lock:
                 self.used_bytes -= size_bytes
 
