@@ -1,6 +1,6 @@
 # The fault campaign
 
-`make faults SEED=n` strikes each of 74 kinds of fault once; `ARGS="--faults 1000"` goes on. Clusters
+`make faults SEED=n` strikes each of 77 kinds of fault once; `ARGS="--faults 1000"` goes on. Clusters
 run side by side, each with TLS, three etcd members, three stores, and two regions of two relays and
 two workers, at 50 MB with a cutoff of 4 s. After each fault, or pair of faults, a cluster must
 publish again and every node must catch up. A node that dies by itself or logs a traceback is a
@@ -365,8 +365,7 @@ No recorded history checks these:
 Seed 1 at 572d3da gave three refusals that the checker didn't excuse. etcd's leader was killed, both other
 members stood for election within 2 ms of each other, and the log could not be read for 3.0 s. The campaign's
 cutoff is 4 s, and counts on elections of at most 2. The workers' last reads were 4 s old for about 0.2 s, so
-they refused, as they must. The default cutoff of 15 s has room for this. Nothing was changed, so the campaign
-can fail this way again.
+they refused, as they must. The default cutoff of 15 s has room for this. Its etcd [now votes sooner](bug-f6-h16-stalls.md).
 
 ## A fifth reader: stops, moves, rollback and the bucket
 

@@ -273,3 +273,21 @@ def _publishes_on_after_a_false_confirmation(fleet: RealFleet) -> bool:
 
 def test_the_unsigned_state_in_a_confirmation_does_not_stop_the_publisher() -> None:
     assert play(_publishes_on_after_a_false_confirmation)
+
+
+def _refusals_while_etcd_has_no_leader(fleet: RealFleet) -> dict[str, str]:
+    """For three rounds of an election, each as long as etcd's defaults allow."""
+    members = [fleet.processes[name] for name in MEMBERS[1:]]
+    fleet.refusals.clear()
+    for _ in range(2):
+        for member in members:
+            member.freezes += 1
+        fleet.world.run(3 * 2.0)
+        for member in members:
+            fleet.world.thaw(member)
+        fleet.world.run(16)
+    return fleet.refusals
+
+
+def test_two_split_votes_in_a_row_cost_no_rollout() -> None:
+    assert play(_refusals_while_etcd_has_no_leader) == {}

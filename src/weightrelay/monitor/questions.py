@@ -19,7 +19,7 @@ from weightrelay.protocol.reports import MAX_WORD, Condition
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
-from weightrelay.runtime.tasks import SingleFlight
+from weightrelay.runtime.tasks import SingleFlight, cancel
 
 T = TypeVar("T")
 R = TypeVar("R", bound=NodeReport)
@@ -28,6 +28,7 @@ N = TypeVar("N", bound=Node)
 TIMEOUT_S = 2.0
 _REPORT_BYTES = 32 << 20
 _SLOW_S = 1.0
+_LATE_S = 0.5
 _BRIEFLY_S = 0.2
 _TOO_OLD_S = 10.0
 
@@ -70,11 +71,20 @@ class AnswerCache:
         return answer
 
     async def _ask(self, question: Hashable, ask: Callable[[], Awaitable[object]]) -> None:
-        began_s = now_s()
-        try:
-            answer = await ask()
-        except WeightRelayError as error:
-            answer = error
+        """A timeout says nothing of the node if this process stood still meanwhile."""
+        for _ in range(2):
+            began_s, asking = now_s(), asyncio.ensure_future(ask())
+            try:
+                await asyncio.wait([asking], timeout=_SLOW_S)
+                stood_still = now_s() - began_s > _SLOW_S + _LATE_S
+                answer = await asking
+                break
+            except WeightRelayError as error:
+                answer = error
+                if not stood_still:
+                    break
+            finally:
+                await cancel([asking])
         self._outcomes[question] = _Outcome(answer, now_s(), now_s() - began_s > _SLOW_S)
 
 
