@@ -1,4 +1,4 @@
-# T6, in part: a region caught up a stall at a time
+# T6: a region caught up a stall at a time, and old deltas crossed for one worker
 
 **How it showed.** After both relays had been down for 38 deltas, workers took 93 s where the link needs 62. Found by the review of transfer.
 A tester of power cuts found its relative: relays whose files were all damaged repaired a few pieces for each stall of 5 s.
@@ -9,7 +9,9 @@ A tester of power cuts found its relative: relays whose files were all damaged r
 has such a peer doesn't, since a whole chain on the link would hold up that peer's next version. And a relay that is asked for a version of which
 it has lost a file reads the other files through, and fetches all that are bad, unless the version never fitted its disk.
 
-**Still open.** One paused worker pulls old deltas over the link, four for each stall, although its peers hold the head.
+**The paused worker.** If both relays had lost their disks, one paused worker pulled old deltas over the link, although its peers held the head. It chose its way by size alone.
+A worker that is too far behind to serve, and is offered a snapshot of the head, now asks only for what its relays hold. After four stalls it takes the snapshots. After two more
+it has the deltas fetched after all, since its peers may lie (`protocol/detour.py`, `test_laggards.py`). That costs such a worker 20 s and a keyframe on its NIC, and `Stalled` a field.
 
 **Tests.** `test_a_region_whose_relays_were_down_stalls_once_for_the_whole_chain` (24 s before, 8 s now) and
 `test_relays_repair_all_of_a_version_s_damaged_files_after_one_stall` (over 120 s before, 15 s now), on virtual time.

@@ -34,7 +34,6 @@ BUGS = [
     bug("T3", "a_starved_connection_makes_pieces_cross_twice", always_shows=False, needs_root=True),
     bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
     bug("T4", "a_relay_cut_from_the_stores_keeps_its_share", always_shows=False, needs_root=True),
-    bug("T6", "a_paused_worker_pulls_old_deltas_over_the_link"),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
     bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
     bug("T3", "dense_deltas_in_a_row_arrive_late", always_shows=False, needs_root=True),

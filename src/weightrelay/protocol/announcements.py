@@ -163,6 +163,7 @@ class Stalled(_Message, frozen=True, tag=3):
     needed: Bitmap
     needs_later: bool = False  # the later versions too, which no peer of this worker seems to hold
     is_bootstrapping: bool = False
+    only_if_held: bool = False  # It has another way, so nothing is to cross the link for this.
 
 
 # From a source to a subscriber.

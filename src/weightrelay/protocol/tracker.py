@@ -45,7 +45,7 @@ _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 # A worker is sure to be rescued after this many more stalls. One that is bootstrapping has longer,
 # and costs far more. Until then its chance grows from one in `_RESCUE_ODDS`, so that the first few
 # can feed the rest.
-_RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
+RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
 
 
 def owned_by(rank: int, relay_count: int, series: Series) -> int:
@@ -215,7 +215,7 @@ class Tracker(Generic[W]):
             if not wait.items & items:
                 wait = known.wait = _Wait(series, items, now_s, now_s)
             wait.items, wait.asked_at_s = wait.items & items, now_s
-            most = _BOOTSTRAP_RESCUE_STALLS if is_bootstrapping else _RESCUE_STALLS
+            most = _BOOTSTRAP_RESCUE_STALLS if is_bootstrapping else RESCUE_STALLS
             if stalls := min(round((now_s - wait.began_s) / self._stall_s), most):
                 chance = _RESCUE_ODDS ** (stalls / most - 1)
         if known.rescued_at_s > recently_s or (chance and self._rng.random() < chance):

@@ -62,7 +62,7 @@ class Seeder(Uploader):
             series, needed = message.series, unpack(message.needed)
             self._waiting_for[subscriber] = message
             self._help_if_held(subscriber, message)
-            if lacking := needed & ~self._held[series]:
+            if not message.only_if_held and (lacking := needed & ~self._held[series]):
                 needs_later = message.needs_later and self._do_most_need_later(subscriber)
                 self._on_lacking(series, lacking, needs_later)
 

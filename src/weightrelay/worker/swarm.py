@@ -36,7 +36,8 @@ from weightrelay.protocol.announcements import (
     may_commit,
     pack,
 )
-from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.catchup import Step, choose_keyframe
+from weightrelay.protocol.detour import Detour, Way
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
@@ -106,6 +107,7 @@ class Swarm:
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
+        self.detour = Detour()
         self.used_peers = False  # whether one has sent a snapshot piece since the last swap
 
     async def run(self) -> None:
@@ -232,6 +234,7 @@ class Swarm:
         for item in [it for it in self._untaken if attempt_of(it).version <= manifest.version]:
             self._mark_taken(item)
         self.used_peers = False
+        self.detour.swapped()
         former, self._snapshots = self._snapshots, {manifest.attempt: manifest}
         self._evict(list(filter(is_spent, self._taken)))
         for attempt in former:
@@ -254,7 +257,7 @@ class Swarm:
         the seeds of a version that was never announced as pending may be too busy to fetch it.
         A worker that is too far behind to serve has nothing to lose, and so waits like any other.
         """
-        if self.is_within_reach(item):
+        if self.is_within_reach(item) or self.detour.way is Way.SNAPSHOTS:
             return
         (series, position), version = locate(item), self._buffers.version
         has_pending_version = any(
@@ -292,6 +295,7 @@ class Swarm:
             opened = self._open_signed(item, data)
         self._watcher.timeline.mark_received(attempt_of(item).version, source)
         self._peers.note_delivery(source)
+        self.detour.delivered(item)
         self._put(item, _Cached(data, opened))
         return opened
 
@@ -308,7 +312,22 @@ class Swarm:
         link would hold up that peer's next version."""
         needs_later = not (series.compacted or self._has_fresh_peer())
         is_bootstrapping = not self._buffers.version
-        self._peers.report_stall(Stalled(series, pack(needed), needs_later, is_bootstrapping))
+        only_if_held = self.detour.stalled(series, has_snapshots=self._can_skip(series))
+        stalled = Stalled(series, pack(needed), needs_later, is_bootstrapping, only_if_held)
+        self._peers.report_stall(stalled)
+
+    def _can_skip(self, series: Series) -> bool:
+        """Whether this worker is too far behind to serve, and is on its way by deltas, though a
+        snapshot that it could start from would take it past this one."""
+        state, held = self._watcher.state, self._buffers.manifest
+        if not (state and held) or choose_keyframe(state, held.entry):
+            return False
+        oldest = max(series.version, state.version - 1)
+        return state.version - held.version > MAX_BEHIND and any(
+            self._scheduler.available(offered)
+            for offered in self._scheduler.announced_series()
+            if offered.compacted and oldest <= offered.version <= state.version
+        )
 
     def _has_fresh_peer(self) -> bool:
         peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]

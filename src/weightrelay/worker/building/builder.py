@@ -17,6 +17,7 @@ from weightrelay.codec.piece import Piece, join_slices, plan_delta_pieces, plan_
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError, WrongBase
 from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
+from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
@@ -69,7 +70,12 @@ class Builder:
         if was_pinned:
             self._watcher.timeline.mark(self._watcher.version, "drain")
         try:
-            await first_of(self._activate(awaited), self._fail_on_restore(self._watcher.state))
+            way = self._swarm.detour.way
+            await first_of(
+                self._activate(awaited),
+                self._fail_on_restore(self._watcher.state),
+                self._swarm.changes.until(lambda: self._swarm.detour.way is not way),
+            )
             self.trouble = None
         except WeightRelayError as error:
             self.trouble = str(error)
@@ -147,7 +153,8 @@ class Builder:
     async def _activate(self, awaited: LogState | None) -> None:
         began_s, held, gathered = now_s(), self._buffers.manifest, None
         assert self._watcher.state is not None
-        if choose_keyframe(self._watcher.state, held.entry if held else None):
+        takes_snapshots = self._swarm.detour.way is Way.SNAPSHOTS
+        if takes_snapshots or choose_keyframe(self._watcher.state, held.entry if held else None):
             gathered = await self._bootstrap.fill()
         state = self._watcher.state
         entry = self._choose_target(state, None if gathered else awaited)
