@@ -196,3 +196,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h15-quota](bug-h15-quota.md): H15, compaction restarted for ever under a quota
 - [bug-x-read-only-accounts](bug-x-read-only-accounts.md): failed deletions were counted as freed
 - [bug-f6-h16-stalls](bug-f6-h16-stalls.md): F6 and H16, a stalled `status`, a split vote and a traceback
+- [bug-t16-slow-compaction](bug-t16-slow-compaction.md): T16, a relay that compacted slowly lost its keyframe

@@ -21,7 +21,7 @@ CI refused it for two tests that could fail before it too: F1, and [F2](bug-f2-o
 | A relay that wakes and loses its sibling sends old deltas first (T2) | [Fixed](bug-t2-woken-relay.md), with its fix and three more |
 | `export` of the head fails if a keyframe releases its chain meanwhile | [Fixed](bug-x-export-overtaken.md), with its fix |
 | Stores announce each piece of a compaction to every relay, which at 140 GB costs the link 7% of a delta | [Fixed](bug-t15-compaction-announced.md), in another way |
-| A relay that the stores get two compactions ahead of loses its keyframe | Open (T16), and not fixed there either |
+| A relay that the stores get two compactions ahead of loses its keyframe | [Fixed](bug-t16-slow-compaction.md) |
 | `make simulate ARGS=--mutations` missed the planted bug "a snapshot is awaited for ever" | Two tests in `test_bootstrap.py` catch it. The simulation had not when we stopped it, before its 100 schedules were done. |
 | A lying relay that announces a whole version and hangs up costs one more stall | In one simulated run, such a relay made the worst version take 21 s, which is within the 30. |
 

@@ -3,7 +3,6 @@
 Any change to the code draws another run from a seed, so those that need a lucky seed aren't strict.
 """
 
-import asyncio
 import multiprocessing
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -27,7 +26,6 @@ from tests.simulation.world import World
 from weightrelay.config import Cluster
 from weightrelay.protocol.announcements import Block
 from weightrelay.publisher.previous import Options
-from weightrelay.storage.compaction import Compactor
 
 Scenario = Callable[[Crowd], str | None]  # It says how the bug showed, if it did.
 
@@ -126,29 +124,6 @@ def _all_peers_trickle(fleet: Crowd) -> str | None:
     return None if has_joined else "a new worker missed its 90 s"
 
 
-def _stores_get_compactions_ahead(fleet: Crowd) -> str | None:
-    world, ledger, compact = fleet.world, fleet.ledger, Compactor.compact
-    slow_until = ledger.state.keyframes[-1].version + 3 * _SHAPE.keyframe_every
-
-    def stores_are_ahead() -> bool:
-        return ledger.state.keyframes[-1].version >= slow_until
-
-    async def compact_slowly(*arguments: Any) -> None:
-        while world.current.name in fleet.relays and not stores_are_ahead():
-            await asyncio.sleep(1)
-        await compact(*arguments)
-
-    with patch.object(Compactor, "compact", compact_slowly):
-        world.run_until(stores_are_ahead, 300)
-        fleet.processes[TRAINERS[0]].freezes += 1
-        world.run(30)
-    fleet.crossings.clear()
-    for worker in fleet.workers:
-        fleet.kill(worker)
-    copies._join(fleet, fleet.workers)
-    return f"{len(fleet.crossings)} pieces crossed for new workers" if fleet.crossings else None
-
-
 def bug(name: str, scenario: Scenario) -> Any:
     mark = pytest.mark.xfail(strict=True, raises=BugShows, reason=name)
     return pytest.param(scenario, id=name + scenario.__name__, marks=mark)
@@ -159,7 +134,6 @@ def bug(name: str, scenario: Scenario) -> Any:
     [
         bug("T12", _relays_have_different_files),
         bug("T14", _relays_are_swamped),
-        bug("T16", _stores_get_compactions_ahead),
     ],
 )
 def test_nothing_crosses_the_link_needlessly(scenario: Scenario) -> None:

@@ -55,14 +55,14 @@ class Relay:
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
             self._link.fetcher.fetch,
-            lambda: self._watcher.state,
-            may_compact=lambda state, version: (
-                not is_sent(state, version, settings.send_keyframe_every)
+            lambda: self._prefetcher.kept_state(),
+            may_compact=lambda _, version: (
+                not is_sent(self._watcher.state, version, settings.send_keyframe_every)
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
         self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
-        self._prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
+        self._prefetcher: Prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
         held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._for_siblings.check_is_of_use = _check_disk

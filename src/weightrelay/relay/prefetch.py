@@ -30,6 +30,7 @@ from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.scheduler import STANDING_SERIES
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
+from weightrelay.relay.own_keyframes import OwnKeyframes
 from weightrelay.runtime import metrics
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, map_bounded
@@ -55,6 +56,7 @@ class Prefetcher:
         self._watcher = watcher
         self._link = link
         self._cache = cache
+        self._keyframes = OwnKeyframes(cache.held)
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
@@ -72,8 +74,11 @@ class Prefetcher:
             forever("fetch deltas", lambda: self._on_change(self._fetch_deltas, _LOOK_AGAIN_S)),
             forever("drop old pending versions", self._drop_old_pending_versions),
             forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
-            forever("collect garbage", lambda: self._on_change(self._cache.collect)),
+            forever("collect garbage", lambda: self._on_change(self._collect)),
         )
+
+    def kept_state(self) -> LogState:
+        return self._keyframes.added_to(self._watcher.state)
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
         """Returns whether it is new. Every store tells a subscriber of its last pending version,
@@ -117,7 +122,8 @@ class Prefetcher:
 
     async def _fetch_deltas(self, state: LogState) -> None:
         assert state.head is not None
-        self._fetched = {series for series in self._fetched if series.version >= state.floor}
+        floor = self.kept_state().floor
+        self._fetched = {series for series in self._fetched if series.version >= floor}
         self._end_pending_versions()
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
         if self._caught_up is None:
@@ -224,7 +230,20 @@ class Prefetcher:
 
     # Keyframes.
 
+    async def _collect(self, _: LogState) -> None:
+        await self._cache.collect(self.kept_state())
+
     async def _fetch_keyframe(self, state: LogState) -> None:
+        newest = state.keyframes[-1]
+        with self._keyframes.making_newest(state):
+            await self._fetch_newest_keyframe(state)
+            had_older = self.kept_state().floor < self._watcher.state.floor
+            if Series(newest.entry.attempt, newest.compacted) in self._fetched:
+                self._keyframes.made()
+        if had_older:  # The next keyframe needs its room.
+            await self._collect(state)
+
+    async def _fetch_newest_keyframe(self, state: LogState) -> None:
         keyframe = state.keyframes[-1]
         step = Step(await named_manifest(self._cache, keyframe.entry), keyframe.compacted)
         if not self._is_unfetched(step):
@@ -237,7 +256,8 @@ class Prefetcher:
             elif is_new and is_sent(state, keyframe.version, self._send_every):
                 await self._fetch([step], _BACKGROUND_WIDTH, self._after_deltas)
             else:
-                await self._fetch([step], 2 * _BACKGROUND_WIDTH, partial(self._compact, state))
+                compact = partial(self._compact, self._keyframes.added_to(state))
+                await self._fetch([step], 2 * _BACKGROUND_WIDTH, compact)
 
     # For stalled workers.
 

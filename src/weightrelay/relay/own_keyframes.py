@@ -1,0 +1,51 @@
+"""The keyframes that a relay keeps, which may be older than those that the log names.
+
+A relay makes each keyframe out of its last one and the deltas since. One that is slower at this
+than the stores would lose those when the log releases them, and new workers would then need a
+keyframe over the link. So it keeps them until it has made a newer one, has failed to, or is full.
+"""
+
+import contextlib
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.log import Keyframe, LogState
+
+
+class OwnKeyframes:
+    def __init__(self, held: ItemSet) -> None:
+        self._held = held
+        self._epoch = 0
+        self._last: Keyframe | None = None  # that it has had whole
+        self._next: Keyframe | None = None
+
+    def added_to(self, state: LogState) -> LogState:
+        """The state by which this relay compacts and deletes."""
+        last = self._last
+        if last is None or last.version >= state.floor or state.epoch != self._epoch:
+            return state
+        oldest = state.keyframes[0]
+        has_last = self._held[Series(last.entry.attempt, last.compacted)] > 1
+        if not (has_last and oldest.compacted and self._held[Series(oldest.entry.attempt)]):
+            return state
+        own = [last, self._next] if self._next and self._next.version > last.version else [last]
+        later = [keyframe for keyframe in state.keyframes if keyframe.version > own[-1].version]
+        return replace(state, keyframes=(*own, *later))
+
+    @contextlib.contextmanager
+    def making_newest(self, state: LogState) -> Iterator[None]:
+        """Unless `made` is called meanwhile, it has failed."""
+        if state.epoch != self._epoch:
+            self._epoch, self._last = state.epoch, None
+        self._next = state.keyframes[-1]
+        try:
+            yield
+        finally:
+            if self._next and self._last and self._last.version < state.floor:
+                self._last = None
+            self._next = None
+
+    def made(self) -> None:
+        self._last, self._next = self._next, None
