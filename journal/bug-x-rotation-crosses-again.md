@@ -5,8 +5,12 @@
 **Cause.** A subscriber reset its connection at any change under `keys/`, with whatever was on its way.
 
 **Fix.** A connection ends at once only if the other end's authority is no longer trusted. An end that has been given a new certificate
-closes it after 3 idle seconds, so that `retire` finds none with the old. One that is never idle until then is still reset.
+closes it after 3 idle seconds, so that `retire` finds none with the old.
 
-**Test.** `test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted`. **Cost.** None.
+**A link that is never idle** (T18) was still reset by `retire`. So a store now ends such a connection between two replies, as soon as either end has a new certificate, and the relay
+hangs up when it has read them (`Leaving`). We didn't let a connection outlast `retire` instead, since the old keys must then open nothing. So a `retire` within a few seconds of `switch` still resets it.
+
+**Test.** `test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted`. And `test_a_busy_link_changes_certificates_…`.
+**Cost.** One more message, and the link may stand idle for a second while the relay connects again.
 
 **Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

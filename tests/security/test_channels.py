@@ -35,16 +35,7 @@ class Echo:
                 return response
 
 
-_LOST = pytest.mark.xfail(strict=True, raises=Unavailable, reason="T18: it is never idle in time")
-
-
-@pytest.mark.parametrize(
-    "ending",
-    [
-        *("the client is idle", "the server is idle", "retired"),
-        pytest.param("retired with a reply on its way", marks=_LOST),
-    ],
-)
+@pytest.mark.parametrize("ending", ["the client is idle", "the server is idle", "retired"])
 def test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch, ending: str
 ) -> None:
@@ -82,11 +73,7 @@ def test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted(
                 authority.issue()
                 (store if ending == "the server is idle" else relay).renew()
                 await talk(end, 100_000)
-                if ending == "retired with a reply on its way":  # which would have to cross again
-                    await end.send([reply := bytes(100_000)])
-                    authority.retire()
-                    relay.renew()
-                    assert await end.receive(list[bytes]) == [reply]
+                assert end.is_outdated() == (ending != "the server is idle")
                 if ending == "retired":  # Only the client knows yet.
                     authority.retire()
                     relay.renew()

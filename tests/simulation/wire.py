@@ -134,6 +134,9 @@ class Socket:
     async def receive(self, kind: type[T]) -> T:
         return messages.decode(await self.read(), kind)
 
+    def is_outdated(self) -> bool:
+        return False
+
     def arrived_bytes(self) -> int:
         return self._arrived_bytes
 

@@ -50,6 +50,9 @@ class Flood:
     async def send(self, _batch: object) -> None:
         await asyncio.Future()
 
+    def is_outdated(self) -> bool:
+        return False
+
     def arrived_bytes(self) -> int:
         return 0
 

@@ -55,6 +55,10 @@ class Channel:
             raise Unavailable("the keys have changed since the connection was made")
         return messages.decode(frame.data, kind)
 
+    def is_outdated(self) -> bool:
+        """Whether this end has been given a new certificate since the connection was made."""
+        return not self._is_current()
+
     def arrived_bytes(self) -> int:
         """By the kernel's count, which shows progress in the middle of a frame too."""
         return self._delivered_and_arrived_bytes()[1]

@@ -120,6 +120,12 @@ class Ping(_Message, frozen=True, tag=0):
     """A subscriber's heartbeat. The source sends it back."""
 
 
+class Leaving(_Message, frozen=True, tag=11):
+    """A connection over the link is to be made again, with a new certificate. A relay may ask for
+    this. A store says it between two replies and then sends no more, so nothing is on its way when
+    the relay hangs up."""
+
+
 # From a subscriber to a source.
 
 
@@ -209,8 +215,8 @@ class PendingVersion(_Message, frozen=True, tag=8):
     ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
 
 
-FromSubscriber = Ping | Hello | Request | StandingRequest | Due | Stalled
-FromSource = Ping | Announcement | Block | Refusal | PeerList | PendingVersion
+FromSubscriber = Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled
+FromSource = Ping | Leaving | Announcement | Block | Refusal | PeerList | PendingVersion
 
 # A frame is a list of messages, and is decoded in one go. A message can be as short as two bytes.
 MAX_FRAME_MESSAGES = 4096

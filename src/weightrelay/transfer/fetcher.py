@@ -22,6 +22,7 @@ from weightrelay.protocol.announcements import (
     FromSource,
     FromSubscriber,
     ItemSet,
+    Leaving,
     PeerList,
     PendingVersion,
     Ping,
@@ -74,6 +75,7 @@ class _Subscription:
     all_announced_bytes: int = 0
     reply: bytearray = field(default_factory=bytearray)  # its blocks so far
     is_checking: bool = False
+    may_ask_to_leave: bool = False
 
     def send(self, message: FromSubscriber) -> None:
         if len(self.outbox) < MAX_FRAME_MESSAGES:
@@ -210,6 +212,7 @@ class Fetcher(Generic[T]):
             subscription = _Subscription(
                 channel, heartbeat_s, silence_s, self._clock_s(), list(greeting)
             )
+            subscription.may_ask_to_leave = kind.is_across_link
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
             try:
@@ -303,6 +306,9 @@ class Fetcher(Generic[T]):
             if self._scheduler.state_of(address) is not State.IDLE:
                 self._count_bytes(address, subscription)
             self._check_heartbeat(address, subscription)
+            if subscription.may_ask_to_leave and subscription.channel.is_outdated():
+                subscription.may_ask_to_leave = False
+                subscription.send(Leaving())
         overdue = self._scheduler.tick(self._clock_s())
         for address in overdue.to_disconnect:
             _give_up(self._subscriptions[address], "it has not sent what it announced")
@@ -404,6 +410,8 @@ class Fetcher(Generic[T]):
                         self._scheduler.announced(address, message.series, held, crossing)
                     case Block() | Refusal():
                         await self._take_reply(address, subscription, message)
+                    case Leaving():
+                        raise Unavailable("the keys have changed since the connection was made")
                     case PendingVersion() | PeerList():
                         self.on_message(address, message)
                 await turns.step()

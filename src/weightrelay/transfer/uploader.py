@@ -21,6 +21,7 @@ from weightrelay.protocol.announcements import (
     FromSource,
     FromSubscriber,
     ItemSet,
+    Leaving,
     PendingVersion,
     Ping,
     Refusal,
@@ -60,7 +61,7 @@ class Subscriber:
         self.outbox: dict[object, FromSource] = {}
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
-        self.has_pinged = False
+        self.has_pinged = self.is_leaving = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
 
     @property
@@ -169,6 +170,9 @@ class Uploader:
     def _on_leave(self, subscriber: Subscriber) -> None:
         pass
 
+    def _is_leaving(self, connection: Channel, subscriber: Subscriber) -> bool:
+        return False
+
     # Announcing.
 
     def _send_batch(self) -> None:
@@ -221,7 +225,10 @@ class Uploader:
         while True:
             await subscriber.has_work.wait()
             await subscriber.turns.step()
-            if subscriber.outbox:
+            if self._is_leaving(connection, subscriber):
+                await connection.send([Leaving()])
+                await asyncio.Future()
+            elif subscriber.outbox:
                 await connection.send(subscriber.take_outbox())
             elif queue := subscriber.deltas or subscriber.snapshots:
                 await self._reply(connection, subscriber, queue.popleft())
@@ -293,6 +300,13 @@ class LinkUploader(Uploader):
             self._fall_due(subscriber, message.series, self._held[message.series])
         elif isinstance(message, Due):
             self._fall_due(subscriber, message.series, unpack(message.items))
+        elif isinstance(message, Leaving):
+            subscriber.is_leaving = True
+            subscriber.has_work.set()
+
+    def _is_leaving(self, connection: Channel, subscriber: Subscriber) -> bool:
+        """The link may not be idle before the old certificate is retired, which resets this."""
+        return subscriber.is_leaving or connection.is_outdated()
 
     def _fall_due(self, subscriber: Subscriber, series: Series, bits: int) -> None:
         self._check_may_owe(subscriber, (bits & subscriber.standing[series]).bit_count())
