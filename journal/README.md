@@ -197,3 +197,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-read-only-accounts](bug-x-read-only-accounts.md): failed deletions were counted as freed
 - [bug-f6-h16-stalls](bug-f6-h16-stalls.md): F6 and H16, a stalled `status`, a split vote and a traceback
 - [bug-t16-slow-compaction](bug-t16-slow-compaction.md): T16, a relay that compacted slowly lost its keyframe
+- [bug-t12-peers-trickle](bug-t12-peers-trickle.md): T12, a new worker whose peers all trickled

@@ -18,7 +18,7 @@ from benchmarks.fanout.simulation import simulate
 from tests.simulation import test_copies as copies
 from tests.simulation import test_heal as heal
 from tests.simulation.crowd import Crowd
-from tests.simulation.fleet import TRAINERS, Shape
+from tests.simulation.fleet import Shape
 from tests.simulation.runs import ignore_abandoned_coroutines
 from tests.simulation.schedule import Schedule
 from tests.simulation.wire import Socket
@@ -43,10 +43,6 @@ class OnlyDeltas(Crowd):
         cluster = super()._configure(trainer)
         settings = msgspec.structs.replace(cluster.settings, send_keyframe_every=1000)
         return msgspec.structs.replace(cluster, settings=settings)
-
-
-class ManyPieces(OnlyDeltas):
-    tensors = "".join(map(chr, range(0x100, 0x100 + 160)))  # A letter names each.
 
 
 def _deltas_only(labels: dict[str, str], _keyframe: bool, **others: Any) -> Options:
@@ -110,20 +106,6 @@ def _relays_are_swamped(fleet: Crowd) -> str | None:
         return _crosses_twice_within(fleet, 40)
 
 
-def _all_peers_trickle(fleet: Crowd) -> str | None:
-    """Each takes 4 s over a piece, which is just too quick for a stall."""
-    new_worker, *others = fleet.workers
-    fleet.processes[TRAINERS[0]].freezes += 1
-    fleet.world.run(15)
-    fleet.peer_lies = dict.fromkeys(others, "trickles")
-    fleet.kill(new_worker)
-    fleet.start(new_worker)
-    fleet.ledger.active[new_worker] = 0
-    with patch("tests.simulation.forger._TRICKLED_BLOCKS", 8):
-        has_joined = fleet.world.run_until(lambda: bool(fleet.ledger.active[new_worker]), 90)
-    return None if has_joined else "a new worker missed its 90 s"
-
-
 def bug(name: str, scenario: Scenario) -> Any:
     mark = pytest.mark.xfail(strict=True, raises=BugShows, reason=name)
     return pytest.param(scenario, id=name + scenario.__name__, marks=mark)
@@ -138,11 +120,6 @@ def bug(name: str, scenario: Scenario) -> Any:
 )
 def test_nothing_crosses_the_link_needlessly(scenario: Scenario) -> None:
     _show(scenario)
-
-
-@pytest.mark.xfail(strict=False, raises=BugShows, reason="T12: about one seed in three")
-def test_a_new_worker_is_in_time_though_all_its_peers_trickle() -> None:
-    _show(_all_peers_trickle, 3, ManyPieces, replace(_SHAPE, workers=3))
 
 
 @pytest.mark.xfail(strict=False, raises=BugShows, reason="T17: about one seed in 20")

@@ -39,6 +39,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.catchup import Step, choose_keyframe
 from weightrelay.protocol.detour import Detour, Way
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
 from weightrelay.runtime.recent import Recent
@@ -244,6 +245,12 @@ class Swarm:
         self._held.add(manifest.attempt)
         self._held[Series(manifest.attempt, compacted=True)] = (1 << len(manifest.spans)) - 1 << 1
         self._end_pending_versions()
+
+    def ask_relays_for(self, keyframe: Keyframe) -> None:
+        """As a second source, beside peers that are too slow."""
+        series, first_piece = Series(keyframe.entry.attempt, keyframe.compacted), pack(1 << 1)
+        stalled = Stalled(series, first_piece, is_bootstrapping=True, only_if_held=True)
+        self._peers.report_stall(stalled)
 
     def clear_cache(self) -> None:
         self._evict([*self._taken, *self._untaken])

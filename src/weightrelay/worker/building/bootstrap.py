@@ -5,8 +5,12 @@ many versions the whole takes, and neither the relay nor the link is involved. A
 announces is built from the newest keyframe and its chain instead. Finished spans are announced at
 once, and each bootstrapping worker takes them in an order of its own, so workers that start
 together feed each other. They follow the head by deltas.
+
+Peers may also send just enough that nothing stalls. So a worker that would be late at its present
+pace asks its relays for help, and then prefers the keyframe wherever that is offered.
 """
 
+import asyncio
 import secrets
 from collections.abc import Awaitable, Callable
 from functools import partial, reduce
@@ -17,6 +21,7 @@ from weightrelay.errors import Unavailable, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
+from weightrelay.protocol.scheduler import TIMING
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
@@ -25,6 +30,10 @@ from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm import Swarm
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
+
+_FILL_S = 65.0  # of the 90 in which a new worker is due
+# The pace is taken over this long: just short enough for a relay to count one wait from the first.
+_PACE_S = 3 * TIMING.stall_s - 1
 
 
 class Bootstrap:
@@ -40,6 +49,7 @@ class Bootstrap:
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
+        self._is_slow = False
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -64,11 +74,20 @@ class Bootstrap:
             ):
                 await self._advance(standby)
 
-        await gather_or_cancel(take_all(), follow())
+        await first_of(gather_or_cancel(take_all(), follow()), self._watch_pace())
         return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
 
     def forget(self) -> None:
-        self._built = {}
+        self._built, self._is_slow = {}, False
+
+    async def _watch_pace(self) -> None:
+        while True:
+            before = len(self._built)
+            await asyncio.sleep(_PACE_S)
+            least = min(len(self._spans) * _PACE_S / _FILL_S, len(self._spans) - before)
+            if len(self._built) - before < least:
+                self._is_slow = True
+                self._swarm.ask_relays_for(self._state.keyframes[-1])
 
     @property
     def _state(self) -> LogState:
@@ -113,7 +132,8 @@ class Bootstrap:
         if target.base and target.entry != self._has_new_layout:
             recent.append(target.base)
         number = unclaimed.claim(*self._offered(target, recent))
-        start = self._best_start(recent, number) or newest_keyframe(self._state, target.version)
+        start = self._best_start(target, recent, number)
+        start = start or newest_keyframe(self._state, target.version)
         pieces: list[PieceName] = []
 
         async def build() -> bool:
@@ -134,7 +154,7 @@ class Bootstrap:
             offered = or_(*self._offered(target, versions))
             if not offered >> number & 1 and unclaimed.has_any(offered):
                 return True
-            best = self._best_start(versions, number)
+            best = self._best_start(target, versions, number)
             return (best or self._state.keyframes[-1]) != start
 
         async def give_up() -> bool:
@@ -157,9 +177,11 @@ class Bootstrap:
         counts = keyframe.compacted or pieces.bit_count() >= len(target.spans)
         return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
 
-    def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
+    def _best_start(self, target: Manifest, versions: list[Entry], number: int) -> Keyframe | None:
         """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
         that nobody stores."""
+        if self._is_slow and self._offered(target, [])[1] >> number & 1:
+            return None
         for entry in versions:
             name = PieceName(entry.attempt, number, compacted=True)
             if entry.version >= self._state.floor and self._swarm.is_within_reach(name):

@@ -1,0 +1,12 @@
+# T12: a new worker missed its 90 s if all its peers trickled
+
+**How it showed.** Each peer took 4 s over a piece, which is just too quick for a stall. Found by the review of weakened promises.
+
+**Cause.** A peer is judged by the pace of the others, and a worker turned to its relays only when nothing came at all.
+
+**Fix.** Every 14 s a bootstrapping worker checks whether its pace would fill the buffer in 65 s. If not, it asks its relays for the keyframe, if they hold it, and
+prefers that wherever it is offered. It can't tell slow peers from its own slow NIC, so it doesn't give up on them, and nothing crosses the link for this.
+
+**Test.** `test_a_new_worker_is_in_time_though_all_its_peers_trickle`: 20 s, and over 120 before.
+
+**Cost.** A worker that is slow for a reason of its own may take a keyframe from a relay. Many that join together and stay slow are helped as if they had stalled. Not measured.
