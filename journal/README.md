@@ -198,3 +198,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-f6-h16-stalls](bug-f6-h16-stalls.md): F6 and H16, a stalled `status`, a split vote and a traceback
 - [bug-t16-slow-compaction](bug-t16-slow-compaction.md): T16, a relay that compacted slowly lost its keyframe
 - [bug-t12-peers-trickle](bug-t12-peers-trickle.md): T12, a new worker whose peers all trickled
+- [bug-t17-joining-at-a-compaction](bug-t17-joining-at-a-compaction.md): T17, refuted: no peer had the pieces that a relay sent
+- [bug-t10-starved-workers](bug-t10-starved-workers.md): T10, open: a relay sends over 4 copies to workers that are short of CPU

@@ -6,7 +6,6 @@ Any change to the code draws another run from a seed, so those that need a lucky
 import multiprocessing
 from collections.abc import Callable, Iterable
 from dataclasses import replace
-from functools import partial
 from typing import Any
 from unittest.mock import patch
 
@@ -15,7 +14,6 @@ import pytest
 
 from benchmarks.fanout.jobs import FLEET900
 from benchmarks.fanout.simulation import simulate
-from tests.simulation import test_copies as copies
 from tests.simulation import test_heal as heal
 from tests.simulation.crowd import Crowd
 from tests.simulation.fleet import Shape
@@ -120,15 +118,6 @@ def bug(name: str, scenario: Scenario) -> Any:
 )
 def test_nothing_crosses_the_link_needlessly(scenario: Scenario) -> None:
     _show(scenario)
-
-
-@pytest.mark.xfail(strict=False, raises=BugShows, reason="T17: about one seed in 20")
-def test_many_new_workers_need_no_relay_for_a_version_that_has_just_been_compacted() -> None:
-    scenario = partial(copies._join_at_a_compaction, new_workers=13)
-    violation, count = _forked(copies._play, scenario, 5)
-    assert violation is None
-    if count:
-        raise BugShows(f"relays sent {count} pieces of the keyframe")
 
 
 @pytest.mark.xfail(strict=False, raises=BugShows, reason="T19: about one seed in 40")

@@ -96,8 +96,17 @@ def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:
 
 
 def _join_at_a_compaction(fleet: Crowd, new_workers: int = 3) -> None:
-    """Long rollouts keep many peers from that version for some seconds yet."""
-    _stop_trainer(fleet, past_compaction=0)
+    """Long rollouts keep many peers from that version for some seconds yet. Until one has it, their
+    snapshots of its base must do, which they can't if it has another layout."""
+
+    def keeps_its_layout() -> bool:
+        head = fleet.ledger.state.head
+        assert head
+        manifest, _ = fleet.ledger._manifests[head.attempt]
+        base = fleet.ledger._manifests[manifest.base.attempt][0] if manifest.base else None
+        return base is not None and base.layout == manifest.layout
+
+    _stop_trainer(fleet, past_compaction=0, when=keeps_its_layout)
     _join(fleet, fleet.workers[:new_workers])
 
 

@@ -1,0 +1,8 @@
+# T17, refuted: no peer had the pieces that the relay sent
+
+**How it showed.** With one seed in 20, relays sent 7 pieces of a keyframe while 13 of 19 workers joined at a compaction. The test expected none.
+
+**What we found.** In that run the version had a new layout, so the peers' snapshots of its base were of no use. No worker held any of the 7 pieces when it was sent, and
+together they were less than one copy. They went to a worker that was two versions behind, and not to a new one. The test was wrong to expect none.
+
+**Test.** `test_new_workers_take_a_version_that_has_just_been_compacted_from_their_peers` now waits for a version that keeps its layout, and still allows no piece.
