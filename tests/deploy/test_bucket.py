@@ -164,6 +164,20 @@ def test_new_stores_refuse_a_log_that_went_back_and_restore_it(
     lab.trainer.assert_served(lab.trainer.publish().number)
 
 
+def test_a_keyframe_that_the_mark_lacks_does_not_replace_the_published_versions(lab: Lab) -> None:
+    async def die(*_: object) -> None:
+        raise Fenced("just before the commit")
+
+    head = lab.trainer.publish(3)
+    lab.trainer.synth.step()
+    with patch.object(Session, "finish", die), pytest.raises(Fenced):
+        lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    lab.lose(*STORES, *MEMBERS)
+    lab.start(*MEMBERS, *STORES)
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["5", head.hash], restored.stderr
+
+
 def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
     """One machine is lost, with a store and the bucket. Of the rest, one lagged and one is off."""
     local, config = lab.local, ("--config", lab.local.config_path)

@@ -8,8 +8,10 @@ from weightrelay.protocol.log import (
     Keyframe,
     LogState,
     begin_compaction,
+    begin_restore,
     check_follows,
     commit,
+    finish_restore,
     record_keyframe,
     release_older_chain,
     supersede_compaction,
@@ -151,3 +153,15 @@ def test_the_last_versions_are_kept_however_often_they_are_compacted(apart: int)
         assert version - every - 2 * apart < state.floor <= max(version - every + 1, 1)
         # Nobody would stop waiting for a keyframe that went while the floor stayed.
         assert [it.version for it in state.keyframes] == [*range(state.floor, version + 1, apart)]
+
+
+def test_numbers_that_a_restore_has_skipped_do_not_count_as_versions() -> None:
+    state, every, first = log_of(22, compacted=(21,)), 20, 1_000_023
+    state = begin_restore(state, TOKEN + 1, 0, 0, 15.0)
+    state = finish_restore(state, TOKEN + 1, entry(first), state.keyframes)
+    for version in range(first, first + 2 * every):
+        state = commit(state, TOKEN + 1, entry(version), state.head)
+        if (state := begin_compaction(state, every)).compacting:
+            keyframe = Keyframe(entry(version), KEYFRAME_BYTES, compacted=True)
+            state = record_keyframe(state, keyframe, every)
+        assert (state.floor == 1) == (version < first + every)

@@ -12,6 +12,7 @@ from typing import Any
 from unittest.mock import patch
 
 import pytest
+from msgspec.structs import replace
 
 from tests.simulation.fleet import OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
@@ -56,11 +57,14 @@ def _train_until(fleet: RealFleet, is_done: Callable[[], object], keyframe: bool
     _stop_training(fleet)
 
 
-def _restore(fleet: RealFleet, *, accept_loss: bool = False, midway: Any = None) -> str:
+def _restore(
+    fleet: RealFleet, *, accept_loss: bool = False, midway: Any = None, **edits: Any
+) -> str:
     """The version whose weights were restored, or the refusal."""
     said: list[str] = []
 
     async def once(cluster: Cluster) -> None:
+        cluster = replace(cluster, **edits)
         try:
             manifest = await restore(cluster, **({"accept_loss": True} if accept_loss else {}))
             said.append(manifest.labels["restored_from"])
@@ -146,6 +150,23 @@ def _lose_two_disks(fleet: RealFleet) -> None:
 
 def test_a_restore_that_accepts_the_loss_of_two_disks_reuses_no_number() -> None:
     play(_lose_two_disks)
+
+
+def _lose_two_disks_and_list_one_spare(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    fleet.kill(THIRD)
+    _train_until(fleet, lambda: True)
+    fleet.kill(SECOND)
+    fleet.lose_log({})
+    _empty(fleet, FIRST)
+    fleet.start(THIRD)
+    fleet.world.run(2)
+    stores = [store for store in fleet._cluster.stores if store.name != SECOND]
+    assert "too few stores remember" in _restore(fleet, stores=stores)
+
+
+def test_a_lost_store_that_is_no_longer_listed_does_not_make_one_witness_enough() -> None:
+    play(_lose_two_disks_and_list_one_spare)
 
 
 def _drop_pieces(fleet: RealFleet, name: str, version: int, which: slice = slice(None)) -> None:

@@ -49,6 +49,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     pinned: Natural | None = None
     # The head when a compaction was last given up. Only later versions are named for one.
     given_up: Natural = 0
+    restored: Natural = 0  # the version that the last restore made. Numbers before it have gaps.
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -146,7 +147,7 @@ def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogS
     if state.compacting != keyframe.entry or state.is_older_chain_pinned:
         return state
     kept = [*state.keyframes, keyframe]
-    while len(kept) > 2 and kept[1].version <= state.version - every + 1:
+    while len(kept) > 2 and max(kept[1].version, state.restored) <= state.version - every + 1:
         del kept[0]
     return _changed(state, keyframes=tuple(kept), compacting=None)
 
@@ -206,7 +207,8 @@ def finish_restore(
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
-    return _changed(state, head=entry, keyframes=keyframes, compacting=None, restoring=False)
+    state = msgspec.structs.replace(state, restoring=False, restored=entry.version)
+    return _changed(state, head=entry, keyframes=keyframes, compacting=None)
 
 
 def check_cluster(state: LogState, cluster: str) -> None:

@@ -7,6 +7,7 @@ that state, or its head is not whole, published versions may be at stake, and it
 
 import asyncio
 import contextlib
+import math
 import secrets
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field
@@ -40,7 +41,7 @@ from weightrelay.runtime.tasks import cancel
 from weightrelay.storage.chain import Supply, named_manifest
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.remote import Remote
-from weightrelay.storage.stores import Stores
+from weightrelay.storage.stores import COPIES, Stores
 
 _LONGEST_LEAP = 1 << 32
 # Skipped when the stores can't tell which numbers were used: two months of the quickest commits.
@@ -86,16 +87,28 @@ class _Survey:
 
     @property
     def has_witness(self) -> bool:
-        """Two machines saw each published commit, so one may be silent or empty, but no more."""
-        return len({store.failure_domain for store in [*self.silences, *self.emptied]}) <= 1
+        """Two machines of three saw each published commit, so two must remember. It is no less if
+        only two are listed, as a third may have been taken off the list when it was lost."""
+        lacking = {store.failure_domain for store in [*self.silences, *self.emptied]}
+        return len({store.failure_domain for store in self.inventories} - lacking) >= COPIES
+
+    @property
+    def marked_version(self) -> int:
+        return max((each.marked_version for each in self.inventories.values()), default=0)
+
+    @property
+    def highest_published(self) -> float:
+        """No `publish` of a later version has returned."""
+        if self.has_witness:
+            return self.last.version
+        return math.inf if self.is_blind else max(self.last.version, self.marked_version)
 
     @property
     def is_blind(self) -> bool:
         """Whether versions may have been published that nothing here tells of."""
         # The bucket may have been lost too, and filled again by a store that lagged. So it stands
         # in only for disks that are gone, and not for one that is silent.
-        is_marked = any(each.marked_version for each in self.inventories.values())
-        return not (self.has_witness or (is_marked and not self.silences))
+        return not (self.has_witness or (self.marked_version and not self.silences))
 
     def refusal(self, accept_loss: bool) -> WeightRelayError | None:
         if len({store.failure_domain for store in self.silences}) > 1:
@@ -109,10 +122,10 @@ class _Survey:
                 f" start it, empty if its disk is gone ({'; '.join(self.silences.values())})"
             )
         if self.is_blind and not accept_loss:
+            lacking = " and ".join(store.name for store in [*self.emptied, *self.silences])
             return Unavailable(
-                f"too few stores remember the log, as {' and '.join(s.name for s in self.emptied)}"
-                f" started empty, so versions after {self.last.version} may have been published:"
-                f" {self.way_on('any such version')}"
+                f"too few stores remember the log, without {lacking}, so versions after"
+                f" {self.last.version} may have been published: {self.way_on('any such version')}"
             )
         return None
 
@@ -247,7 +260,7 @@ async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
     for candidate in best_to_restore(whole | keyframes.keys(), survey.seen):
         manifest = await supply.manifest(candidate)
         if kept := await _keyframes_to_keep(supply, manifest, whole, keyframes, last):
-            if not (survey.has_witness and kept[0].version > last.version):
+            if kept[0].version <= survey.highest_published:
                 return _Choice(manifest, kept)
             # Its publish never returned, and to commit a keyframe would release every version.
             unpublished = unpublished or _Choice(manifest, kept)
