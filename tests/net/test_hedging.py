@@ -1,4 +1,6 @@
 import asyncio
+from collections import Counter
+from itertools import count
 from types import SimpleNamespace
 from typing import cast
 
@@ -7,10 +9,12 @@ import pytest
 from weightrelay.errors import Unavailable
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
+from weightrelay.runtime.tasks import map_bounded
 
 
 def sources(*addresses: str) -> Sources:
-    return Sources(cast(Client, SimpleNamespace(cluster=None)), lambda _: addresses)
+    client = SimpleNamespace(cluster=None, is_suspect=lambda _: False)
+    return Sources(cast(Client, client), lambda _: addresses)
 
 
 @pytest.mark.parametrize("order", [("flaky", "frozen"), ("frozen", "flaky")])
@@ -36,3 +40,23 @@ def test_it_gives_up_once_every_node_has_failed() -> None:
 
     with pytest.raises(Unavailable, match="a; b"):
         asyncio.run(sources("a", "b").hedged(ask, hedge_s=60))
+
+
+@pytest.mark.parametrize("width", [1, 6])
+def test_a_slow_node_gets_little_of_a_load_that_is_shared(
+    width: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    nodes, asked, ticks = sources("slow", "a", "b"), Counter[str](), count()
+    monkeypatch.setattr("weightrelay.net.hedging.now_s", lambda: next(ticks))
+
+    async def ask(address: str) -> None:
+        asked[address] += 1
+        for _ in range(1000 if address == "slow" else 10):
+            next(ticks)
+            await asyncio.sleep(0)
+
+    async def fetch(turn: int) -> None:
+        await nodes.hedged(ask, hedge_s=None, turn=turn)
+
+    asyncio.run(map_bounded(range(90), fetch, width=width))
+    assert asked["slow"] <= 3 and min(asked["a"], asked["b"]) > 30

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import Counter, defaultdict
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -26,6 +27,8 @@ class Sources:
         self._picked_from = client.cluster
         self._order = rotated(pick(client.cluster), first)
         self._passed_over_at_s = -math.inf
+        self._under_way = Counter[str]()  # requests, by address
+        self._spent_s = defaultdict[str, float](float)  # on those that have ended
 
     @property
     def addresses(self) -> list[str]:
@@ -52,12 +55,12 @@ class Sources:
 
         A node that fails is asked again for as long as another is silent, since it may well recover
         sooner. The first to answer is asked first the next time, unless callers give a `turn`, by
-        which they share a large load among the nodes.
+        which they share a large load among the nodes. A slow one then gets less of it.
         """
         order = self.addresses
         unasked = list(order)
         if turn is not None:
-            unasked = sorted(rotated(order, turn), key=self.client.is_suspect)
+            unasked = sorted(rotated(order, turn), key=self._load)
         first_asks: list[asyncio.Future[T]] = []
         asked: dict[asyncio.Future[T], str] = {}
         errors: list[WeightRelayError] = []
@@ -70,7 +73,7 @@ class Sources:
             while unasked or any(task in asked for task in first_asks):
                 if unasked:
                     address = unasked.pop(0)
-                    first_asks.append(asyncio.ensure_future(ask(address)))
+                    first_asks.append(self._start(ask, address))
                     asked[first_asks[-1]] = address
                 done, _ = await asyncio.wait(
                     asked, timeout=hedge_s if unasked else None, return_when=asyncio.FIRST_COMPLETED
@@ -91,6 +94,19 @@ class Sources:
         finally:
             await cancel(asked)
         raise summarize(errors)
+
+    def _load(self, address: str) -> tuple[bool, int, float]:
+        return self.client.is_suspect(address), self._under_way[address], self._spent_s[address]
+
+    def _start(self, ask: Callable[[str], Awaitable[T]], address: str) -> asyncio.Future[T]:
+        def count_ended(_: object) -> None:
+            self._under_way[address] -= 1
+            self._spent_s[address] += now_s() - began_s
+
+        began_s, asking = now_s(), asyncio.ensure_future(ask(address))
+        self._under_way[address] += 1
+        asking.add_done_callback(count_ended)
+        return asking
 
 
 def rotated(items: Sequence[T], first: int) -> list[T]:
