@@ -13,6 +13,7 @@ from tests.simulation.test_scenarios import play
 from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble
 from weightrelay.protocol.log import LogState
+from weightrelay.storage.etcd import process_of
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
 
@@ -291,3 +292,15 @@ def _refusals_while_etcd_has_no_leader(fleet: RealFleet) -> dict[str, str]:
 
 def test_two_split_votes_in_a_row_cost_no_rollout() -> None:
     assert play(_refusals_while_etcd_has_no_leader) == {}
+
+
+def _count_fetches_of_metrics(fleet: RealFleet) -> int:
+    fleet.publishing = False
+    fleet.world.run(10)
+    with patch("weightrelay.storage.tethers.process_of", wraps=process_of) as fetch:
+        fleet.world.run(30)
+    return fetch.call_count
+
+
+def test_an_idle_store_does_not_fetch_etcd_s_metrics() -> None:
+    assert play(_count_fetches_of_metrics) == 0

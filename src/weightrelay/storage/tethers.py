@@ -10,8 +10,6 @@ gone on without it and then been rolled back.
 """
 
 import asyncio
-import contextlib
-import itertools
 import math
 import socket
 from functools import cache, partial
@@ -30,7 +28,6 @@ from weightrelay.storage.etcd import Sighting, from_most, process_of, sight
 
 _ASK_EVERY_S = 1.0
 _TIE_EVERY_S = 0.25
-_NAME_PROCESS_EVERY = 10  # of those questions, since the member answers with all its metrics
 
 
 class Tethers:
@@ -69,9 +66,15 @@ class _Tether:
         self._tied_at_s = math.inf
 
     async def keep(self) -> None:
-        for count in itertools.count():
-            with contextlib.suppress(WeightRelayError):
-                await self._ask(linearizable=False, names_process=count % _NAME_PROCESS_EVERY == 0)
+        """A member names its process only among all its metrics, which would swamp a slow one. So
+        this asks only when there may be a new process. `read` makes sure."""
+        has_failed = False
+        while True:
+            try:
+                await self._ask(linearizable=False, names_process=has_failed)
+                has_failed = False
+            except WeightRelayError:
+                has_failed = True
             await asyncio.sleep(_ASK_EVERY_S if self._last else _TIE_EVERY_S)
 
     async def read(self, since_s: float) -> Sighting:
