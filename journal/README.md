@@ -200,3 +200,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t12-peers-trickle](bug-t12-peers-trickle.md): T12, a new worker whose peers all trickled
 - [bug-t17-joining-at-a-compaction](bug-t17-joining-at-a-compaction.md): T17, refuted: no peer had the pieces that a relay sent
 - [bug-t10-starved-workers](bug-t10-starved-workers.md): T10, open: a relay sends over 4 copies to workers that are short of CPU
+- [bug-x-restore-without-witness](bug-x-restore-without-witness.md): three more ways in which a restore lost versions or reused numbers
+- [bug-x-stray-etcd](bug-x-stray-etcd.md): an etcd that never joined counted as a member
+- [bug-x-slow-store-reads](bug-x-slow-store-reads.md): one slow store held up a restarted trainer
+- [bug-x-unseen-outages](bug-x-unseen-outages.md): `status` and the alerts missed four troubles
+- [bug-x-slow-etcd-leader](bug-x-slow-etcd-leader.md): the stores swamped a slow leader of etcd

@@ -19,13 +19,12 @@ groups:
         annotations:
           summary: A store, a member of etcd or the bucket is out or short of room, so publishing may stop.
           action: "`weightrelay status` names it. Start it, give it room, or replace it by docs/operations.md."
-      # A store is up only while it can read the log.
       - alert: WeightrelayCannotPublish
-        expr: sum(weightrelay_fleet_nodes{role="store", state="up"}) < 2
+        expr: weightrelay_fleet_able_stores < 2
         for: 1m
         labels: {severity: critical}
         annotations:
-          summary: Too few stores or members of etcd are up for the trainer to publish.
+          summary: The trainer can't publish, as too many stores or members of etcd are out, or the bucket is.
           action: Start those that `weightrelay status` shows out. If etcd is lost, restore the log.
       - alert: WeightrelayPublishFailing
         expr: increase(weightrelay_publish_failures_total[10m]) > 1.5

@@ -1,21 +1,27 @@
-"""A store that two entries of `cluster.toml` lead to is one copy, wherever two are counted."""
+"""A store that two entries of `cluster.toml` lead to is one copy, wherever two are counted.
+Nor does an entry count that leads to another cluster."""
 
 import asyncio
 import socket
+import subprocess
 
 import pytest
 from msgspec.structs import replace
 
 from tests.cluster.kit import Train
 from tests.conftest import Launch
+from tests.waiting import wait_until
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Unavailable
+from weightrelay.local import etcd
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.messages import Replicate
 from weightrelay.publisher.restore import restore
+from weightrelay.runtime.retries import retry
 from weightrelay.storage.chain import named_manifest
+from weightrelay.storage.etcd import Log
 from weightrelay.storage.stores import Stores
 
 
@@ -60,3 +66,28 @@ def test_a_store_that_is_listed_twice_counts_once(
     assert first.name in str(found.stores[2].reason)
     with pytest.raises(Unavailable, match="start all but one"):
         asyncio.run(restore(cluster))
+
+
+def test_an_etcd_that_is_a_cluster_of_its_own_is_no_member(launch: Launch, train: Train) -> None:
+    """It had run before it was told to join, and so kept to its own data."""
+    local = launch(regions=0)
+    train(local, size_bytes=1_000_000).publish()
+    stray = local.address("etcd-1")
+    local.wipe("etcd-1")
+    member = local._members["etcd-1"]
+
+    async def ask() -> None:
+        async with Client(local.cluster, Keyring(local.cluster, Role.TRAINER)) as client:
+            log = Log(local.cluster, client)
+            assert (await retry(log.read, 60)).version == 1
+            for _ in range(20):
+                assert [state.version for state in await log.read_from_most()] == [1, 1]
+            troubles = await log.troubles(30)
+            assert "another cluster" in str(troubles.pop(stray)) and not any(troubles.values())
+
+    with subprocess.Popen(etcd.command(member, [member], "other", joining=False)) as alone:
+        try:
+            wait_until(lambda: all(local.probe(f"etcd-{n}").answers("/health") for n in (1, 2, 3)))
+            asyncio.run(ask())
+        finally:
+            alone.kill()

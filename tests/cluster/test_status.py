@@ -98,6 +98,16 @@ def test_status_tells_a_goodbye_from_a_crash_and_goes_on_without_etcd(
     assert result.returncode == 1 and "version 1" in result.stdout
 
 
+def test_an_etcd_that_takes_no_write_is_not_said_to_be_up(launch: Launch) -> None:
+    local = launch(regions=0)
+    member = local.probe("etcd-1")
+    header = member.ask_json("/v3/maintenance/status", {})["header"]
+    alarm = {"action": "ACTIVATE", "alarm": "NOSPACE", "memberID": header["member_id"]}
+    member.ask("/v3/maintenance/alarm", alarm)
+    found = status_until(local, lambda it: all("alarm" in str(m.reason) for m in it.etcd))
+    assert "publishable" in {risk.promise for risk in found.risks}
+
+
 def test_a_region_whose_relays_are_silent_is_not_said_to_have_no_workers(launch: Launch) -> None:
     local = launch()
     (config := local.dir / "unlisted.toml").write_text(replace(local.cluster, workers=[]).to_toml())

@@ -115,6 +115,7 @@ def test_a_worker_that_is_cut_off_before_its_first_version_says_so(launch: Launc
     wait_until(lambda: local.status(WORKER)["head"] == 0)
     local.network.cut("us")
     wait_until(lambda: local.status(WORKER)["reason"].startswith("starting: cut off"))
+    assert local.status(WORKER)["state"] == "stale"  # or `status` would wait for it for ever
 
 
 def test_a_worker_serves_3_behind_and_refuses_4_behind(launch: Launch, train: Train) -> None:

@@ -262,7 +262,7 @@ tests:
 
   - interval: 1m
     input_series:
-      - {series: 'weightrelay_fleet_nodes{role="store",state="up"}', values: 2x9 1x9 3x9}
+      - {series: weightrelay_fleet_able_stores, values: 2x9 1x9 3x9}
       - {series: 'weightrelay_fleet_nodes{role="relay",state="up"}', values: 9x29}
     promql_expr_test:
       - {eval_time: 5m, expr: *firing}

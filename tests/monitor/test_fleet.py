@@ -12,6 +12,7 @@ from weightrelay.monitor.fleet import (
     StoreReport,
     WorkerReport,
 )
+from weightrelay.monitor.metrics import gauges
 from weightrelay.protocol.reports import charged
 
 REGIONS = ("us", "eu", "ap")
@@ -81,6 +82,21 @@ def test_every_kept_version_must_be_on_two_machines(
         for field, value in stores.items():
             setattr(store, field, value)
     assert at_risk(found, head_age_s) == expected
+
+
+def test_a_store_is_able_to_take_a_version_only_if_it_is_up_and_can_use_the_bucket() -> None:
+    found = healthy()
+    found.stores[0].state, found.stores[1].bucket_trouble = "unready", "it doesn't answer"
+    [able] = (it for it in gauges(found, []) if it.name == "weightrelay_fleet_able_stores")
+    assert able.samples[0].value == 1
+
+
+def test_no_store_vouches_for_a_bucket_that_it_does_not_use() -> None:
+    found = healthy()
+    found.bucket = fleet.BucketReport("s3://new")
+    for store in found.stores:
+        store.bucket_url, store.bucket_version = "s3://old", 9
+    assert at_risk(found, 10) == {"safe", "publishable"}
 
 
 def test_900_workers_in_trouble_fit_one_screen() -> None:

@@ -28,7 +28,8 @@ async def answer(fleet: Fleet, request: Request) -> Reply:
         fleet.world.after(0, member, settle, agreed, result)
 
     fleet.through_raft(member.name, apply, is_write=is_write)
-    return Reply(200, json.dumps({"header": {"member_id": member.name}, **await agreed}).encode())
+    header = {"cluster_id": "sim", "member_id": member.name}
+    return Reply(200, json.dumps({"header": header, **await agreed}).encode())
 
 
 def state_in(log: dict[str, tuple[Any, int]]) -> LogState:

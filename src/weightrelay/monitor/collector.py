@@ -25,6 +25,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import (
+    ALARMED,
     HISTORY_VERSIONS,
     MEMBER_TIMEOUT_S,
     NO_MAJORITY,
@@ -135,7 +136,7 @@ class StatusCollector:
             member.state, member.reason = "unknown", "no store says"
         elif all(troubles):
             member.reason = troubles[0]
-            member.state = "unready" if member.reason == NO_MAJORITY else "unreachable"
+            member.state = "unready" if member.reason in (ALARMED, NO_MAJORITY) else "unreachable"
         return member
 
     # The rollout regions.
@@ -223,6 +224,7 @@ def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
     for worker in fleet_status.workers:
         worker.slowest = readable(worker.slowest)
     for store in fleet_status.stores:
+        store.bucket_url = store.bucket_url and printable(store.bucket_url)
         store.bucket_trouble = store.bucket_trouble and printable(store.bucket_trouble)
 
 

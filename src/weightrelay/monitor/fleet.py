@@ -62,6 +62,7 @@ class StoreReport(DiskReport, kw_only=True):
     lacks_room_for_older: bool = False
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
     compaction_shortfall_bytes: Natural = 0
+    bucket_url: str | None = None  # A store takes that up only when it starts.
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
     bucket_oldest: int = 0
     bucket_trouble: str | None = None
@@ -189,6 +190,10 @@ def _copies(stores: list[StoreReport], versions: range) -> int:
 
 
 def _sum_up_bucket(bucket: BucketReport, stores: list[StoreReport], due: int) -> None:
+    for store in stores:
+        if store.state != "unreachable" and store.bucket_url != bucket.url:
+            store.bucket_version = store.bucket_oldest = 0
+            store.bucket_trouble = f"it uses {store.bucket_url or 'no bucket'}: restart it"
     bucket.version = max((store.bucket_version for store in stores), default=0)
     bucket.is_behind = bucket.version < due
     if troubled := [store for store in stores if store.bucket_trouble]:

@@ -9,6 +9,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 
 from weightrelay.monitor.fleet import PROMISES, WORKER_STATES, FleetStatus, NodeReport
 from weightrelay.monitor.history import VersionRecord
+from weightrelay.protocol.reports import ALARMED
 
 _STATES = ("up", "unready", "unreachable")
 
@@ -22,6 +23,7 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
         "promise",
     )
     yield _gauge("nodes", "By their state.", _census(fleet_status), "role", "region", "state")
+    yield _gauge("able_stores", "That could take a version.", {(): _able_stores(fleet_status)})
     if fleet_status.head and fleet_status.head.version:
         yield from _of_head(fleet_status, fleet_status.head.version, fleet_status.head.hash)
     done = [record.time_to_fleet_s for record in history if record.time_to_fleet_s is not None]
@@ -70,6 +72,12 @@ def _of_head(fleet_status: FleetStatus, version: int, head_hash: str | None) -> 
         {(region.name,): region.lag_s for region in fleet_status.regions},
         "region",
     )
+
+
+def _able_stores(fleet_status: FleetStatus) -> int:
+    if any(member.reason == ALARMED for member in fleet_status.etcd):
+        return 0
+    return sum(store.state == "up" and not store.bucket_trouble for store in fleet_status.stores)
 
 
 def _census(fleet_status: FleetStatus) -> Counter[tuple[str, ...]]:

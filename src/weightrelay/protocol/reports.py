@@ -16,6 +16,7 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 MAX_TEXT = 300
 MAX_WORD = 64
 MEMBER_TIMEOUT_S = 1.2  # for which a store that is asked for its report waits for a member of etcd
+ALARMED = "it takes no write, and may be full: see `etcdctl alarm list`"
 NO_MAJORITY = "it answers, but has no majority"
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
 OPEN_VERSIONS = 64  # that are still being timed, for workers that have fallen behind

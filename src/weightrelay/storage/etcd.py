@@ -2,12 +2,17 @@
 
 The usual client libraries wait for ever on a frozen member. Here every request is raced across
 the members, which is safe for writes too: each is a compare-and-swap, so only one copy can land.
+
+An etcd that had run before it was told to join is a cluster of its own, and answers all the same.
+So an answer counts only if most of the members that are listed name the same cluster in theirs.
 """
 
 import asyncio
 import base64
+import contextlib
 import json
 import re
+from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterable
 from functools import partial
 from typing import NamedTuple, TypeVar
@@ -20,14 +25,15 @@ from weightrelay.net.client import Client, Post
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
 from weightrelay.protocol.manifest import Entry, Natural
-from weightrelay.protocol.reports import NO_MAJORITY
+from weightrelay.protocol.reports import ALARMED, NO_MAJORITY
 from weightrelay.runtime.tasks import cancel
 
-T = TypeVar("T")
+V = TypeVar("V")
 
 _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
+_STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
 _FORMAT = 2
 # A node of the first format reads the first eleven fields of a record, and would act on them though
 # it ignores the rest. So those are a log that it refuses, under a name that tells its operator why.
@@ -42,8 +48,11 @@ class _Pair(msgspec.Struct):
     version: Natural = 0  # how often it has been written
 
 
-class _Range(msgspec.Struct):
+class _Answer(msgspec.Struct):
     header: dict[str, str]
+
+
+class _Range(_Answer):
     kvs: list[_Pair] = []
 
 
@@ -52,14 +61,21 @@ class _Record(msgspec.Struct):
     state: msgspec.Raw
 
 
-class _Transaction(msgspec.Struct):
-    header: dict[str, str]
+class _Transaction(_Answer):
     succeeded: bool = False
+
+
+class _Status(_Answer):
+    errors: list[str] = []
+
+
+T = TypeVar("T", bound=_Answer)
 
 
 class Sighting(NamedTuple):
     """The log, as one member has it."""
 
+    cluster_id: str
     member: str
     state: LogState
     created: str | None  # the revision at which the record was, if there is one
@@ -71,6 +87,7 @@ class Log:
     def __init__(self, cluster: Cluster, client: Client, first: int = 0) -> None:
         self._name = cluster.cluster
         self._members = Sources(client, lambda now: now.etcd, first)
+        self._cluster_ids: dict[str, str | None] = {}  # by address, from its last answer
 
     async def read(self) -> LogState:
         """Linearizable."""
@@ -99,24 +116,36 @@ class Log:
         return await from_most(map(ask, self._members.addresses))
 
     async def troubles(self, timeout_s: float) -> dict[str, str | None]:
-        """For each member, why it can't give a linearizable read."""
+        """For each member, why it can't give a linearizable read, or take a write."""
 
         async def trouble(address: str, *, serializable: bool) -> str | None:
-            post = partial(self._members.client.request, address, "POST", timeout_s=timeout_s)
             query = {"key": self._key("state"), "serializable": serializable}
             try:
-                await _call(post, "range", query, _Range)
+                await self._ask(address, "kv/range", query, _Range, timeout_s)
             except Unavailable as error:
                 return str(error)
             return None
 
-        async def ask(address: str) -> tuple[str, str | None]:
-            alone, agreed = await asyncio.gather(
-                trouble(address, serializable=True), trouble(address, serializable=False)
-            )
-            return address, agreed and (alone or NO_MAJORITY)
+        async def alarm(address: str) -> str | None:
+            with contextlib.suppress(Unavailable):
+                status = await self._ask(address, "maintenance/status", {}, _Status, timeout_s)
+                if any("alarm" in error for error in status.errors):
+                    return ALARMED
+            return None
 
-        return dict(await asyncio.gather(*map(ask, self._members.addresses)))
+        async def ask(address: str) -> tuple[str, str | None]:
+            alone, agreed, alarmed = await asyncio.gather(
+                trouble(address, serializable=True),
+                trouble(address, serializable=False),
+                alarm(address),
+            )
+            return address, alarmed or (agreed and (alone or NO_MAJORITY))
+
+        troubles = dict(await asyncio.gather(*map(ask, self._members.addresses)))
+        return {
+            address: why or (None if self._is_among_most(address) else _STRAY)
+            for address, why in troubles.items()
+        }
 
     async def _read(self) -> tuple[LogState, str]:
         pairs = await self._get("state")
@@ -125,7 +154,7 @@ class Log:
         return decode_state(pairs[0].value), pairs[0].mod_revision
 
     async def _get(self, key: str) -> list[_Pair]:
-        return (await self._call("range", {"key": self._key(key)}, _Range)).kvs
+        return (await self._call("kv/range", {"key": self._key(key)}, _Range)).kvs
 
     async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
         writes = [self._put("state", [*_STAND_IN, {"format": _FORMAT, "state": new}])]
@@ -140,19 +169,55 @@ class Log:
             ]
         unchanged = {"key": self._key("state"), "target": "MOD", "mod_revision": revision}
         transaction = {"compare": [unchanged], "success": writes}
-        return (await self._call("txn", transaction, _Transaction)).succeeded
+        return (await self._call("kv/txn", transaction, _Transaction)).succeeded
 
     async def _call(self, verb: str, arguments: object, kind: type[T]) -> T:
-        def ask(address: str) -> Awaitable[T]:
-            post = partial(self._members.client.request, address, "POST", timeout_s=_TIMEOUT_S)
-            return _call(post, verb, arguments, kind)
+        async def ask(address: str) -> T:
+            answer = await self._ask(address, verb, arguments, kind)
+            if not self._is_among_most(address):
+                await self._compare_with_the_others(address)
+            return answer
 
         try:
             return await self._members.hedged(ask, hedge_s=_HEDGE_S)
         except Unavailable as error:
             raise Unavailable(
-                f"etcd has no majority in reach; start its members ({error})"
+                f"etcd has no majority in reach, or is full; start its members ({error})"
             ) from None
+
+    async def _ask(
+        self,
+        address: str,
+        verb: str,
+        arguments: object,
+        kind: type[T],
+        timeout_s: float = _TIMEOUT_S,
+    ) -> T:
+        post = partial(self._members.client.request, address, "POST", timeout_s=timeout_s)
+        answer = await _call(post, verb, arguments, kind)
+        self._cluster_ids[address] = answer.header.get("cluster_id")
+        return answer
+
+    def _is_among_most(self, address: str) -> bool:
+        ids, listed = self._cluster_ids, self._members.addresses
+        return sum(it in ids and ids[it] == ids[address] for it in listed) > len(listed) // 2
+
+    async def _compare_with_the_others(self, address: str) -> None:
+        query = {"key": self._key("state"), "serializable": True, "keys_only": True}
+        asks = [
+            asyncio.ensure_future(self._ask(other, "kv/range", query, _Answer))
+            for other in self._members.addresses
+            if other != address
+        ]
+        try:
+            for ask in asyncio.as_completed(asks):
+                with contextlib.suppress(Unavailable):
+                    await ask
+                if self._is_among_most(address):
+                    return
+        finally:
+            await cancel(asks)
+        raise Unavailable(f"{address}: {_STRAY}")
 
     def _put(self, key: str, value: object) -> dict[str, dict[str, str]]:
         encoded = base64.b64encode(msgspec.json.encode(value)).decode()
@@ -164,15 +229,17 @@ class Log:
 
 async def from_most(asks: Iterable[Awaitable[Sighting]]) -> list[LogState]:
     """Given a question to each member, the answers of a majority."""
-    reads, trouble = list(map(asyncio.ensure_future, asks)), "two addresses are of one member"
-    states: dict[str, LogState] = {}  # by member
+    reads, trouble = list(map(asyncio.ensure_future, asks)), "they are not several of one cluster"
+    clusters = defaultdict[str, dict[str, LogState]](dict)  # each by member
     try:
         for read in asyncio.as_completed(reads):
             try:
                 sighting = await read
-                states[sighting.member] = sighting.state
             except Unavailable as error:
                 trouble = str(error)
+                continue
+            states = clusters[sighting.cluster_id]
+            states[sighting.member] = sighting.state
             if len(states) > len(reads) // 2:
                 return list(states.values())
     finally:
@@ -182,12 +249,13 @@ async def from_most(asks: Iterable[Awaitable[Sighting]]) -> list[LogState]:
 
 async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sighting:
     query = {"key": _key(cluster_name, "state"), "serializable": not linearizable}
-    match await _call(post, "range", query, _Range):
-        case _Range({"member_id": member}, [pair]):
+    match await _call(post, "kv/range", query, _Range):
+        case _Range({"cluster_id": cluster, "member_id": member}, [pair]):
             state = decode_state(pair.value)
-            return Sighting(member, state, pair.create_revision, pair.version - state.revision)
-        case _Range({"member_id": member}, []):
-            return Sighting(member, LogState(cluster_name), None, 0)
+            extra_writes = pair.version - state.revision
+            return Sighting(cluster, member, state, pair.create_revision, extra_writes)
+        case _Range({"cluster_id": cluster, "member_id": member}, []):
+            return Sighting(cluster, member, LogState(cluster_name), None, 0)
     raise Unavailable("that is not an answer of etcd's")
 
 
@@ -204,7 +272,7 @@ async def process_of(post: Post) -> bytes:
 
 async def _call(post: Post, verb: str, arguments: object, kind: type[T]) -> T:
     try:
-        reply = await post(f"/v3/kv/{verb}", json.dumps(arguments).encode())
+        reply = await post(f"/v3/{verb}", json.dumps(arguments).encode())
         return msgspec.json.decode(reply, type=kind, strict=False)  # Its numbers come as text.
     except (WeightRelayError, ValueError, RecursionError, msgspec.DecodeError) as error:
         raise Unavailable(str(error)) from None  # etcd's statuses don't mean what ours do.
@@ -228,7 +296,7 @@ def decode_state(value: bytes) -> LogState:
     return _decode(value, LogState)
 
 
-def _decode(value: bytes | msgspec.Raw, kind: type[T]) -> T:
+def _decode(value: bytes | msgspec.Raw, kind: type[V]) -> V:
     try:
         return msgspec.json.decode(value, type=kind)
     except (msgspec.DecodeError, UnicodeError, RecursionError, WeightRelayError) as error:

@@ -142,7 +142,9 @@ class Worker:
     def _state(self, ready: bool, *, has_served: bool) -> str:
         if self.admission.is_closed:
             return "draining"
-        return "serving" if ready else "stale" if has_served else "starting"
+        if ready:
+            return "serving"
+        return "stale" if has_served or self._watcher.is_cut_off else "starting"
 
     def status(self, ready: bool) -> dict[str, Any]:
         watcher, manifest, read = self._watcher, self._buffers.manifest, self._watcher.read
