@@ -522,6 +522,7 @@ class Checker(History):
                     HEADERS * size
                     + CONTROL_BYTES_PER_S * len(relays) * seconds
                     + len(losses) * LOST_S * self.rate(region, a["t"])
+                    + HEADERS * self.destroyed_bytes(relays, workers, a["t"], b["t"])
                 )
                 drawn = min(
                     max(0, used - allowed),
@@ -604,6 +605,27 @@ class Checker(History):
                     )
         if ratios:
             self.facts["link over size, worst"] = round(max(ratios), 2)
+
+    def destroyed_bytes(self, relays, workers, a, b):
+        """What a region lost its last copy of, in a power cut that ended between these times.
+
+        Every relay and worker must have been down at once, as one that runs on still has the weights.
+        A file counts only if the rig saw it on a relay before, and on none intact afterwards.
+        """
+        total = 0
+        for cuts in itertools.product(*(self.faults_of(relay, "down") for relay in relays)):
+            since, until = max(f["t0"] for f in cuts), min(f["until"] for f in cuts)
+            if (
+                all("destroyed" in f for f in cuts)
+                and a <= until < b
+                and since <= until
+                and any(net.out >= {*relays, *workers} for net in self.nets(since, until, False))
+                and all(self.faults_in(since, until, self.faults_of(w, "down")) for w in workers)
+            ):
+                sizes = {path: size for f in cuts for path, size in f["destroyed"].items()}
+                survived = {path for f in cuts for path in f["survived"]}
+                total += sum(size for path, size in sizes.items() if path not in survived)
+        return total
 
     def concerns(self, fault, region):
         place = (

@@ -19,6 +19,7 @@ import subprocess
 import sys
 import time
 import traceback
+import zlib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from unittest.mock import patch
@@ -719,6 +720,8 @@ class Rig:
         self.has.pop(name, None)
         if silently:
             await self._set_blocks(add=[dark])
+        is_measured, files = disk == "synced" and cut and name in self.relays(), {}
+        before = await thread(self._pieces_on, name) if is_measured else set()
         if disk == "synced" and cut:
             self.cut_power(name)
         await thread(self.c.wipe if disk == "empty" else self.c.kill, name)
@@ -728,13 +731,28 @@ class Rig:
         if disk == "synced":
             await thread(subprocess.run, ["umount", self.c.data_dir(name)], check=True)
             await thread(self._mount, name)
+        if is_measured:
+            after = await thread(self._pieces_on, name)
+            files = {
+                "destroyed": {path: size for path, size, _ in before - after},
+                "survived": [path for path, _, _ in before & after],
+            }
 
         async def undo():
             if silently:
                 await self._set_blocks(remove=[dark])
             await self._start(name)
 
-        return Fault(self, t0, undo, "down", node=name, disk=disk)
+        return Fault(self, t0, undo, "down", node=name, disk=disk, **files)
+
+    def _pieces_on(self, name):
+        """The path, size and checksum of each piece and manifest. Reading them syncs nothing."""
+        root, found = self.c.data_dir(name) / "attempts", set()
+        for path in root.glob("*/*"):
+            with contextlib.suppress(FileNotFoundError):
+                data = path.read_bytes()
+                found.add((str(path.relative_to(root)), len(data), zlib.crc32(data)))
+        return found
 
     async def stop(self, name):
         """SIGTERM."""
