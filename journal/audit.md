@@ -19,9 +19,15 @@ runs 1 and 2. Counts are of faults, publishes, rollouts and pins.
 | 7 | 32214f2 | 74734 | `replaced_trainer` | 0, 53, 2,060, 475 | none | |
 | 8 | 4378546 | 529480 | all but `dense_row`, `woken_relay` and `frozen_relay` | 303, 736, 41,332, 6,956 | B2, B8, B13, B17 | |
 | 9 | 4378546, with etcd's guard in the rig | 529480 | `empty_disks` | 14, 8, 506, 84 | none | |
+| 10 | c58c655 | 702770 | all 40 | 310, 766, 44,652, 7,551 | B8, B13, B17, D14 | D38; B8 in `dense_row`; B8 and B13 in `frozen_relay` |
+| 11 | c58c655 | 702770 | `dense_row`, `frozen_relay`, on quieter cores | 4, 22, 2,296, 391 | B8, B13 | |
+| 12 | c58c655, with the new check of B13 | 702770 | `dark_region` | 5, 11, 886, 146 | none | |
+| 13 | c58c655 | 536697 | `partial_partitions`, `stutters`, `crash_loops`, and first drafts of `slow_store` and `slow_relay` | 143, 118, 7,745, 1,265 | B13 | |
+| 14 | c58c655 | 848627 | `slow_store`, `lagging_relay`, `ailing_leader` | 10, 45, 5,116, 853 | B8, B13, B16, D4, D14 | |
+| 15 | c58c655, with the new check of B13 | 619564 | `lagging_relay`, `slow_relay`, `dark_region` | 11, 40, 4,176, 706 | B8, B13 | |
 
-Runs 1 and 6 together exercise 52 of the 69 promises, and each of those checks has caught its lie. Those that are not listed held. All 40 scenarios have not yet
-been run in one go. Run 5's B17 is real, and now has `small_tensors` to itself. Its B12 came of that: the checker takes a failed attempt to be of B17's size.
+Runs 1 and 6 together exercise 52 of the 69 promises, and each of those checks has caught its lie. Those that are not listed held.
+Run 5's B17 is real, and now has `small_tensors` to itself. Its B12 came of that: the checker takes a failed attempt to be of B17's size.
 
 ## What broke, in runs 1 and 6
 
@@ -48,9 +54,34 @@ The checks were unchanged. The lie for D26 went uncaught in one batch, and that 
 |---|---|---|
 | `empty_disks` | B2 | The rig started an empty member of etcd without [the guard](bug-l2-empty-disk.md) that `deploy/` now has. The log went backwards, the stores said so, and `export` was refused. No number was used again. The rig now uses the guard, and run 9 held. |
 | `chaos` | B13 | New. All that one relay sent was lost for 12 s. Afterwards the link carried 1.9 MB for a version of 0.33 MB, though its sibling had the two versions between. That fault alone did it again in two of four tries. Probably its requests waited in TCP, but we didn't trace them. |
-| `dark_region` | B13 | The check's fault, and not mended. The power cut destroyed the region's copies, so 21.2 MB of keyframe and chain crossed again, once, in 22.5 MB. The promise allows that, but the check allows only 3 s of the link for each fault. |
+| `dark_region` | B13 | The check's fault, [since mended](#b13-after-a-power-cut). The power cut destroyed the region's copies, so 21.2 MB of keyframe and chain crossed again, once, in 22.5 MB. The promise allows that, but the check allows only 3 s of the link for each fault. |
 | `split_relays` | B8, B13 | Known as T1. Versions crossed twice, and one took 36 s. |
 | `small_tensors` | B17 | Known. Deltas of up to 2.4 times XOR in planes. |
+
+## What broke in runs 10 to 15
+
+In all of them the package was that of c58c655, and only the audit changed. Run 10 had eight cores and ran four scenarios at a time, beside runs 12 to 14 and other tests,
+which stalled it at times. It exercised 52 promises, and caught all 52 lies. No run lost a version, or gave wrong bits, a wrong tag or a step back.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `slow_store` | B8, B16 | New. One store sent at a tenth of the link's rate. Relays stayed with it, and a delta of 13 s took 66 s. A restarted trainer's `publish` took 250 s. The draft in run 13 had smaller deltas and a slower NIC, and held. |
+| `ailing_leader` | D4, D14 | New. etcd's leader sent at 200 kbit/s, and stayed the leader. Every worker refused, and `publish` raised. An idle member sends 500 kbit/s, probably the metrics that the stores' tethers fetch. A leader that lost a follower, stuttered or had its disk hang cost nothing. |
+| `lagging_relay` | B8, B13 | New. One relay's NIC had a fifth of the link's rate. Deltas of 13 and 20 s took up to 40 and 55 s. |
+| `slow_relay` | B13 | Known from T14: a slow relay's share crossed twice. |
+| `split_relays` | B8, B13 | Known as T1. 2.1 copies, and 38 s. |
+| `dense_row` | B8; D38 unsure | Known as T3. Unsure in run 10, and 53.5 s in run 11. `status` failed only on the starved cores. |
+| `frozen_relay` | B8, B13 | Known as T13. Unsure in run 10, and 35.4 s and 1.31 copies in run 11. |
+| `small_tensors` | B17 | Known. |
+| `dark_region` | B13 | The old check, in run 10. The new one held in runs 12 and 15. |
+| `stores` | D14 | Two stores were killed 1.3 s after the third had started, though after `wait` had returned. The third could not vouch alone, and workers refused until a second was back. The promises' "Words" allow that refusal, but the check counts on a store from its start. We left the check as it is. |
+
+### B13 after a power cut
+
+The promise lets bytes that a fault destroyed cross again, and the check took those to be 3 s of the link at most. Now the rig measures what a power cut
+takes from a relay. The check adds 1.1 times what the region has no intact copy of, in the one interval in which it comes back, and only if all its workers were down too.
+In run 12 that was 21.5 MB. That record fails again if 8 MB more cross, if one worker is said to have run on, or if one relay is said to have kept its files.
+Records from before this change have no such measurement, and are judged as they were.
 
 ## What it doesn't reach
 
@@ -61,7 +92,7 @@ The checks were unchanged. The lie for D26 went uncaught in one batch, and that 
 
 ## How long it takes
 
-In seconds, with the cluster's start: 114 minutes in all. `dark_region` waits out its limits while its bug shows.
+In seconds, with the cluster's start: 141 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
 
 | Scenario | s | Scenario | s | Scenario | s | Scenario | s |
 |---|---|---|---|---|---|---|---|
@@ -75,3 +106,5 @@ In seconds, with the cluster's start: 114 minutes in all. `dark_region` waits ou
 | `etcd_members` | 164 | `hung_disks` | 235 | `rollbacks` | 176 | `trainers` | 201 |
 | `failed_reads` | 181 | `keyframes` | 172 | `rolling_stop` | 115 | `undone_commit` | 109 |
 | `failing_disks` | 235 | `layouts` | 100 | `rotation` | 96 | `woken_relay` | 147 |
+| `ailing_leader` | 251 | `crash_loops` | 181 | `lagging_relay` | 138 | `partial_partitions` | 213 |
+| `slow_relay` | 186 | `slow_store` | 405 | `stutters` | 227 | | |

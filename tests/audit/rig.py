@@ -710,6 +710,28 @@ class Rig:
         await thread(self.c.pause, name)
         return Fault(self, t0, lambda: thread(self.c.resume, name), "frozen", node=name)
 
+    async def stall(self, name, seconds):
+        """Too short and too frequent for the record: note a fault that covers them all."""
+        await thread(self.c.pause, name)
+        await sleep(seconds)
+        await thread(self.c.resume, name)
+
+    async def slow_nic(self, name, speed, way="both"):
+        """As a multiple of the link's rate, for what it sends ("out") or both ways. It counts as out."""
+
+        def shape(bits, way):
+            if way == "both":
+                return self.net.shape_nic(name, bits)
+            shaper = f"handle 2: tbf rate {bits:.0f}bit burst 3028 limit 40000"
+            return self.net.inside(name).tc(f"qdisc replace dev nic root {shaper}")
+
+        t0, is_shaped = now(), self.c.hosts[name].region or self.slow_uploads
+        usual = self.rate * NIC_OVER_LINK if is_shaped else 10e9
+        await thread(shape, self.rate * speed, way)
+        return Fault(
+            self, t0, lambda: thread(shape, usual, "both"), "doubtful", node=name, slow=way
+        )
+
     async def kill(self, name, disk="own", *, silently=False, since=None, cut=True):
         """`disk` is what it has when it is back: "own", "old" (see keep_disk), "empty", or "synced" (see own_disks).
 
@@ -1022,6 +1044,14 @@ class Rig:
             await tracer.wait()
 
         return Fault(self, t0, undo, "disk", node=name, how="failing reads")
+
+    async def etcd_leader(self):
+        while True:
+            for name in ETCD:
+                status = await thread(self.c.status, name)
+                if status.get("leader") == status["header"]["member_id"]:
+                    return name
+            await sleep(1)
 
     async def bucket_takes_uploads(self):
         return await thread(self.c.bucket_takes_uploads)
