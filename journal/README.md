@@ -203,5 +203,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-restore-without-witness](bug-x-restore-without-witness.md): three more ways in which a restore lost versions or reused numbers
 - [bug-x-stray-etcd](bug-x-stray-etcd.md): an etcd that never joined counted as a member
 - [bug-x-slow-store-reads](bug-x-slow-store-reads.md): one slow store held up a restarted trainer
-- [bug-x-unseen-outages](bug-x-unseen-outages.md): `status` and the alerts missed four troubles
+- [bug-x-unseen-outages](bug-x-unseen-outages.md): `status` and the alerts missed five troubles
 - [bug-x-slow-etcd-leader](bug-x-slow-etcd-leader.md): the stores swamped a slow leader of etcd

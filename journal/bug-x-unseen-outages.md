@@ -1,4 +1,4 @@
-# `status` and the alerts missed four troubles
+# `status` and the alerts missed five troubles
 
 Found by a tester of the operator's tools.
 
@@ -10,3 +10,5 @@ Found by a tester of the operator's tools.
   Test: `test_an_etcd_that_takes_no_write_…`.
 - After an edit of the bucket's URL, `status` and `wait` vouched for the new bucket, though the stores used the old until they were restarted.
   Stores now say which they use. Test: `test_no_store_vouches_for_a_bucket_that_it_does_not_use`.
+- A restarted store said that it held every older version until it had looked, so `wait` could return early. That was a lead from a tester of the core.
+  Test: `test_a_restarted_store_claims_no_older_version_…`.

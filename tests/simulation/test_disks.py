@@ -21,6 +21,7 @@ from weightrelay.publisher.previous import Options
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.rebuild import Rebuilder
 from weightrelay.storage.stores import Stores
+from weightrelay.store.durable import DurableDisk
 from weightrelay.store.node import Store
 from weightrelay.store.replicator import Replicator
 
@@ -70,6 +71,26 @@ def _copies_of_the_older_chain_after_repair(fleet: RealFleet) -> set[int]:
 
 def test_an_older_chain_that_was_repaired_would_survive_a_power_cut() -> None:
     assert play(_copies_of_the_older_chain_after_repair) == {3}
+
+
+def _claims_the_older_chain_before_it_has_looked(fleet: RealFleet) -> bool:
+    _stop_with_an_older_chain(fleet)
+    state, claims, missing = fleet.ledger.state, [], DurableDisk.missing
+
+    async def note_its_claim(disk: DurableDisk, steps: Any) -> object:
+        if fleet.world.current.name == STORES[0] and disk.whole_version:
+            claims.append(disk.oldest_version)
+        return await missing(disk, steps)
+
+    fleet.kill(STORES[0])
+    with patch.object(DurableDisk, "missing", note_its_claim):
+        fleet.start(STORES[0])
+        assert fleet.world.run_until(lambda: claims, 15)
+    return claims[0] < state.keyframes[-1].version
+
+
+def test_a_restarted_store_claims_no_older_version_until_it_has_found_that() -> None:
+    assert not play(_claims_the_older_chain_before_it_has_looked)
 
 
 def _cut_the_stores_off_while_the_base_is_fetched(fleet: RealFleet) -> bool:

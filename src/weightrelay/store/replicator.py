@@ -122,6 +122,7 @@ class Replicator:
                 await durable.fill(await durable.missing(route.steps))
         await durable.sync(route.steps)
         durable.whole_version = head.version
+        durable.oldest_version = durable.oldest_version or state.keyframes[-1].version
         with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
             older = await find_route(self._cache, state.keyframes[0], head)
             steps = [step for step in older.steps if step not in route.steps]
