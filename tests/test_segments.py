@@ -17,8 +17,9 @@ class Scripted:
 
     async def post(self, route: str, body: dict[str, Any], cast_to: object) -> dict[str, Any]:
         self.asked.append((route, body))
-        choice = {"finish_reason": "abort"} | self._choices[len(self.asked) - 1]
-        return {"weights_version": len(self.asked), "weights_hash": "", "choices": [choice]}
+        choice: dict[str, Any] = {"finish_reason": "abort"} | self._choices[len(self.asked) - 1]
+        tag = {"weights_version": len(self.asked), "weights_hash": ""}
+        return {**tag, **choice.pop("beside", {}), "choices": [choice]}
 
     def chat(self: Any, **options: Any) -> segments.Rollout:
         return asyncio.run(segments.chat(self, messages=ASKED, max_tokens=9, **options))
@@ -48,6 +49,15 @@ def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
     assert (route, body.pop("seed") != 1) == ("/completions", True)
     kept = {"return_token_ids": True, "logprobs": 0}
     assert body == kept | {"prompt": [1, 2], "max_tokens": 8, "min_weights_version": 2}
+
+
+def test_a_chat_goes_on_with_the_settings_that_the_engine_gave_it() -> None:
+    beside = {"prompt_token_ids": [1], "sampling_defaults": {"top_k": 1, "temperature": 0.5}}
+    first = {"message": {"content": "a"}, "token_ids": [2], "beside": beside}
+    (client := Scripted(first, *[{"text": "b", "token_ids": [3]}] * 2)).chat(
+        temperature=2, max_segments=3
+    )
+    assert [(it["top_k"], it["temperature"]) for _, it in client.asked[1:]] == [(1, 2)] * 2
 
 
 def test_without_ids_it_goes_on_by_text_for_a_bounded_time() -> None:

@@ -128,6 +128,9 @@ async def _roll_out(
         )
         if rollout.finish_reason != _UNFINISHED or not _can_continue(first, rollout):
             break
+        # SGLang gives a chat the model's own settings, and a completion none.
+        defaults = reply.get("sampling_defaults") or {}
+        first = first | {name: it for name, it in defaults.items() if first.get(name) is None}
         body = _continuation(first, rollout) | {"min_weights_version": segment.version}
     return rollout
 

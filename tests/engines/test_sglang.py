@@ -1,7 +1,10 @@
 """The SGLang engine, against the real server."""
 
+import asyncio
 import shutil
 from collections.abc import Iterator
+from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -107,6 +110,30 @@ class TestSglang(Contract):
         found = [t for c in choices(chunks) for t in (c["logprobs"] or {}).get("content", ())]
         assert len(own) == 6 and not ids(chunks)
         assert [t["logprob"] for t in found] == pytest.approx([t["logprob"] for t in own], abs=1e-3)
+
+    def test_asking_for_logprobs_changes_neither_a_chat_s_text_nor_its_bytes(
+        self, driver: Driver, server: Server
+    ) -> None:
+        load = driver.load(driver.subject.versions[0])
+        for token in ("160", "64"):  # the first byte of a character, and a letter
+            asked = {"messages": HELLO, "logprobs": True, "top_logprobs": 1, "max_tokens": 1}
+            asked |= {"logit_bias": {token: 100}, "temperature": 0, "echo": True}
+            [ours] = choices(driver.ask(load, "chat/completions", **asked))
+            [own] = server.post("/v1/chat/completions", asked)["choices"]
+            assert ours["delta"]["content"] == own["message"]["content"]
+            [entry], [own_entry] = (it["logprobs"]["content"] for it in (ours, own))
+            assert (entry["token"], entry["bytes"]) == (own_entry["token"], own_entry["bytes"])
+            assert entry["top_logprobs"][0]["bytes"] in (
+                None,
+                own_entry["top_logprobs"][0]["bytes"],
+            )
+
+    def test_a_chat_with_logprobs_can_go_on_by_text(self, driver: Driver) -> None:
+        asked = {"messages": [*HELLO, {"role": "assistant", "content": "a"}], "logprobs": True}
+        asked |= {"continue_final_message": True, "add_generation_prompt": False}
+        load = driver.load(driver.subject.versions[0])
+        chunks = driver.ask(load, "chat/completions", return_token_ids=False, **asked)
+        assert chunks[-1]["usage"]["prompt_tokens"] == len("user: hello\nassistant:a")
 
     def test_a_cut_leaves_a_choice_finished_that_has_met_its_stop_string(
         self, driver: Driver
@@ -242,3 +269,28 @@ class TestSglang(Contract):
             server.start()
             server.wait()
         driver.assert_serves(driver.load(old), old)
+
+
+def test_what_only_a_chat_gets_from_the_server_is_not_lost_with_token_ids(tmp_path: Path) -> None:
+    """A built-in template's stop string, and the settings in generation_config.json."""
+    (model := tiny_model(1).float()).generation_config.update(do_sample=True, top_k=1)
+    path = (folder := save(model, tmp_path / "model")) / "tokenizer.json"
+    path.write_text(path.read_text().replace("<299>", "<|im_end|>"))
+    (tmp_path / "key").write_text(API_KEY)
+    server = Server(folder, tmp_path / "log", "--dtype", "float32", "--chat-template", "chatml")
+    options = {"url": server.url, "model_dir": str(folder), "api_key_file": f"{tmp_path}/key"}
+    setup = Setup("worker", MODEL, options, tmp_path)
+    with ExitStack() as stack:
+        server.start()
+        stack.callback(server.kill)
+        server.wait()
+        subject = Subject(lambda: SglangEngine(setup), (folder, folder), greedy)
+        driver = Driver(subject, stack.enter_context(asyncio.Runner()), tmp_path)
+        stack.callback(lambda: driver.run(driver.engine.close()))
+        ask = partial(driver.ask, driver.load(folder), "chat/completions", messages=HELLO)
+        ending: Json = {"ignore_eos": False, "logit_bias": {"299": 100}}
+        chunks = ask(return_token_ids=False, logprobs=True, **ending)
+        assert choices(chunks)[-1]["finish_reason"] == "stop"
+        with pytest.raises(Rejected, match="built-in template"):
+            ask(**ending)
+        assert ask()[0]["sampling_defaults"]["top_k"] == 1

@@ -13,7 +13,7 @@ import math
 import re
 from collections.abc import AsyncGenerator
 from functools import partial
-from itertools import starmap, zip_longest
+from itertools import zip_longest
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -52,6 +52,8 @@ _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bo
 _HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
 _CHAT_ONLY = ("tools", "response_format", "input_ids")
+# A chat ignores these, and a completion or the tokenizing route doesn't.
+_NOT_FOR_CHATS = ("prompt", "echo", "suffix", "best_of", "json_schema", "add_generation_prompt")
 # What a chat takes from generation_config.json, and a completion doesn't.
 _SAMPLING = ("temperature", "top_p", "top_k", "min_p", "repetition_penalty")
 # SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
@@ -107,7 +109,8 @@ class SglangEngine:
         self._update: asyncio.Task[None] | None = None
         self._vocabulary_size = math.inf
         self._chat_defaults: Json = {}
-        self._splits_reasoning = False
+        self._splits_reasoning = self._template_stops = False
+        self._token_texts: dict[int, str] = {}
         self._caches_media = True
 
     async def check(self, load: Load) -> None:
@@ -122,6 +125,7 @@ class SglangEngine:
         config, server, folder_hash = await self._check(load)
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
+        self._template_stops, self._token_texts = await self._has_built_in_template(), {}
         self._caches_media = _caches_media(server)
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
@@ -183,6 +187,17 @@ class SglangEngine:
         token, _, folder_hash = version.partition(_BEFORE_HASH)
         return token, folder_hash
 
+    async def _has_built_in_template(self) -> bool:
+        """Those have stop strings, which no route tells. They alone make this complaint."""
+        system = {"role": "system", "content": [{"type": "text", "text": "a"}] * 2}
+        try:
+            await self._post(
+                "/v1/tokenize", {"messages": [system, {"role": "user", "content": "a"}]}
+            )
+        except (Rejected, Unavailable) as error:
+            return "should be a single text" in str(error)
+        return False
+
     async def _get(self, route: str) -> Json:
         with broken_as_unavailable(_NAME):
             async with asyncio.timeout(_ANSWER_S), self._session.get(route) as reply:
@@ -216,7 +231,8 @@ class SglangEngine:
         if route == "completions":
             return proven(self._stream(route, body))
         if body.get("return_token_ids") or body.get("logprobs"):
-            if body.get("return_token_ids") or (_is_plain(body) and not self._splits_reasoning):
+            is_same = _is_plain(body) and not (self._splits_reasoning or self._template_stops)
+            if body.get("return_token_ids") or is_same:
                 return proven(self._chat_by_ids(body))
             return proven(self._whole_chat(body))
         if (count := body.get("n") or 1) == 1:
@@ -241,6 +257,12 @@ class SglangEngine:
             )
         if has_media(chat):
             raise Rejected("token ids can't hold an image or a sound: leave out return_token_ids")
+        if self._template_stops and chat.get("ignore_eos") is not True:
+            raise Rejected(
+                "with token ids a chat would miss the stop strings of SGLang's built-in template:"
+                " set return_token_ids to false, or start it with a .jinja --chat-template"
+            )
+        chat = {name: it for name, it in chat.items() if name not in _NOT_FOR_CHATS}
         prompt = json.loads(await self._post("/v1/tokenize", chat))["tokens"]
         logprobs = (chat.get("top_logprobs") or 0) if chat.get("logprobs") else None
         body = self._chat_defaults | {name: it for name, it in chat.items() if it is not None}
@@ -248,7 +270,34 @@ class SglangEngine:
         body["return_token_ids"] = True  # They mark a choice's first chunk.
         async with contextlib.aclosing(self._stream("completions", body)) as chunks:
             async for chunk in chunks:
-                yield _as_chat(chunk, with_ids=bool(chat.get("return_token_ids")))
+                for choice in chunk["choices"]:
+                    if found := choice.get("logprobs"):
+                        entries = await self._chat_logprobs(found, choice["token_ids"])
+                        choice["logprobs"] = {"content": entries}
+                yield _as_chat(chunk, bool(chat.get("return_token_ids")), self._chat_defaults)
+
+    async def _chat_logprobs(self, found: Json, ids: list[int]) -> list[Json]:
+        """A completion shows part of a character as Latin-1, so only a token's id tells it from a
+        true letter of that kind. The alternatives have no ids, and then get no bytes."""
+        rows = zip_longest(
+            found["tokens"], found["token_logprobs"], found.get("top_logprobs") or ()
+        )
+        entries = []
+        for (shown, logprob, top), token in zip(rows, ids, strict=False):
+            text = await self._text_of(token) if _may_be_part(shown) else shown
+            spelled = shown.encode("latin-1" if "\ufffd" in text and text != shown else "utf-8")
+            entry = {"token": text, "logprob": logprob, "bytes": list(spelled)}
+            others = [
+                entry if it == (shown, logprob) else _alternative(*it) for it in (top or {}).items()
+            ]
+            entries.append(entry | {"top_logprobs": others})
+        return entries
+
+    async def _text_of(self, token: int) -> str:
+        if token not in self._token_texts:
+            asked = {"tokens": [token], "skip_special_tokens": False}
+            self._token_texts[token] = json.loads(await self._post("/v1/detokenize", asked))["text"]
+        return self._token_texts[token]
 
 
 def _max_tokens(chat: Json) -> object:
@@ -276,28 +325,31 @@ def _caches_media(server: Json) -> bool:
     return set(sizes) != {"0"}
 
 
-def _as_chat(chunk: Json, with_ids: bool) -> Json:
+def _as_chat(chunk: Json, with_ids: bool, defaults: Json) -> Json:
     for choice in chunk["choices"]:
         choice["delta"] = {"content": choice.pop("text")}
         if prompt_ids := choice.pop("prompt_token_ids", None):  # in each choice's first chunk
             chunk["prompt_token_ids"], choice["delta"]["role"] = prompt_ids, "assistant"
-        if found := choice.get("logprobs"):
-            choice["logprobs"] = {"content": _chat_logprobs(found)}
+            if with_ids and defaults:  # for a client that goes on by a completion
+                chunk["sampling_defaults"] = defaults
         if not with_ids:
             choice.pop("token_ids", None)
             chunk.pop("prompt_token_ids", None)
     return chunk | {"object": "chat.completion.chunk"}
 
 
-def _chat_logprobs(found: Json) -> list[Json]:
-    def entry(token: str, logprob: float) -> Json:
-        return {"token": token, "logprob": logprob, "bytes": list(token.encode())}
+def _may_be_part(shown: str) -> bool:
+    """Whether, taken as Latin-1, it has bytes that are no whole characters."""
+    try:
+        shown.encode("latin-1").decode()
+    except UnicodeError as error:
+        return isinstance(error, UnicodeDecodeError)
+    return False
 
-    rows = zip_longest(found["tokens"], found["token_logprobs"], found.get("top_logprobs") or ())
-    return [
-        entry(token, logprob) | {"top_logprobs": list(starmap(entry, (top or {}).items()))}
-        for token, logprob, top in rows
-    ]
+
+def _alternative(shown: str, logprob: float) -> Json:
+    spelled = None if _may_be_part(shown) else list(shown.encode())
+    return {"token": shown, "logprob": logprob, "bytes": spelled}
 
 
 def _check_folder(load: Load, model_dir: Path) -> Json:
