@@ -48,6 +48,23 @@ def _answer(engine: Any) -> object:
     return made.token_ids, made.cumulative_logprob
 
 
+def _in_int8(seed: int, root: Path) -> Path:
+    def quantize(tensors: dict[str, Any]) -> None:
+        for name in [it for it in tensors if it.endswith("_proj.weight")]:
+            scale = tensors[f"{name}_scale"] = tensors[name].float().abs().amax(1, True) / 127
+            tensors[name] = (tensors[name] / scale).round().char()
+
+    int8 = {"num_bits": 8, "type": "int", "symmetric": True}
+    group = {"targets": ["Linear"], "weights": int8 | {"strategy": "channel", "dynamic": False}}
+    group["input_activations"] = int8 | {"strategy": "token", "dynamic": True}
+    how = {"quant_method": "compressed-tensors", "format": "int-quantized", "ignore": ["lm_head"]}
+    plain = models.save(models.tiny_model(seed), root / f"plain-{seed}")
+    path = models.edited(plain, root / f"int8-{seed}", quantize) / "config.json"
+    added = {"quantization_config": how | {"config_groups": {"group_0": group}}}
+    path.write_text(json.dumps(json.loads(path.read_text()) | added))
+    return path.parent
+
+
 def _findings(root: Path) -> dict[str, object]:
     found: dict[str, object] = {}
     for kind, config in KINDS.items():
@@ -58,6 +75,10 @@ def _findings(root: Path) -> dict[str, object]:
         engine = _start_on_dummies(first)
         fault = _load(engine, first) or _load(engine, second)
         found[kind] = fault or _answer(engine) == _answer(_start(second))
+
+    first, second = (_in_int8(seed, root) for seed in (1, 2))
+    fault = _load(engine := _start_on_dummies(first), first) or _load(engine, second)
+    found["int8"] = fault or _answer(engine) == _answer(_start(second))
 
     sinks = "model.layers.1.self_attn.sinks"
     less = models.edited(root / "gpt_oss-1", root / "less", lambda it: it.pop(sinks))

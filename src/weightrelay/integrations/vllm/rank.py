@@ -11,6 +11,7 @@ from typing import Any
 
 import torch
 from safetensors import safe_open
+from torch.overrides import TorchFunctionMode
 from torch.utils._python_dispatch import TorchDispatchMode
 from vllm.config import set_current_vllm_config
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
@@ -28,6 +29,7 @@ from vllm.model_executor.model_loader.reload.meta import (
 )
 from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
+from vllm.utils.torch_utils import set_default_torch_dtype
 
 from weightrelay.integrations.vllm.leftovers import Leftovers
 
@@ -70,7 +72,15 @@ class _Reloader:
         """Returns what is wrong, if anything."""
         _add_head_bias(self._model, tensors)
         ties, rounding = _ties(self._model), _Rounding(tensors, self._config.dtype)
-        with torch.no_grad(), rounding if rounding.watched else contextlib.nullcontext():
+        self._scales = _KernelScales()
+        with (
+            torch.no_grad(),
+            set_default_torch_dtype(self._config.dtype),  # as at a start: some kernels take it
+            rounding if rounding.watched else contextlib.nullcontext(),
+            self._scales
+            if self._config.quantization and current_platform.is_cpu()
+            else contextlib.nullcontext(),
+        ):
             known = len(self._direct)
             missing = self._fill(tensors, ties)
             if len(self._direct) > known:
@@ -114,6 +124,20 @@ class _Reloader:
             _repack(_layer_of(model, name))
         _renew_convolutions(model)
         return [name for name in unfilled if name not in written]
+
+
+class _KernelScales(TorchFunctionMode):  # type: ignore[misc]
+    """Keeps alive the scales that oneDNN's INT8 kernels point at. vLLM's reload makes each kernel
+    from a temporary tensor, and then frees that."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._kept: list[Any] = []
+
+    def __torch_function__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
+        if getattr(op, "__name__", "").startswith("create_onednn_scaled_mm_handler"):
+            self._kept.append(args[1])
+        return op(*args, **(kwargs or {}))
 
 
 class _Rounding(TorchDispatchMode):  # type: ignore[misc]
