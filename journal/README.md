@@ -205,3 +205,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-slow-store-reads](bug-x-slow-store-reads.md): one slow store held up a restarted trainer
 - [bug-x-unseen-outages](bug-x-unseen-outages.md): `status` and the alerts missed five troubles
 - [bug-x-slow-etcd-leader](bug-x-slow-etcd-leader.md): the stores swamped a slow leader of etcd
+- [bug-x-sglang-chat-as-completion](bug-x-sglang-chat-as-completion.md): a chat through SGLang lost its settings at a swap, and changed with logprobs
+- [bug-x-vllm-int8](bug-x-vllm-int8.md): vLLM answered garbage for an INT8 model
+- [bug-h15-vllm](bug-h15-vllm.md): H15, a hung vLLM seemed ready, and a killed one leaked

@@ -8,8 +8,8 @@ The review of weakened promises listed seven things that no one had followed up.
 | Under a quota, a compaction is begun and deleted for ever | Real, and [fixed](bug-h15-quota.md). |
 | Nodes on one file system ignore each other's reservations | Real: one's unfinished keyframe makes another's write fail. They would need shared accounts. |
 | A container's memory limit is ignored | Real in the worker, though `doctor` checks it. The limit can't simply be compared with the buffers, since they may be on a disk. |
-| A hung vLLM seems ready for 60 s | Real. A lower `step_timeout_s` would kill a server that is compiling a kernel. |
-| A killed vLLM leaks shared memory | Real, with several ranks on a CPU: one file for each. |
+| A hung vLLM seems ready for 60 s | Real, and [now fixed](bug-h15-vllm.md). |
+| A killed vLLM leaks shared memory | Real, with several ranks on a CPU, and [now fixed](bug-h15-vllm.md). |
 | Starved stores | Still unexplained. |
 
 **Trying to break it.** There is no fix to attack. The four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,

@@ -138,6 +138,17 @@ def test_an_engine_s_own_last_chunk_reaches_the_client(
         assert last.usage is None
 
 
+def test_a_stalled_engine_gets_no_new_rollouts_and_loses_none(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab:
+        with lab.ask(stream=True, **ENDLESS), lab.fault("stall"):
+            lab.wait_for_refusal("no progress")
+            lab.wait_for_engine("running", 1)
+        lab.local.wait_for_version(1)
+        assert lab.assert_sound([lab.ask(max_tokens=2)]) == 1
+
+
 def _completions(lab: Lab) -> None:
     raw = lab.client.completions.with_raw_response.create(
         model="policy", prompt="hi", max_tokens=5, n=2, extra_body={"return_token_ids": True}

@@ -314,9 +314,8 @@ class TestTensorParallel(LikeAFreshServer):
     model: ClassVar[Json] = {"tie_word_embeddings": True}
     arguments = ("--enforce-eager", "--tensor-parallel-size", "2")
 
-    # Only vLLM's CPU build has such files.
-    @pytest.mark.xfail(strict=False, raises=AssertionError, reason="H15: nothing removes them")
     def test_a_killed_server_leaves_no_shared_memory(self, driver: Driver) -> None:
+        """Only vLLM's CPU build has such files."""
         first = driver.subject.versions[0]
         driver.load(first)
         processes = kit.processes_under(os.getpid())
@@ -445,21 +444,6 @@ class TestFailures:
         driver.run(engine.check(driver.offer(deeper)))
         driver.assert_serves(held, first)
 
-    @pytest.mark.xfail(
-        strict=True,
-        raises=pytest.fail.Exception,
-        reason="H4: only a start shows what vLLM can't run",
-    )
-    def test_the_check_refuses_settings_that_only_vllm_fails_on(self, driver: Driver) -> None:
-        first, engine = driver.subject.versions[0], driver.engine
-        assert isinstance(engine, VllmEngine)
-        driver.load(first)
-        path = edited(first, lambda _: None) / "config.json"
-        unknown = {"quantization_config": {"quant_method": "unheard_of"}}
-        path.write_text(json.dumps(json.loads(path.read_text()) | unknown))
-        with pytest.raises(BadConfig):
-            driver.run(engine.check(driver.offer(path.parent)))
-
     def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
         driver.load(driver.subject.versions[0])
         # The shapes are the same, so the old server would take it.
@@ -469,6 +453,36 @@ class TestFailures:
             driver.subject.versions[0], prompt, 8
         )
         driver.assert_serves(driver.load(version), version)
+
+
+class TestTrials:
+    @pytest.fixture(scope="class")
+    @classmethod
+    def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
+        folder = tmp_path_factory.mktemp("vllm")
+        options = kit.options("--dtype", "float32", "--enforce-eager", "--tensor-parallel-size=2")
+        with driving(subject_in(folder, options), folder) as driver:
+            yield driver
+
+    @pytest.mark.parametrize(
+        ("name", "change", "words"),
+        [
+            ("config.json", {"quantization_config": {"quant_method": "unheard_of"}}, "unheard_of"),
+            ("config.json", {"hidden_act": "gelu"}, "activation"),
+            ("tokenizer.json", {"model": 7}, "can't start"),
+        ],
+        ids=["its settings", "its model", "its tokenizer"],
+    )
+    def test_the_check_refuses_settings_that_only_vllm_fails_on(
+        self, driver: Driver, name: str, change: Json, words: str
+    ) -> None:
+        first, engine = driver.subject.versions[0], driver.engine
+        assert isinstance(engine, VllmEngine)
+        held, path = driver.load(first), edited(first, lambda _: None) / name
+        path.write_text(json.dumps(json.loads(path.read_text()) | change))
+        with pytest.raises(BadConfig, match=words):
+            driver.run(engine.check(driver.offer(path.parent)))
+        driver.assert_serves(held, first)
 
 
 @pytest.mark.parametrize("part", ["core", "rank"])
@@ -520,6 +534,7 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "phi": True,  # Its head's bias is made as it is loaded.
         "gpt_oss": True,  # It writes its experts and sinks without their loaders.
         "deepseek_v3": True,  # Its router and its experts share a parameter.
+        "int8": True,  # Its kernels point at their scales.
         "without sinks": "model.layers.1.attn.sinks is missing, or a part of it",
         "with a copy": "vLLM's reload leaves copy at its random start",
     }

@@ -16,7 +16,8 @@ FRAIL_MAPPING = "tests.faults.engine:FrailMappingEngine"
 class FrailEngine(StandinEngine):
     """`fail-load` and `hang-load` do so half way. `restart` makes it forget its weights, once, and
     `freeze` stops its answers. `unfit-N` makes version N one that it knows it can't load. It says
-    what it does in `loading` and `running`. `hang-check-N` keeps it from telling."""
+    what it does in `loading` and `running`. `hang-check-N` keeps it from telling. With
+    `stall` it says that it is stalled."""
 
     maps_buffer = False
 
@@ -47,6 +48,9 @@ class FrailEngine(StandinEngine):
     async def holds(self, token: str) -> bool:
         await self._suffer()
         return await super().holds(token)
+
+    def is_stalled(self) -> bool:
+        return (self._folder / "stall").exists()
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
         self._count(1)

@@ -35,19 +35,18 @@ def test_buffers_that_a_container_s_memory_cannot_hold_are_refused(
         asyncio.run(Buffers(tmp_path, Settings()).claim_standby(layout))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H15: a step may take 60 s")
-def test_a_vllm_whose_core_has_hung_for_30_seconds_is_not_said_to_be_alive(
+def test_a_vllm_whose_core_has_hung_for_30_seconds_is_not_said_to_be_ready(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
     monkeypatch.setenv(gate.STEP_TIMEOUT, str(Options().step_timeout_s))
     monkeypatch.setattr(gate, "time", clock := Mock())
     door, engine = gate.Gate(Mock()), Mock(errored=False, is_paused=asyncio.Event().wait)
 
-    async def ask() -> list[bool]:
+    async def ask() -> list[int]:
         answers = []
-        for now_s in (0, 30):
+        for now_s in (0, 30, 60):
             clock.monotonic.return_value = now_s
-            answers.append(door._is_alive(engine))
+            answers.append(door._health(engine))
         return answers
 
-    assert asyncio.run(ask()) == [True, False]
+    assert asyncio.run(ask()) == [200, gate.STALLED, 503]

@@ -104,6 +104,14 @@ class CheckingEngine(Protocol):
         """
 
 
+@runtime_checkable
+class StallingEngine(Protocol):
+    """An engine may have this method too, if it can't soon tell a hang from a slow step."""
+
+    def is_stalled(self) -> bool:
+        """As of the last `holds`. The worker then takes no new request, but cuts none."""
+
+
 @dataclass(frozen=True, slots=True)
 class Setup:
     """What an engine is made from: `[engine]` in cluster.toml, for one worker."""

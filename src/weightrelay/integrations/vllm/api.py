@@ -20,19 +20,23 @@ from vllm.utils.argparse_utils import FlexibleArgumentParser
 from vllm.utils.system_utils import decorate_logs
 
 _METHOD = "VLLM_WORKER_MULTIPROC_METHOD"
+_IS_CHOSEN = _METHOD in os.environ  # by the operator
 
 
-class _WithForkedCore(AsyncEngineArgs):  # type: ignore[misc]
+class _ForCpu(AsyncEngineArgs):  # type: ignore[misc]
     def create_engine_config(self, *args: Any, **options: Any) -> Any:
         config = super().create_engine_config(*args, **options)
-        if config.parallel_config.distributed_executor_backend == "mp":  # The ranks are apart.
+        parallel = config.parallel_config
+        if parallel.worker_cls == "vllm.v1.worker.cpu_worker.CPUWorker":
+            parallel.worker_cls = "weightrelay.integrations.vllm.cpu_rank.TidyCpuWorker"
+        if parallel.distributed_executor_backend == "mp" and not _IS_CHOSEN:  # The ranks are apart.
             os.environ[_METHOD] = "fork"
             os.register_at_fork(after_in_child=lambda: os.environ.update({_METHOD: "spawn"}))
         return config
 
 
 def main() -> None:
-    if not current_platform.is_cpu() or _METHOD in os.environ:
+    if not current_platform.is_cpu():
         entry.main()
         return
     cli_env_setup()
@@ -46,7 +50,7 @@ def main() -> None:
 async def _serve(arguments: Namespace) -> None:
     address, listener = setup_server(arguments, reuse_port=False)
     os.register_at_fork(after_in_child=listener.close)  # or it would outlive this process
-    settings = _WithForkedCore.from_cli_args(arguments)
+    settings = _ForCpu.from_cli_args(arguments)
     async with entry.build_async_engine_client_from_engine_args(settings) as engine:
         stopped = await entry.build_and_serve(engine, address, listener, arguments)
     await stopped

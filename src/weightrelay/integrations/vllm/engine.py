@@ -8,7 +8,7 @@ from collections.abc import AsyncGenerator
 
 import msgspec
 
-from weightrelay.errors import BadWeights, Rejected, Unavailable
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
     check_sizes,
@@ -17,7 +17,7 @@ from weightrelay.integrations.streams import (
     read_chunks,
     streamed,
 )
-from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of
+from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.stops import announce_stops
@@ -37,6 +37,7 @@ class VllmEngine:
         self._server: Server | None = None
         self._loaded: Model | None = None  # the last that fitted
         self._shapes: tuple[list[Json], list[Shapes]] = [], []  # of the last new configuration
+        self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
 
     async def check(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
@@ -48,6 +49,13 @@ class VllmEngine:
             if self._shapes[0] != configs:  # Later versions keep a bad configuration.
                 self._shapes = configs, await shapes_of(configs, self._options)
             await in_thread(None, model.check_new_config, loaded, *self._shapes[1])
+        new, old = ((it.files, it.dtype) for it in (model, loaded))
+        if new != old:  # The server would be stopped for it.
+            if self._trial[0] != (new, old):
+                folder = self._setup.data_dir / "vllm" / "trial"
+                self._trial = (new, old), await start_failure(model, loaded, self._options, folder)
+            if why := self._trial[1]:
+                raise BadConfig(f"vLLM can't start on its files: {why}")
 
     async def load(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
@@ -88,6 +96,9 @@ class VllmEngine:
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
+
+    def is_stalled(self) -> bool:
+        return self._server is not None and self._server.is_stalled
 
     async def close(self) -> None:
         if self._server is not None:

@@ -8,12 +8,13 @@ import re
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
-from typing import Self
+from typing import Any, Self
 
 from weightrelay.errors import BadConfig, BadWeights
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.tokenizer import check_has_tokenizer
-from weightrelay.integrations.vllm.server import Options
+from weightrelay.integrations.vllm.server import Options, model_arguments
+from weightrelay.runtime.threads import in_thread
 from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load
@@ -110,21 +111,36 @@ class Model:
 
 
 async def shapes_of(configs: list[Json], options: Options) -> list[Shapes]:
-    """In another process, as the worker's environment may have no transformers."""
+    shapes: list[Shapes] = await _run("shapes", [], configs, options)
+    return shapes
+
+
+async def start_failure(model: Model, loaded: Model, options: Options, folder: Path) -> str | None:
+    """Why no server would start on it. A step that fails for `loaded` too is the trial's fault."""
+
+    async def tried(it: Model) -> Any:
+        arguments = await in_thread(None, model_arguments, options, it.files, it.dtype, folder)
+        return await _run("trial", arguments, None, options)
+
+    passed, why = await tried(model)
+    return str(why) if why and (await tried(loaded))[0] > passed else None
+
+
+async def _run(module: str, arguments: list[str], given: object, options: Options) -> Any:
+    """In another process, as the worker's environment may have no vLLM or transformers."""
     process = await asyncio.create_subprocess_exec(
-        *(options.python, "-m", "weightrelay.integrations.vllm.shapes"),
+        *(options.python, "-m", f"weightrelay.integrations.vllm.{module}", *arguments),
         stdin=asyncio.subprocess.PIPE,
         stdout=asyncio.subprocess.PIPE,
         stderr=asyncio.subprocess.DEVNULL,
         env=os.environ | options.environment,
     )
     try:
-        printed, _ = await process.communicate(json.dumps(configs).encode())
+        printed, _ = await process.communicate(json.dumps(given).encode())
     finally:
         with contextlib.suppress(ProcessLookupError):
             process.kill()
-    shapes: list[Shapes] = json.loads(printed.splitlines()[-1])
-    return shapes
+    return json.loads(printed.splitlines()[-1])
 
 
 def _given_dtype(options: Options) -> str | None:

@@ -23,6 +23,9 @@ TOKEN_HEADER = "x-weightrelay-load"
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
+# It has its load, but a step is taking long. That may be a hang, or a kernel being compiled.
+STALLED = 202
+_STALL_S = 15.0
 
 _GENERATING = ("/v1/completions", "/v1/chat/completions")
 
@@ -48,7 +51,7 @@ class Gate:
         elif scope["path"] in _GENERATING:
             await self._generate(scope, receive, send)
         elif scope["path"] == HELD:
-            await _reply(send, 200 if self._is_alive(_engine(scope)) else 503, self._token)
+            await _reply(send, self._health(_engine(scope)), self._token)
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
             async with self._loading:
@@ -56,14 +59,17 @@ class Gate:
         else:
             await _reply(send, 404, "weightrelay does not serve this route")
 
-    def _is_alive(self, engine: Any) -> bool:
+    def _health(self, engine: Any) -> int:
         """This process goes on answering while a device hangs. The core answers between steps."""
         if engine.errored:
-            return False
+            return 503
         if self._ping is None or self._ping.done():
             self._ping = asyncio.create_task(engine.is_paused())
             self._pinged_at_s = time.monotonic()
-        return time.monotonic() - self._pinged_at_s < float(os.environ[STEP_TIMEOUT])
+        silent_s = time.monotonic() - self._pinged_at_s
+        if silent_s >= float(os.environ[STEP_TIMEOUT]):
+            return 503
+        return STALLED if silent_s >= _STALL_S else 200
 
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])

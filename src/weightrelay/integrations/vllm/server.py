@@ -20,7 +20,7 @@ import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
-from weightrelay.integrations.vllm.gate import HELD, STEP_TIMEOUT
+from weightrelay.integrations.vllm.gate import HELD, STALLED, STEP_TIMEOUT
 from weightrelay.runtime.logging import logger
 from weightrelay.weights.folder import write_files
 from weightrelay.worker.engine import Setup
@@ -51,7 +51,7 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Server:
     def __init__(self, setup: Setup, options: Options, files: dict[str, bytes], dtype: str) -> None:
         self.files, self.dtype = files, dtype
-        self.is_warm = False
+        self.is_warm = self.is_stalled = False
         self._setup = setup
         self._options = options
         self._folder = setup.data_dir / "vllm"
@@ -89,7 +89,8 @@ class Server:
             return None
         try:
             async with asyncio.timeout(_ANSWER_S), self.session.get(HELD) as reply:
-                return await reply.text() if reply.status == 200 else None
+                self.is_stalled = reply.status == STALLED
+                return await reply.text() if reply.status in (200, STALLED) else None
         except (aiohttp.ClientError, OSError):
             return None
 
@@ -136,9 +137,8 @@ class Server:
         command = [
             *(self._options.python, "-m", "weightrelay.integrations.vllm.launch"),
             "--disable-uvicorn-access-log",
-            *self._options.arguments,
-            *("--model", self._model_dir(), "--served-model-name", self._setup.model),
-            *("--dtype", self.dtype, "--load-format", "dummy", "--uds", self._socket),
+            *model_arguments(self._options, self.files, self.dtype, self._folder / "model"),
+            *("--served-model-name", self._setup.model, "--uds", self._socket),
             *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),
             *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
         ]
@@ -152,14 +152,19 @@ class Server:
             pass_fds=[self._folder_fd],
         )
 
-    def _model_dir(self) -> str:
-        if "config.json" not in self.files and self._options.model_dir:
-            return self._options.model_dir
-        folder = self._folder / "model"
+
+def model_arguments(
+    options: Options, files: dict[str, bytes], dtype: str, folder: Path
+) -> list[str]:
+    """For vLLM's command line. It writes the files into that folder, if they are the model's."""
+    if "config.json" in files or not options.model_dir:
         shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir()
-        write_files(folder, self.files)
-        return str(folder.absolute())
+        write_files(folder, files)
+        model_dir = str(folder.absolute())
+    else:
+        model_dir = options.model_dir
+    return [*options.arguments, "--model", model_dir, "--dtype", dtype, "--load-format", "dummy"]
 
 
 async def _lock(log: BinaryIO) -> None:

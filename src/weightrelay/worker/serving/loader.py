@@ -25,7 +25,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffer, Buffers, Pin
-from weightrelay.worker.engine import Engine, Load
+from weightrelay.worker.engine import Engine, Load, StallingEngine
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.preflight import Preflight, load_of
@@ -85,7 +85,7 @@ class Loader:
         self._preflight = Preflight(engine, buffers, settings.load_timeout_s)
         self._held: _Held | None = None  # from the start of its load until the next one's
         self._closed_at_s: float | None = -math.inf  # None while the door is open
-        self._is_suspect = False
+        self._is_suspect = self._is_stalled = False
         self._load_s = 0.0
         self._trouble: str | None = "starting: the engine is loading its first version"
         self.last: Load | None = None  # the latest that succeeded
@@ -144,6 +144,8 @@ class Loader:
         self._admission.check(arrived_at_s)  # Trouble with the buffers is the cause of any other.
         if self._trouble:
             raise Stale(self._trouble)
+        if self._is_stalled:
+            raise Stale("the engine is making no progress, and may hang: try another worker")
         if self._closed_at_s and (closed_s := now_s() - self._closed_at_s) > self._settings.wait_s:
             raise Stale(f"the engine has been changing its weights for {closed_s:.0f} s")
         self._admission.check(arrived_at_s, self.version)
@@ -266,6 +268,7 @@ class Loader:
             self.swap_pause_s = now_s() - self._closed_at_s
         say = logger.info if self._trouble else logger.debug
         self.last, self._trouble, self._closed_at_s = load, None, None
+        self._is_stalled = False
         say("the engine has version %d, after %.2f s", load.version, self._load_s)
         return True
 
@@ -308,7 +311,10 @@ class Loader:
             self._is_suspect, why = False, "it has stopped or restarted"
             try:
                 async with asyncio.timeout(min(_ANSWER_S, self._settings.load_timeout_s)):
-                    if await self._engine.holds(load.token):
+                    if await (engine := self._engine).holds(load.token):
+                        self._is_stalled = (
+                            isinstance(engine, StallingEngine) and engine.is_stalled()
+                        )
                         continue
             except Exception as error:
                 why = describe(error)
