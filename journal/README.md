@@ -208,3 +208,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-chat-as-completion](bug-x-sglang-chat-as-completion.md): a chat through SGLang lost its settings at a swap, and changed with logprobs
 - [bug-x-vllm-int8](bug-x-vllm-int8.md): vLLM answered garbage for an INT8 model
 - [bug-h15-vllm](bug-h15-vllm.md): H15, a hung vLLM seemed ready, and a killed one leaked
+- [bug-t3-dense-deltas](bug-t3-dense-deltas.md): T3, short queues, and shares that can be taken over
+- [bug-t1-parted-relays](bug-t1-parted-relays.md): T1 and T20, relays hear of each other through the stores
+- [bug-t14-swamped-relays](bug-t14-swamped-relays.md): T14 and T12, pieces crossed twice for no worker
+- [bug-x-slow-store](bug-x-slow-store.md): one slow store made a whole region late

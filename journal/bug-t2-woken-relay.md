@@ -14,9 +14,11 @@ The test then showed three more ways for those deltas to cross:
 
 A relay also looks again every 5 s for old deltas to copy, since a sibling that was only slow may be back.
 
-**Still open.** A sibling that freezes is overdue 2 s before it is down. Meanwhile the relay asks for its own share, which was 7 s of the link in the test.
-And a later compaction still brings the missed deltas over the link, behind new versions. With the sibling killed, the audit's `woken_relay` once
-cost the link 7.9 times a version's size in three runs, perhaps for that reason.
+Three more were closed later:
+
+- A sibling that froze was overdue 2 s before it was down, and meanwhile the relay asked for its own share. What a sibling holds now counts until it is down.
+- A later compaction brought the missed deltas over the link. It now waits until a sibling has them again, so a relay whose sibling stays dead keeps its old keyframe until the next that is sent.
+- A sibling might die before the relay had heard from it. The stores now keep [its last note](bug-t1-parted-relays.md).
 
 **Test.** `test_what_a_woken_relay_missed_does_not_hold_up_the_next_version_if_its_sibling_fails`.
 

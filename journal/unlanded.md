@@ -17,7 +17,7 @@ CI refused it for two tests that could fail before it too: F1, and [F2](bug-f2-o
 | Bug | |
 |---|---|
 | A relay that has just started is held up by a sibling that lingers | [Fixed](bug-t5-lingering-relay.md), with its fix |
-| Dense deltas in a row arrive with the last (T3). A relay says that a committed manifest is not held while the announcement waits for a full link. | Open. It has fixes, in its scheduler. |
+| Dense deltas in a row arrive with the last (T3). A relay says that a committed manifest is not held while the announcement waits for a full link. | [Fixed](bug-t3-dense-deltas.md), in another way |
 | A relay that wakes and loses its sibling sends old deltas first (T2) | [Fixed](bug-t2-woken-relay.md), with its fix and three more |
 | `export` of the head fails if a keyframe releases its chain meanwhile | [Fixed](bug-x-export-overtaken.md), with its fix |
 | Stores announce each piece of a compaction to every relay, which at 140 GB costs the link 7% of a delta | [Fixed](bug-t15-compaction-announced.md), in another way |

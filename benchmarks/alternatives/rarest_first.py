@@ -2,13 +2,13 @@
 
 from weightrelay.codec.piece import Item
 from weightrelay.protocol.announcements import Series, locate, positions
-from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.scheduler import Kind, Scheduler
 
 
 class RarestFirst(Scheduler):
-    def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
+    def _most_urgent(self, offered: dict[Series, int], kind: Kind) -> Item | None:
         """Of the most urgent series, the item that the fewest sources have announced."""
-        item = super()._most_urgent(offered)
+        item = super()._most_urgent(offered, kind)
         if item is None or any(source.kind.is_across_link for source in self._sources.values()):
             return item
         series, _ = locate(item)

@@ -174,7 +174,10 @@ BROKEN = {
         stage.calm,
         promises.once,
         "link carried",
-        [Patch("protocol/scheduler.py", "self._owned(series) & ~_union(taken)", "ALL")],
+        [
+            Patch("protocol/scheduler.py", "= owned, is_needed,", "= (lambda _: ALL), is_needed,"),
+            Patch("protocol/scheduler.py", "it.announced[series] | it.crossing[series]", "0"),
+        ],
     ),
     "stops without draining": Broken(
         stage.worker_stopped,

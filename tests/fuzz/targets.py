@@ -36,6 +36,7 @@ from weightrelay.protocol.announcements import (
     FromSource,
     FromSubscriber,
     Hello,
+    Note,
     PeerList,
     PendingVersion,
     Ping,
@@ -44,6 +45,7 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
     StandingRequest,
+    Waiting,
     locate,
     may_commit,
     unpack,
@@ -363,6 +365,7 @@ FROM_SOURCE: list[FromSource] = [
     Refusal(SERIES, 2),
     PeerList(["a.lab:1", "10.0.0.1:2", "[::1]:3"]),
     PENDING,
+    Note("a.lab:1", [Announcement(SERIES, b"\7", b"\10")]),
     Ping(),
 ]
 FROM_SUBSCRIBER: list[FromSubscriber] = [
@@ -371,6 +374,8 @@ FROM_SUBSCRIBER: list[FromSubscriber] = [
     Stalled(SERIES, b"\6"),
     StandingRequest(SERIES, b"\5"),
     Due(SERIES, b"\1"),
+    Waiting(SERIES, is_late=True),
+    Note("a.lab:1", None),
     Ping(),
 ]
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)

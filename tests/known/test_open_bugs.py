@@ -29,20 +29,9 @@ def bug(name: str, script: str, *, always_shows: bool = True, needs_root: bool =
 
 
 BUGS = [
-    bug("T5", "a_lying_relay_drips_pieces_to_its_honest_sibling", always_shows=False),
-    bug("T1", "parted_relays_both_download_every_version", needs_root=True),
-    bug("T3", "a_starved_connection_makes_pieces_cross_twice", always_shows=False, needs_root=True),
     bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
-    bug("T4", "a_relay_cut_from_the_stores_keeps_its_share", always_shows=False, needs_root=True),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
     bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
-    bug("T3", "dense_deltas_in_a_row_arrive_late", always_shows=False, needs_root=True),
-    bug(
-        "T20",
-        "a_relay_that_could_not_send_pulls_what_its_sibling_has",
-        always_shows=False,
-        needs_root=True,
-    ),
 ]
 
 

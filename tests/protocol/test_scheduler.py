@@ -1,9 +1,11 @@
 """The scheduler's rules, under the numbers that its module gives them."""
 
+from collections import Counter
+
 import pytest
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.protocol.announcements import ALL, Series, locate
+from weightrelay.protocol.announcements import ALL, Announcement, Series, locate, pack
 from weightrelay.protocol.scheduler import (
     ACROSS_LINK,
     PEER,
@@ -27,7 +29,9 @@ class Node:
     """A scheduler with a clock."""
 
     def __init__(self, owned: int = ALL) -> None:
-        self.scheduler = Scheduler(lambda _: owned)
+        self.is_needed = True
+        self.scheduler = Scheduler(lambda _: owned, is_needed=lambda _: self.is_needed)
+        self.left: set[Series] = set()
         self.now_s = 0.0
         self.to_disconnect: set[str] = set()
         self.stalled: set[Series] = set()
@@ -56,6 +60,16 @@ class Node:
             found = self.scheduler.tick(self.now_s)
             self.to_disconnect.update(found.to_disconnect)
             self.stalled.update(found.stalled)
+            self.left.update(found.left)
+
+    def order(self) -> list[tuple[Series, int]]:
+        """All that is requested, if each request is answered at once."""
+        order = []
+        while requests := self.scheduler.requests(self.now_s):
+            for name, item in requests:
+                order.append(locate(item))
+                self.scheduler.delivered(name, item, 1, self.now_s)
+        return order
 
     def learn_pace(self, name: str, bytes_per_s: float) -> None:
         self.want(bits(99), V3)
@@ -117,13 +131,32 @@ def test_sources_share_the_lowest_items_and_each_delivery_makes_room_for_one_mor
 
 def test_a_chain_comes_in_building_order_then_a_pending_version_and_then_a_snapshot() -> None:
     node = Node()
-    node.connect("store", ACROSS_LINK, held=bits(1, 2))
+    node.connect("relay", SERVER, held=bits(1, 2))
     node.want(bits(1), SNAPSHOT)
     node.want(ALL, V3, is_awaited=False)
     node.want(bits(1, 2), V2)
     node.want(bits(1, 2), V1)
     order = [(V1, 1), (V2, 1), (V1, 2), (V2, 2), (V3, 1), (V3, 2), (SNAPSHOT, 1)]
-    assert [locate(item) for _, item in node.scheduler.requests(0.0)] == order
+    assert node.order() == order
+
+
+def test_new_versions_cross_the_link_one_after_the_other_and_ahead_of_old_ones() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK, held=bits(1, 2))
+    node.want(bits(1), SNAPSHOT)
+    node.want(bits(1, 2), V1)
+    for series in (V3, V2):
+        node.want(ALL, series, is_awaited=False)
+        node.want(bits(1, 2), series)
+    assert node.order() == [(V2, 1), (V2, 2), (V3, 1), (V3, 2), (V1, 1), (V1, 2), (SNAPSHOT, 1)]
+
+
+def test_a_chain_that_was_missed_crosses_the_link_in_building_order() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.want(bits(1, 2), V2)
+    node.want(bits(1, 2), V1)
+    assert node.order() == [(V1, 1), (V2, 1), (V1, 2), (V2, 2)]
 
 
 def test_a_version_that_was_wanted_while_pending_does_not_wait_for_a_later_one() -> None:
@@ -242,7 +275,7 @@ def test_what_a_lost_source_owed_is_requested_again_at_once() -> None:
     assert node.requests() == [("other", 1)]
 
 
-# 4. A relay crosses only for what it owns, and no other relay holds or is fetching.
+# 4. A relay crosses only for what no other relay holds or has requested.
 
 
 def test_a_relay_crosses_only_for_its_own_share_of_what_the_region_lacks() -> None:
@@ -263,24 +296,33 @@ def test_what_a_silent_relay_had_requested_crosses_without_waiting_for_a_stall()
     assert node.requests() == [("store", 1)]
 
 
-def test_a_second_store_is_used_only_when_the_first_has_a_full_queue() -> None:
-    node = Node()
+def owed_after_a_while(reply_s: float, size_bytes: int) -> Counter[str]:
+    """The first store has sent a piece every `reply_s`."""
+    node, owed = Node(), dict[str, list[int]](a=[], b=[])
     node.connect("a", ACROSS_LINK)
     node.connect("b", ACROSS_LINK)
-    node.want(bits(*range(ACROSS_LINK.depth + 1)))
-    assert [name for name, _ in node.requests()] == ["a"] * ACROSS_LINK.depth + ["b"]
-
-
-@pytest.mark.parametrize(("reply_s", "depth"), [(0.01, ACROSS_LINK.depth), (0.125, 20), (1, 10)])
-def test_on_a_slow_link_a_store_owes_only_what_it_can_soon_send(reply_s: float, depth: int) -> None:
-    node = Node()
-    node.connect("store", ACROSS_LINK)
-    node.want(bits(99), V3)
-    node.requests()
-    node.now_s += reply_s
-    node.deliver("store", 99, V3, 1 << 20)
     node.want(ALL)
-    assert len(node.requests()) == depth
+    for step in range(60):
+        if step:
+            node.now_s += reply_s
+            node.deliver("a", owed["a"].pop(0), size_bytes=size_bytes)
+        for name, position in node.requests():
+            owed[name].append(position)
+    return Counter({name: len(positions) for name, positions in owed.items()})
+
+
+@pytest.mark.parametrize(("reply_s", "depth"), [(0.01, ACROSS_LINK.depth), (0.15, 7), (2, 4)])
+def test_a_store_owes_only_what_it_can_soon_send(reply_s: float, depth: int) -> None:
+    assert owed_after_a_while(reply_s, MB)["a"] == depth
+
+
+@pytest.mark.parametrize(
+    ("reply_s", "size_bytes", "is_used"), [(0.1, MB, False), (0.01, 1, True), (0.1, 11 * MB, True)]
+)
+def test_a_second_store_is_used_only_when_one_connection_may_not_fill_the_link(
+    reply_s: float, size_bytes: int, is_used: bool
+) -> None:
+    assert bool(owed_after_a_while(reply_s, size_bytes)["b"]) == is_used
 
 
 def test_a_busy_store_that_the_trainer_reaches_last_is_still_the_only_one_used() -> None:
@@ -300,7 +342,7 @@ def test_a_busy_store_that_the_trainer_reaches_last_is_still_the_only_one_used()
     assert node.requests() == [("b", 3)]
 
 
-def test_the_word_of_a_sibling_that_is_overdue_does_not_count() -> None:
+def test_what_a_slow_sibling_holds_crosses_only_once_it_is_down() -> None:
     node = Node()
     node.connect("store", ACROSS_LINK)
     node.connect("sibling", SERVER)
@@ -308,7 +350,43 @@ def test_the_word_of_a_sibling_that_is_overdue_does_not_count() -> None:
     assert node.requests() == [("sibling", 1)]
     node.wait(2 * TIMING.deadline_s)
     node.want(bits(1, 2))
+    assert node.requests() == []
+    for _ in range(2):
+        node.scheduler.fell_silent("sibling")
     assert node.requests() == [("store", 1), ("store", 2)]
+
+
+@pytest.mark.parametrize("is_parted", [False, True])
+@pytest.mark.parametrize(("crossing", "taken"), [((), [1, 2, 3]), ((1,), [3, 4, 5])])
+def test_another_s_share_is_taken_once_it_has_lain_a_while_but_for_its_next_items(
+    crossing: tuple[int, ...], taken: list[int], is_parted: bool
+) -> None:
+    node = Node(owned=bits(99))
+    node.connect("store", ACROSS_LINK)
+    if is_parted:
+        node.scheduler.parted({"sibling": [Announcement(V1, b"", pack(bits(*crossing)))]})
+    else:
+        node.connect("sibling", SERVER, held=0, crossing=bits(*crossing))
+    node.want(bits(*range(1, 9)))
+    node.wait(TIMING.deadline_s)
+    assert node.requests() == []
+    node.wait(TIMING.tick_s)
+    assert node.requests() == [("store", position) for position in taken]
+
+
+def test_a_starved_store_is_disconnected_once_a_sibling_has_sent_what_it_owes() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.want(bits(1, 2))
+    node.requests()
+    node.wait(TIMING.link_deadline_s + TIMING.tick_s, store=100)
+    node.connect("sibling", SERVER, held=bits(1))
+    assert node.requests() == [("sibling", 1)]
+    node.wait(TIMING.tick_s, store=100)
+    assert not node.to_disconnect  # Its word alone is not enough.
+    node.deliver("sibling", 1)
+    node.wait(TIMING.tick_s, store=100)
+    assert node.to_disconnect == {"store"}
 
 
 # 5. A standing request is owed from the moment that any store announces the item.
@@ -320,16 +398,20 @@ def with_standing_request(owned: int = ALL) -> Node:
     node.connect("a", ACROSS_LINK, held=0)
     node.connect("b", ACROSS_LINK, held=0)
     node.want(ALL, is_awaited=False)
-    assert [name for name, _ in node.scheduler.place_standing_requests(V1, 1, ["a", "b"])] == ["a"]
+    assert [name for name, _ in node.scheduler.place_standing_requests(V1, 2, ["a", "b"])] == ["a"]
     return node
 
 
 def test_a_standing_request_is_for_the_relays_own_share_and_others_are_told_of_it() -> None:
-    node = with_standing_request(owned=bits(0, 2))
-    assert node.scheduler.crossing[V1] == bits(0, 2)
-    assert node.scheduler.is_reply("a", V1.item_at(2), node.now_s)
+    node = with_standing_request(owned=bits(0, 17))
+    assert node.scheduler.crossing[V1] == bits(0, 17)
+    assert node.scheduler.is_reply("a", V1.item_at(17), node.now_s)
     assert not node.scheduler.is_reply("a", V1.item_at(1), node.now_s)
     assert not node.scheduler.is_reply("b", V1.item_at(0), node.now_s)
+
+
+def test_a_standing_request_is_only_for_the_first_piece_of_each_range() -> None:
+    assert with_standing_request().scheduler.crossing[V1] == bits(0, 1, 17)
 
 
 def test_a_store_owes_nothing_while_the_trainer_is_slow() -> None:
@@ -373,6 +455,18 @@ def test_a_relay_crosses_for_another_s_share_only_once_it_has_stalled(is_awaited
     assert node.requests() == []
     node.wait(TIMING.tick_s)
     assert node.requests() == [("store", 1)] * is_awaited
+
+
+@pytest.mark.parametrize("is_needed", [True, False])
+def test_what_a_sibling_withholds_crosses_only_if_a_worker_is_waiting(is_needed: bool) -> None:
+    node = Node()
+    node.is_needed = is_needed
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER)
+    node.want(bits(1))
+    assert node.requests() == [("sibling", 1)]
+    node.wait(TIMING.stall_s)
+    assert (node.requests(), node.left) == (([("store", 1)], set()) if is_needed else ([], {V1}))
 
 
 def test_a_stall_is_reported_again_for_as_long_as_it_lasts() -> None:
@@ -429,7 +523,30 @@ def test_a_sibling_far_slower_than_the_link_is_given_up_however_it_paces_itself(
 
 
 def test_a_sibling_is_waited_for_as_long_as_the_link_explains_it() -> None:
-    assert seconds_until_it_crosses(MB // 10, every_s=400) is None
+    assert seconds_until_it_crosses(MB // 10, every_s=160) is None
+
+
+def test_a_sibling_at_half_of_the_link_s_pace_is_given_up_within_seconds() -> None:
+    assert seconds_until_it_crosses(16 * MB, every_s=2) in range(5, 12)
+
+
+def test_a_sibling_cannot_put_off_a_stall_by_giving_up_its_claims_one_by_one() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.want(bits(97, 98, 99), V3)
+    node.requests()
+    for position in (97, 98, 99):
+        node.now_s += 0.01
+        node.deliver("store", position, V3)
+    node.connect("sibling", SERVER, held=0, crossing=ALL)
+    node.want(bits(*range(1, 1000)))
+    while not node.stalled:
+        position = 1 + round(node.now_s / TIMING.tick_s)
+        node.scheduler.announced("sibling", V1, 0, ALL << position + 1)
+        assert node.requests() == [("store", position)]
+        node.wait(TIMING.tick_s)
+        node.deliver("store", position)
+        assert node.now_s < 2 * TIMING.stall_s
 
 
 def crossings_of_a_relay_with_no_share(link_bytes_per_s: int, series: Series) -> list[float]:

@@ -39,7 +39,12 @@ def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
     scheduler.connected("store:1", ACROSS_LINK)
     scheduler.announced("store:1", SERIES, 0xFF)
     scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
-    assert len(scheduler.requests(0.0)) == crossings
+    crossed = []
+    while requests := scheduler.requests(0.0):
+        crossed += requests
+        for store, item in requests:
+            scheduler.delivered(store, item, 1, 0.0)
+    assert len(crossed) == crossings
 
 
 @pytest.mark.parametrize("relays", [1, 2, 3])

@@ -35,7 +35,7 @@ class Region:
     first_version = 1
     prefetcher: Prefetcher
     held = ItemSet()
-    has_read = True
+    has_read = is_current = True
 
     def __init__(self) -> None:
         self.state = LogState("test")
@@ -106,7 +106,7 @@ async def level_at_version_2() -> AsyncIterator[Region]:
     region: Any = Region()
     link = Mock(**{"fetcher.changes": Notifier(), "scheduler.announced_series.return_value": []})
     link.was_held_by_failed_sibling.return_value = False
-    link.scheduler.is_crossing_for_sibling.return_value = False
+    link.left_version = 0
     prefetcher = region.prefetcher = Prefetcher(Settings(), region, link, region)
     running = asyncio.create_task(prefetcher.run())
     try:

@@ -19,6 +19,14 @@ from weightrelay.local.network import ShapedProxy
 from weightrelay.protocol.scheduler import TIMING
 
 
+def but_the_manifest(lie: Lie) -> Lie:
+    async def about_pieces(exchange: Exchange) -> bytes | AsyncIterator[bytes]:
+        return exchange.truth if exchange.kind == "manifests" else await lie(exchange)
+
+    about_pieces.__name__ = f"{lie.__name__}_pieces"
+    return about_pieces
+
+
 async def withhold(exchange: Exchange) -> bytes:
     if exchange.kind != "head":
         await asyncio.Event().wait()
@@ -67,7 +75,9 @@ def trainer(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Trainer]:
             yield trainer
 
 
-@pytest.mark.parametrize("lie", [poison, dawdle, linger, trickle, withhold])
+@pytest.mark.parametrize(
+    "lie", [poison, dawdle, linger, trickle, withhold, *map(but_the_manifest, (trickle, withhold))]
+)
 def test_one_honest_relay_is_enough_to_keep_the_30_seconds(trainer: Trainer, lie: Lie) -> None:
     local = trainer.local
     with take_over(local, "us-relay-1") as impostor:

@@ -132,7 +132,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a relay unchokes nobody", "hostile", "protocol/tracker.py",
      "if self._round.admit(worker, self._host_of(worker)):", "if False:"),
     ("a relay believes its sibling's crossings for ever", "hostile", "protocol/scheduler.py",
-     " | self._wants[series].stalled)", ")"),
+     "= want.bits, now_s + self._timing.stall_s", "= 0, now_s + self._timing.stall_s"),
     ("what has been deleted is awaited for ever", "roles", "worker/swarm.py",
      "is_restored or attempt.version < state.floor", "is_restored"),
     ("a snapshot is awaited for ever", "hostile", "worker/building/bootstrap.py",

@@ -174,24 +174,17 @@ def _old_pieces_and_lag_s(is_killed: bool) -> tuple[int, float]:
             fleet.crossed.clear()
             fleet.world.run(4)
             lag_s = fleet.lag_s(fleet.publish())
-        while fleet.crossed[-1] <= missed:  # A compaction may fetch them once the link is free.
-            fleet.crossed.pop()
+        fleet.world.run(3 * TIMING.stall_s)  # Nor may a compaction fetch them later.
         return sum(version <= missed for version in fleet.crossed), lag_s
 
 
-# Until a frozen sibling has missed its heartbeats, the woken relay asks for its own share.
-@pytest.mark.parametrize(("is_killed", "most_pieces"), [(True, 0), (False, _PIECES // 2)])
+@pytest.mark.parametrize("is_killed", [True, False])
 def test_what_a_woken_relay_missed_does_not_hold_up_the_next_version_if_its_sibling_fails(
-    is_killed: bool, most_pieces: int
+    is_killed: bool,
 ) -> None:
     old_pieces, lag_s = _apart(_old_pieces_and_lag_s, is_killed)
-    assert old_pieces <= most_pieces
+    assert old_pieces == 0
     assert lag_s < 30
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T2: one queue of requests crosses")
-def test_nothing_that_a_woken_relay_missed_crosses_if_its_sibling_freezes() -> None:
-    assert _apart(_old_pieces_and_lag_s, False)[0] == 0
 
 
 def _lag_beyond_the_link_s_time_s() -> float:

@@ -176,7 +176,7 @@ def test_a_piece_that_is_wanted_too_early_is_requested_only_from_the_store_that_
 def test_a_delta_overtakes_snapshot_pieces_and_a_manifest_overtakes_any(
     tmp_path: Path, urgent: Item, compacted: bool
 ) -> None:
-    earlier = [PieceName(Attempt(3, 1, 1), index, compacted) for index in range(4)]
+    earlier = [PieceName(Attempt(3, 1, 1), index, compacted) for index in range(2)]
 
     async def scenario() -> None:
         fetching: list[asyncio.Task[None]] = []

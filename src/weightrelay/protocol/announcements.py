@@ -130,7 +130,8 @@ class Leaving(_Message, frozen=True, tag=11):
 
 
 class Hello(_Message, frozen=True, tag=1):
-    """A worker says where it listens. A relay answers with peers, and a peer subscribes back."""
+    """A subscriber says where it listens. A relay answers a worker with peers, and a peer
+    subscribes back. A store learns whose notes a relay is to be given."""
 
     address: Address
 
@@ -170,6 +171,17 @@ class Stalled(_Message, frozen=True, tag=3):
     needs_later: bool = False  # the later versions too, which no peer of this worker seems to hold
     is_bootstrapping: bool = False
     only_if_held: bool = False  # It has another way, so nothing is to cross the link for this.
+
+
+class Waiting(_Message, frozen=True, tag=20):
+    """A worker tells its relays that it awaits items which none of its peers has.
+
+    It says so each second, also while other items arrive, so no relay can keep it quiet by sending
+    one now and then. Unlike `Stalled` it asks for no help: it only shows that the series is needed.
+    """
+
+    series: Series
+    is_late: bool  # It has been saying so for as long as a stall takes.
 
 
 # From a source to a subscriber.
@@ -215,8 +227,23 @@ class PendingVersion(_Message, frozen=True, tag=8):
     ranges: Annotated[int, msgspec.Meta(ge=0, le=MAX_PIECES // PIECES_PER_RANGE)] = 0  # of a delta
 
 
-FromSubscriber = Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled
-FromSource = Ping | Leaving | Announcement | Block | Refusal | PeerList | PendingVersion
+# Both ways.
+
+NOTE_SERIES = 5
+
+
+class Note(_Message, frozen=True, tag=21):
+    """What a relay would announce to another of its region that it can't hear. It sends this to
+    the stores, and they pass it on. So relays that are only cut off from each other can tell."""
+
+    relay: Address
+    # Of its newest series. None if they are as before, and it is just a heartbeat.
+    announcements: Annotated[list[Announcement], msgspec.Meta(max_length=NOTE_SERIES)] | None
+    is_fresh: bool = True  # If not, a store has kept it for a relay that has only now subscribed.
+
+
+FromSubscriber = Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled | Waiting | Note
+FromSource = Ping | Leaving | Announcement | Block | Refusal | PeerList | PendingVersion | Note
 
 # A frame is a list of messages, and is decoded in one go. A message can be as short as two bytes.
 MAX_FRAME_MESSAGES = 4096

@@ -9,28 +9,41 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 3. A source that owes replies must keep sending. If it misses its deadline it is *overdue*: others
    are asked for what it owes, and it gets no new request until it replies. If it never does, it is
    disconnected. Bytes may be mere padding, so in the region no request is waited on for ever.
-4. An item should cross the link between regions once. So a relay asks a store only for the items
-   that it owns, and that no other relay of its region holds or is fetching. It uses one store until
-   that has a full queue, since pieces that share the link would all arrive late.
+4. An item should cross the link between regions once, and the oldest version first. A relay tells
+   the others of its region what it holds or has requested, and they leave that alone. It requests
+   only what a store can send in half a second, so the rest stays free for whoever has room. Its
+   own share is its to take at once, and another's once that has lain untaken for a second.
 5. A round trip over the link takes long. For a delta that is being published, a relay places a
    *standing request* for its items, and the store sends each as it arrives. An item is owed, and
    rule 3 applies, from the moment that any store announces it.
 6. A series is *awaited* once a node needs it, which is after its commit. If no item of its version
    or an earlier one, and no snapshot piece, then arrives for a while, the series has *stalled*.
-   A relay then ignores rule 4, and a worker asks its relays for help.
+   A worker then asks its relays for help. A relay ignores rule 4 if a worker is waiting for the
+   series. If none is, the workers have had it from the other relays, and it is *left* to those.
 """
 
 import math
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
-from itertools import accumulate, cycle, product
+from functools import reduce
+from itertools import accumulate, cycle, islice, product
+from operator import and_
 from typing import NamedTuple
 
 from weightrelay.codec.piece import PIECES_PER_RANGE, Item, attempt_of, is_compacted
-from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate, lowest, positions
+from weightrelay.protocol.announcements import (
+    ALL,
+    Announcement,
+    ItemSet,
+    Series,
+    locate,
+    lowest,
+    positions,
+    unpack,
+)
 
 
 @dataclass(frozen=True)
@@ -82,8 +95,12 @@ _SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
 _PACE_REPLIES = 16
 _PIPELINED_SAMPLES = 4
-# However slow the link is, a store may owe this many, so that a small delta needs only one store.
-_LEAST_LINK_DEPTH = 10
+# A store may owe as many items as it has sent in this time, and this many more. It must be longer
+# than the round trip. But a request can't be taken back, and a relay that freezes wastes them all.
+_LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
+# Connections share a link very unevenly, so a relay uses one. But near this rate it may be TCP's
+# buffers that hold a connection back, and not the link.
+_CONNECTION_BYTES_PER_S = 16e6
 # The standing requests that a store and a relay each remember on one connection.
 STANDING_SERIES = 16
 
@@ -109,6 +126,7 @@ class State(Enum):
 class TickResult(NamedTuple):
     to_disconnect: list[str]
     stalled: list[Series]
+    left: list[Series]
 
 
 class _Pace:
@@ -138,17 +156,15 @@ class _Pace:
         return _PIPELINED_SAMPLES if len(self._replies) == 1 and is_short else 0
 
     @property
-    def usual_allowance_s(self) -> float:
-        return _SLOWDOWN * self._reply_bytes * self._s_per_byte
+    def usual_reply_s(self) -> float:
+        return self._reply_bytes * self._s_per_byte
 
-    def replies_in(self, duration_s: float) -> float:
-        """How many usual replies come in this time. Before any have been timed, no limit."""
-        reply_s = self._s_per_byte * self._reply_bytes
-        return duration_s / reply_s if 0 < reply_s < math.inf else math.inf
+    def usual_s(self, size_bytes: int) -> float:
+        """How long this many bytes take. Before any have been timed, it is infinite."""
+        return max(size_bytes, 1) * self._s_per_byte
 
     def allowance_s(self, size_bytes: int) -> float:
-        """How long this many bytes may take. Before any have been timed, there is no limit."""
-        return _SLOWDOWN * max(size_bytes, 1) * self._s_per_byte
+        return _SLOWDOWN * self.usual_s(size_bytes)
 
 
 @dataclass(eq=False)
@@ -164,6 +180,15 @@ class _Source:
     refusals: int = 0  # of items that it had announced, since its last delivery
     # What a store has refused that only other stores had announced, since it was last idle.
     lacking: ItemSet = field(default_factory=ItemSet)
+    # What a store has owed for `link_deadline_s`, and whether another source has sent some of it.
+    late: ItemSet = field(default_factory=ItemSet)
+    is_overtaken: bool = False
+    sent: deque[tuple[float, int]] = field(default_factory=deque)  # by a store: when, and the bytes
+    # The bytes that a store has sent in each tick of the last `stall_s`.
+    tick_bytes: deque[int] = field(default_factory=deque)
+    busy_ticks: int = 0  # for which it has owed something
+    lone_ticks: int = 0  # and its connection has been the only one that the region is using
+    silent_ticks: int = 0  # for which a relay has been down
     deadline_s: float = 0.0
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
@@ -176,6 +201,24 @@ class _Source:
     def is_reliable(self) -> bool:
         return self.state is not State.OVERDUE and not self.refusals
 
+    @property
+    def room(self) -> int:
+        depth = self.kind.depth
+        if self.kind.is_across_link:
+            depth = min(depth, len(self.sent) + _SPARE_LINK_DEPTH)
+        return 0 if self.state is State.OVERDUE else max(0, depth - self.owed)
+
+    @property
+    def is_saturated(self) -> bool:
+        """Whether a store may be sending all that one connection can."""
+        is_fast = sum(size for _, size in self.sent) / _LINK_QUEUE_S >= _CONNECTION_BYTES_PER_S
+        is_deep = len(self.sent) + _SPARE_LINK_DEPTH >= self.kind.depth
+        return not self.room and (is_fast or is_deep)
+
+    def forget_sent(self, now_s: float) -> None:
+        while self.sent and self.sent[0][0] < now_s - _LINK_QUEUE_S:
+            self.sent.popleft()
+
 
 @dataclass
 class _Want:
@@ -185,6 +228,10 @@ class _Want:
     stalled: int = 0  # the items that were wanted when it stalled
     awaited_since_s: float = math.inf
     largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
+    was_pending: bool = False
+    # What a store had and no other relay had taken, at each tick of the last `deadline_s`.
+    untaken: deque[int] = field(default_factory=deque)
+    ripe: int = 0  # what has been so for all that time
 
     @property
     def is_pending(self) -> bool:
@@ -194,14 +241,24 @@ class _Want:
 
 class Scheduler:
     def __init__(
-        self, owned: Callable[[Series], int] = lambda _: ALL, timing: Timing = TIMING
+        self,
+        owned: Callable[[Series], int] = lambda _: ALL,
+        timing: Timing = TIMING,
+        *,
+        is_needed: Callable[[Series], bool] = lambda _: True,
+        rank: Callable[[str], int] = lambda _: 0,
     ) -> None:
-        """`owned` gives the items of a series that this relay should bring over the link."""
-        self._owned = owned
-        self._timing = timing
+        """The callables are for a relay. `owned` gives its share of a series, `is_needed` says
+        whether a worker is waiting for one, and the store of the lowest `rank` is used first."""
+        self._owned, self._is_needed, self._rank = owned, is_needed, rank
+        self._timing, self._stall_ticks = timing, round(timing.stall_s / timing.tick_s)
         self._sources: dict[str, _Source] = {}
+        self._stores: list[_Source] = []  # those of them that are across the link
+        self._parted: dict[str, _Source] = {}  # relays that are heard only through the stores
         self._wants: dict[Series, _Want] = {}
         self._region_pace, self._link_pace = _Pace(), _Pace()
+        self._former_s_per_byte = math.inf  # the link's pace when no store last owed anything
+        self._overtaken_store = ""  # the last one, which is used last
         self.crossing = ItemSet()  # what has been requested over the link, for other relays to know
 
     # Events.
@@ -211,6 +268,7 @@ class Scheduler:
         want = self._wants.setdefault(series, _Want())
         want.bits, want.is_awaited = bits, is_awaited
         want.stalled &= bits
+        want.was_pending |= want.is_pending
         if is_awaited and want.stalls_at_s == math.inf:
             want.awaited_since_s, want.stalls_at_s = now_s, now_s + self._timing.stall_s
 
@@ -221,10 +279,12 @@ class Scheduler:
 
     def connected(self, name: str, kind: Kind) -> None:
         self._sources[name] = _Source(name, kind)
+        self._stores = [it for it in self._sources.values() if it.kind.is_across_link]
 
     def disconnected(self, name: str, now_s: float) -> ItemSet:
         """Returns what it had announced."""
         source = self._sources.pop(name)
+        self._stores = [store for store in self._stores if store is not source]
         if source.owed and source.reply_bytes:  # It may be the network that has become slow.
             self._pace_of(source).add(source.reply_bytes, now_s - source.reply_began_s)
         for series in [*source.requested.series, *source.standing.series]:
@@ -234,16 +294,28 @@ class Scheduler:
     def announced(self, name: str, series: Series, held: int, crossing: int = 0) -> None:
         source = self._sources[name]
         source.announced[series], source.crossing[series] = held, crossing
+        source.silent_ticks = 0
+
+    def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
+        """These are now the relays that are up but out of reach, with what they have announced."""
+        self._parted = {name: _Source(name, SERVER) for name in relays}
+        for name, relay in self._parted.items():
+            for it in relays[name]:
+                relay.announced[it.series] |= unpack(it.held)
+                relay.crossing[it.series] |= unpack(it.crossing)
 
     def fell_silent(self, name: str) -> None:
         """A relay has missed its heartbeats, so what it had requested must cross for another."""
         self._sources[name].crossing = ItemSet()
+        self._sources[name].silent_ticks += 1
 
     def received(self, name: str, size_bytes: int, now_s: float) -> None:
         """Bytes have arrived, which puts off the deadline: a large piece may take as long as it
         needs. In the region they count for their size, so that a trickle doesn't."""
         source = self._sources[name]
         source.reply_bytes += size_bytes
+        if source.tick_bytes:
+            source.tick_bytes[-1] += size_bytes
         if size_bytes:
             is_far, deadline_s = source.kind.is_across_link, self._deadline_for(source, now_s)
             earned_s = math.inf if is_far else self._region_pace.allowance_s(size_bytes)
@@ -257,14 +329,20 @@ class Scheduler:
     def delivered(self, name: str, item: Item, size_bytes: int, now_s: float) -> None:
         """The source has sent the item, and it was not found to be wrong."""
         source, (series, position) = self._sources[name], locate(item)
-        if position or not source.kind.is_across_link:  # A manifest times only the round trip.
+        if not source.kind.is_across_link or (position and self._times_the_link(source, now_s)):
             self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
         self._replied(source, item, now_s)
         # A peer earns time only for its bytes, so small replies can't keep renewing its deadline.
         if source.kind is PEER:
             source.deadline_s = min(source.deadline_s, earned_until_s)
-        source.refusals = 0
+        source.refusals = source.silent_ticks = 0
+        if source.kind.is_across_link:
+            source.sent.append((now_s, size_bytes))
+            source.forget_sent(now_s)
+        for store in self._stores:
+            if item in store.late:
+                store.is_overtaken, self._overtaken_store = True, store.name
         if want := self._wants.get(series):
             want.bits &= ~(1 << position)
         self._put_off_stalls(item, size_bytes, now_s)
@@ -279,28 +357,26 @@ class Scheduler:
         self._replied(source, item, now_s)
 
     def tick(self, now_s: float) -> TickResult:
-        return TickResult(self._check_deadlines(now_s), self._check_stalls(now_s))
+        self._age_the_link(now_s)
+        return TickResult(self._check_deadlines(now_s), *self._check_stalls(now_s))
 
     # Decisions.
 
     def requests(self, now_s: float) -> list[tuple[str, Item]]:
         """What to request now, and from whom. The caller must send them all."""
         missing = {series: self._unrequested(series) for series in self._wants}
-        if not (missing := {series: bits for series, bits in missing.items() if bits}):
-            return []
-        ready = [source for source in self._sources.values() if self._has_room(source)]
+        missing = {it: bits for it, bits in missing.items() if bits or self._is_held_up(it)}
+        ready = [source for source in self._sources.values() if source.room] if missing else []
         requests = []
         while ready:
-            source = min(ready, key=_preference)
-            offered = {
-                series: bits & self._may_ask(source, series) for series, bits in missing.items()
-            }
-            if item := self._most_urgent(offered):
+            source = min(ready, key=self._preference)
+            offered = {it: self._may_ask(source, it, bits) for it, bits in missing.items()}
+            if item := self._most_urgent(offered, source.kind):
                 series, position = locate(item)
                 missing[series] &= ~(1 << position)
                 self._request(source, item, now_s)
                 requests.append((source.name, item))
-            if not (item and self._has_room(source)):
+            if not (item and source.room):
                 ready.remove(source)
         return requests
 
@@ -309,14 +385,17 @@ class Scheduler:
     ) -> list[tuple[str, int]]:
         """What to ask each store for. The first of `stores` gets all, unless it is a large delta.
 
+        It is for the first piece of each range, which is all of a usual delta. The rest of a dense
+        one would be many seconds of the link that no other relay could take over.
         A relay that is still fetching older deltas places none, as it may yet skip this version.
         """
         sources = [self._sources[name] for name in stores if name in self._sources]
         sources = [store for store in sources if store.is_reliable]
         if not sources or any(not it.compacted for s in sources for it in s.requested.series):
             return []
-        bits = self._unrequested(series) & self._own_share(series)
-        sources.sort(key=lambda store: store.owed)  # One may be busy with a keyframe.
+        bits = self._unrequested(series) & self._owned(series) & ~self._taken(series)
+        # One may be busy with a keyframe.
+        sources.sort(key=lambda store: (store.name == self._overtaken_store, store.owed))
         for store, turn in zip(cycle(sources), _in_turns(ranges, 2 * sources[0].kind.depth)):
             store.standing[series] |= bits & turn
         for store in sources:
@@ -328,7 +407,7 @@ class Scheduler:
     def fall_due(self, now_s: float) -> list[tuple[str, Series, int]]:
         """The items of standing requests that have just become owed. The caller tells the store."""
         due = []
-        stores = self._stores()
+        stores = self._stores
         for store, series in product(stores, self._wants):
             if bits := store.standing[series] & _union([it.announced[series] for it in stores]):
                 for item in series.items(bits):
@@ -345,12 +424,11 @@ class Scheduler:
 
     def oldest_crossing(self) -> float:
         """The oldest version of which a store owes something over the link, or infinity."""
-        stores = self._stores()
+        stores = self._stores
         return min((it.version for s in stores for it in s.requested.series), default=math.inf)
 
-    def is_crossing_for_sibling(self, series: Series) -> bool:
-        """Whether any of its pieces is. Every relay that starts fetches old manifests."""
-        return any(source.crossing[series] >> 1 for source in self._in_region())
+    def is_wanted(self, series: Series) -> bool:
+        return series in self._wants
 
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE
@@ -363,10 +441,10 @@ class Scheduler:
 
     def announced_series(self, *, by_stores: bool = False) -> list[Series]:
         """Any other source may have made up thousands."""
-        sources = self._stores() if by_stores else self._sources.values()
+        sources = self._stores if by_stores else self._sources.values()
         return list({series: None for source in sources for series in source.announced.series})
 
-    def available(self, series: Series) -> int:
+    def available(self, series: Series, kinds: Container[Kind] = (PEER, SERVER)) -> int:
         """What sources in this region have announced, or are sending, if they can be believed.
 
         An honest one refuses a whole queue of requests if it has moved on while they waited.
@@ -377,7 +455,7 @@ class Scheduler:
                 for source in self._sources.values()
                 if source.state is not State.OVERDUE
                 and source.refusals <= source.kind.depth
-                and not source.kind.is_across_link
+                and source.kind in kinds
             ]
         )
 
@@ -387,65 +465,150 @@ class Scheduler:
 
     # Choosing.
 
-    def _stores(self) -> list[_Source]:
-        """The sources across the link."""
-        return [source for source in self._sources.values() if source.kind.is_across_link]
-
     def _in_region(self) -> list[_Source]:
         return [source for source in self._sources.values() if not source.kind.is_across_link]
 
-    def _has_room(self, source: _Source) -> bool:
-        """A request can't be taken back. If a store's queue were long in seconds, and its share of
-        the link small, the next version would overtake the pieces in it."""
-        depth: float = source.kind.depth
+    def _preference(self, source: _Source) -> tuple[int, int, int, float]:
+        """Stores come first, since they may be asked only for what the region can't supply."""
         if source.kind.is_across_link:
-            timely = self._link_pace.replies_in(self._timing.link_deadline_s)
-            depth = min(depth, max(timely, _LEAST_LINK_DEPTH))
-        return source.state is not State.OVERDUE and source.owed < depth
+            rank = math.inf if source.name == self._overtaken_store else self._rank(source.name)
+            return source.refusals, 0, -source.owed, rank
+        return source.refusals, 1, source.owed, 0
 
-    def _unrequested(self, series: Series) -> int:
+    def _is_held_up(self, series: Series) -> bool:
+        """Whether what has been requested of it may be requested from another source too."""
+        return any(self._wants[series].stalled or it.late[series] for it in self._stores)
+
+    def _unrequested(self, series: Series, of: Iterable[_Source] | None = None) -> int:
         """What an overdue source owes counts as unrequested, so that another is asked too."""
         bits = self._wants[series].bits if series in self._wants else 0
-        for source in self._sources.values() if bits else ():
+        for source in (self._sources.values() if of is None else of) if bits else ():
             if source.state is not State.OVERDUE:
                 bits &= ~(source.requested[series] | source.standing[series])
         return bits
 
-    def _may_ask(self, source: _Source, series: Series) -> int:
+    def _may_ask(self, source: _Source, series: Series, unrequested: int) -> int:
+        stores = self._stores
         if not source.kind.is_across_link:
-            return source.announced[series]
-        stores = [store for store in self._stores() if store.is_reliable]
-        if not source.owed and any(store.owed and self._has_room(store) for store in stores):
-            return 0
-        # A busy store's announcements arrive late, behind its pieces, so the others' count too.
-        announcers = stores if source.owed and source.is_reliable else [source]
-        announced = _union([store.announced[series] for store in announcers])
-        announced &= source.announced[series] | ~source.lacking[series]
-        return announced & (self._own_share(series) | self._wants[series].stalled)
+            if stores and (late := _union([store.late[series] for store in stores])):
+                unrequested |= late & self._unrequested(series, self._in_region())
+            return unrequested & source.announced[series]
+        offered, stalled = self._offered_by(source, series), self._wants[series].stalled
+        free = offered & unrequested & (self._free_to_take(series) | stalled)
+        if free:
+            return free
+        # Last of all it takes over from a slow store, and from a relay that has caused a stall.
+        slow = [it for it in stores if it.late[series] and self._is_slow_beside(it, source)]
+        owed = _union([it.late[series] for it in slow])
+        quick = [it for it in stores if it not in slow]
+        return offered & (
+            owed & self._unrequested(series, [*quick, *self._in_region()])
+            | stalled & self._unrequested(series, stores)
+        )
 
-    def _own_share(self, series: Series) -> int:
-        """What this relay owns, and no other relay holds or is fetching."""
-        near = self._in_region()
-        taken = [it.announced[series] | it.crossing[series] for it in near if it.is_reliable]
-        return self._owned(series) & ~_union(taken)
+    def _offered_by(self, store: _Source, series: Series) -> int:
+        stores = [it for it in self._stores if it.is_reliable]
+        announced, ripe = store.announced[series], self._wants[series].ripe
+        if not store.owed:  # A second store is used only for what the first has lacked a while.
+            for busy in (it for it in stores if it.owed and not self._needs_help(it)):
+                announced &= busy.lacking[series] & ~busy.announced[series] & ripe
+        elif store.is_reliable:  # Its announcements arrive late, behind its pieces.
+            announced |= _union([it.announced[series] for it in stores]) & ~store.lacking[series]
+        return announced
 
-    def _most_urgent(self, offered: dict[Series, int]) -> Item | None:
+    def _needs_help(self, store: _Source) -> bool:
+        """Only a second connection can tell a slow store from a slow link. Usually that is another
+        relay's."""
+        return store.is_saturated or store.lone_ticks > self._stall_ticks
+
+    def _is_slow_beside(self, store: _Source, other: _Source) -> bool:
+        """If it has been the only one in use, it can be compared only with the link as it was."""
+        sent_bytes = max(1, sum(store.tick_bytes))
+        if store.lone_ticks > self._stall_ticks and other is not store:
+            return _SLOWDOWN * sent_bytes * self._former_s_per_byte < self._timing.stall_s
+        is_known = store.busy_ticks > self._stall_ticks
+        return is_known and _SLOWDOWN * sent_bytes < sum(other.tick_bytes)
+
+    def _siblings(self) -> list[_Source]:
+        """The other relays whose word counts. One that is merely slow still has what it holds.
+
+        What a failed one held counts for a tick more, in which `Prefetcher` drops whole versions.
+        """
+        near = [it for it in self._in_region() if not it.refusals and it.silent_ticks < 2]
+        return [*near, *self._parted.values()]
+
+    def _taken(self, series: Series) -> int:
+        """What another relay holds or has requested."""
+        return _union([it.announced[series] | it.crossing[series] for it in self._siblings()])
+
+    def _free_to_take(self, series: Series) -> int:
+        """News of a request takes a moment to arrive, so the owner is left its next items."""
+        owned, untaken = self._owned(series), ~self._taken(series)
+        others = self._wants[series].ripe & self._unrequested(series) & untaken & ~owned
+        if not (owned and others):  # One that owns nothing isn't sure that the others hear it.
+            return owned & untaken
+        count = sum(map(self._next_requests_of, self._siblings()))
+        first = next(islice(positions(others), count, None), others.bit_length())
+        return owned & untaken | others >> first << first
+
+    def _next_requests_of(self, sibling: _Source) -> int:
+        """How many it may make before this relay hears of them. Its queue shows its pace."""
+        count = sum((sibling.crossing[it] & w.bits).bit_count() for it, w in self._wants.items())
+        is_parted = sibling is self._parted.get(sibling.name)
+        return count if is_parted else max(min(count, 1), count - _SPARE_LINK_DEPTH)
+
+    def _most_urgent(self, offered: dict[Series, int], kind: Kind) -> Item | None:
         """Deltas come before snapshots, and versions that are still being published come last.
 
         A worker takes each span through a whole chain before it begins the next span. So among the
         deltas of a chain the position counts first, and the worker can build as they arrive.
         A version that was wanted while pending is part of the chain once a later one is.
+
+        But such versions are due one after the other, so they cross the link in their order, and
+        ahead of any chain that a worker has missed.
         """
         chain = (it for it, want in self._wants.items() if not (want.is_pending or it.compacted))
         chain_end = max((series.version for series in chain), default=0)
 
-        def urgency(series: Series) -> tuple[bool, int, int, int]:
-            is_ahead = self._wants[series].is_pending and series.version > chain_end
-            turn = series.version if is_ahead else 0
+        def urgency(series: Series) -> tuple[bool, float, int, int]:
+            want = self._wants[series]
+            if kind.is_across_link:
+                turn = series.version if want.was_pending else math.inf
+            else:
+                turn = series.version if want.is_pending and series.version > chain_end else 0
             return series.compacted, turn, lowest(offered[series]), series.version
 
         series = min((series for series in offered if offered[series]), key=urgency, default=None)
         return series.item_at(lowest(offered[series])) if series else None
+
+    def _age_the_link(self, now_s: float) -> None:
+        timing, stores = self._timing, self._stores
+        if not stores:
+            for want in self._wants.values():
+                want.ripe = 0
+                want.untaken.clear()
+            return
+        busy_count = sum(bool(store.owed) for store in stores)
+        is_lone = busy_count == 1 and not any(map(self._next_requests_of, self._siblings()))
+        if not busy_count:
+            self._former_s_per_byte = self._link_pace.usual_s(1)
+        for store in stores:
+            store.forget_sent(now_s)
+            store.lone_ticks = store.lone_ticks + 1 if is_lone and store.owed else 0
+            store.busy_ticks = store.busy_ticks + 1 if store.owed else 0
+            store.tick_bytes.append(0)
+            if len(store.tick_bytes) > self._stall_ticks:
+                store.tick_bytes.popleft()
+            since_s = now_s - timing.link_deadline_s
+            store.late = ItemSet(it for it, at_s in store.requested_at_s.items() if at_s < since_s)
+        for series, want in self._wants.items():
+            want.untaken.append(want.bits & self._at_stores(series) & ~self._taken(series))
+            if len(want.untaken) > timing.deadline_s / timing.tick_s:
+                want.ripe = reduce(and_, want.untaken)
+                want.untaken.popleft()
+
+    def _at_stores(self, series: Series) -> int:
+        return _union([store.announced[series] for store in self._stores])
 
     # A source's states.
 
@@ -463,6 +626,7 @@ class Scheduler:
         del source.requested_at_s[item]
         if source.kind.is_across_link:
             self.crossing.discard(item)
+            source.late.discard(item)
         if source.owed:
             self._await_reply(source, now_s)
         else:
@@ -470,7 +634,7 @@ class Scheduler:
 
     def _update_crossing(self, series: Series) -> None:
         """A standing request names indexes that may never be used, so it counts while wanted."""
-        stores = self._stores()
+        stores = self._stores
         standing = [store.standing[series] for store in stores if series in self._wants]
         self.crossing[series] = _union([*(store.requested[series] for store in stores), *standing])
 
@@ -479,22 +643,29 @@ class Scheduler:
         source.reply_began_s, source.reply_bytes = now_s, 0
 
     def _check_deadlines(self, now_s: float) -> list[str]:
-        """An overdue store is disconnected at once, or what it owes could cross the link twice."""
+        """An overdue store is disconnected at once, or what it owes could cross the link twice. So
+        is one that another source has overtaken, since nothing else takes a request back."""
         to_disconnect = []
         for source in self._sources.values():
             if not source.owed:
+                source.is_overtaken = False
                 continue
             is_far, late_s = source.kind.is_across_link, now_s - source.deadline_s
             oldest_s = now_s - next(iter(source.requested_at_s.values()))
             if late_s > 0 or (not is_far and oldest_s > self._timing.disconnect_s):
                 source.state = State.OVERDUE
-            if late_s > (0 if is_far else self._timing.disconnect_s):
+            if source.is_overtaken or late_s > (0 if is_far else self._timing.disconnect_s):
                 to_disconnect.append(source.name)
         return to_disconnect
 
     def _deadline_for(self, source: _Source, now_s: float) -> float:
         timing = self._timing
         return now_s + (timing.link_deadline_s if source.kind.is_across_link else timing.deadline_s)
+
+    def _times_the_link(self, store: _Source, now_s: float) -> bool:
+        """A short reply with none behind it, like a manifest, times little but the round trip."""
+        is_long = now_s - store.reply_began_s >= self._timing.deadline_s
+        return is_long or store.owed > 1 or self._link_pace.usual_reply_s == math.inf
 
     def _pace_of(self, source: _Source) -> _Pace:
         return self._link_pace if source.kind.is_across_link else self._region_pace
@@ -510,9 +681,7 @@ class Scheduler:
         cross, so that another relay can't hold it up by passing on a piece now and then.
         """
         pace = self._link_pace  # If it was timed on small replies, it overstates a large one.
-        earned_s = min(
-            pace.allowance_s(size_bytes), pace.usual_allowance_s + self._timing.deadline_s
-        )
+        earned_s = min(pace.usual_s(size_bytes), pace.usual_reply_s + self._timing.deadline_s)
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():
             counts = is_compacted(item) or attempt_of(item).version <= series.version
@@ -520,58 +689,67 @@ class Scheduler:
                 earned_until_s = min(latest_s, want.stalls_at_s + earned_s)
                 want.stalls_at_s = max(want.stalls_at_s, earned_until_s)
 
-    def _check_stalls(self, now_s: float) -> list[Series]:
-        """A stall's timer is stopped only here, so it survives short gaps between awaited items."""
-        crossing_version = self.oldest_crossing()
-        stalled = []
+    def _check_stalls(self, now_s: float) -> tuple[list[Series], list[Series]]:
+        """Returns those that have stalled, and those that are left to the other relays.
+
+        A stall's timer is stopped only here, so it survives short gaps between awaited items.
+        """
+        crossing_version = self._oldest_held_up_by_link(now_s)
+        stalled, left = [], []
         for series, want in list(self._wants.items()):
             if not want.bits:
                 del self._wants[series]
                 self._update_crossing(series)
             elif not want.is_awaited:
                 want.stalls_at_s = math.inf
-            elif crossing_version <= series.version:  # The link is what it is waiting for.
-                want.stalls_at_s = max(want.stalls_at_s, now_s + self._timing.stall_s)
-            elif (late_s := now_s - self._crossing_time_s(series, want)) >= want.stalls_at_s:
+            elif crossing_version <= series.version:
+                want.stalls_at_s += self._timing.tick_s
+            elif (late_s := now_s - self._crossing_time_s(series, want)) < want.stalls_at_s:
+                if late_s >= want.awaited_since_s + self._timing.stall_s and self._is_needed(
+                    series
+                ):
+                    self._measure_link(series, want)
+            elif self._is_needed(series):
                 want.stalled, want.stalls_at_s = want.bits, now_s + self._timing.stall_s
                 stalled.append(series)
-            elif late_s >= want.awaited_since_s + self._timing.stall_s:
-                self._measure_link(series, want)
-        return stalled
+            elif want.bits & 1:  # The relay needs the manifest for itself.
+                want.stalled |= 1
+            elif (bits := want.bits & self._at_stores(series)) and not bits & ~self._taken(series):
+                left.append(series)
+        return stalled, left
+
+    def _oldest_held_up_by_link(self, now_s: float) -> float:
+        """The oldest version that is owed by a store with a full queue or a long reply. A request
+        now and then is not enough, or a relay could give up its claims one by one."""
+        since_s = now_s - self._timing.deadline_s
+        busy = (it for it in self._stores if not it.room or it.reply_began_s < since_s)
+        return min((it.version for s in busy for it in s.requested.series), default=math.inf)
 
     def _crossing_time_s(self, series: Series, want: _Want) -> float:
         """On a slow link, another relay has nothing to show until its first piece has crossed. It
         is given the time for that, but not so much that a false claim could hold the region up."""
-        near = self._in_region()
+        near = self._siblings()
         if not (want.largest_bytes and any(it.crossing[series] & want.bits for it in near)):
             return 0.0
-        usual_s = self._link_pace.allowance_s(want.largest_bytes) / _SLOWDOWN
-        return 2 * min(usual_s, self._timing.stall_s)
+        return 2 * min(self._link_pace.usual_s(want.largest_bytes), self._timing.stall_s)
 
     def _measure_link(self, series: Series, want: _Want) -> None:
         """A relay that has never used the link can't tell whether the link is slow or another relay
         is dawdling. So it crosses for the last items, which the other would reach last."""
         count = self._link_pace.samples_wanted(self._timing.deadline_s)
         if count and not (series.compacted or want.stalled & want.bits):
-            announced = _union([store.announced[series] for store in self._stores()])
-            for position in list(positions(self._unrequested(series) & announced))[-count:]:
+            unrequested = self._unrequested(series) & self._at_stores(series)
+            for position in list(positions(unrequested))[-count:]:
                 want.stalled |= 1 << position
 
 
-def _preference(source: _Source) -> tuple[int, int, int]:
-    """Stores come first, since all that they may be asked for is what the region can't supply."""
-    if source.kind.is_across_link:
-        return source.refusals, 0, -source.owed
-    return source.refusals, 1, source.owed
-
-
 def _in_turns(ranges: int, per_turn: int) -> list[int]:
-    """Divides the positions of a delta into bitmaps of at most `per_turn` ranges each. They are
-    interleaved, so that all have work from the start. The manifest goes with the first."""
-    count, run = -(-ranges // per_turn), 8 * PIECES_PER_RANGE
-    turns, every_position = [1] + [0] * (count - 1), (2 << ranges * PIECES_PER_RANGE) - 1
-    for number, start in enumerate(range(1, ranges * PIECES_PER_RANGE, run)):
-        turns[number % count] |= ((1 << run) - 1) << start & every_position
+    """Divides the first pieces of a delta's ranges into bitmaps of at most `per_turn` each. They
+    are interleaved, so that all have work from the start. The manifest goes with the first."""
+    count = -(-ranges // per_turn)
+    turns = [1] + [0] * (count - 1)
+    for number in range(ranges):
+        turns[number // 8 % count] |= 2 << number * PIECES_PER_RANGE
     return turns
 
 

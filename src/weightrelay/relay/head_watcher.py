@@ -64,6 +64,10 @@ class HeadWatcher:
         return self._read_at_s > -math.inf
 
     @property
+    def is_current(self) -> bool:
+        return now_s() - self._read_at_s <= self._period_s + 3.0
+
+    @property
     def round_trip_s(self) -> float:
         return min(self._round_trips_s)
 
@@ -92,7 +96,7 @@ class HeadWatcher:
             self._waiting.pop(answer, None)
 
     def check_ready(self) -> None:
-        if now_s() - self._read_at_s > self._period_s + 3.0:
+        if not self.is_current:
             raise Unavailable(f"cut off from the stores: {self._trouble}")
 
     async def read_once(self) -> None:

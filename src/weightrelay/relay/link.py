@@ -1,14 +1,19 @@
 """Brings each piece into the region once.
 
-A relay subscribes to every store, and to the other relays of its region. The relays that are up
-divide each series between them, each requests only its own share over the link, and they copy the
-rest from each other. They also announce what they have requested, so a relay that starts or wakes
-up never crosses for a piece that another has taken on in its place.
+A relay subscribes to every store, and to the other relays of its region. They announce to each
+other what they hold and what they have requested, and each requests over the link only what no
+other has (rule 4 of `protocol/scheduler.py`). So that they don't all begin with the same piece, the
+relays that are up divide each series between them.
+
+A relay that can't hear another makes its announcements through the stores, in a `Note`. If notes
+come back, the two are only *parted*. They then go on sharing the link, and the workers, who
+subscribe to both, put the halves together.
 """
 
 import asyncio
 import math
 from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
 
@@ -16,7 +21,16 @@ from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import (
+    NOTE_SERIES,
+    Announcement,
+    Hello,
+    ItemSet,
+    Note,
+    Series,
+    pack,
+    unpack,
+)
 from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler, sibling_silence_s
 from weightrelay.protocol.tracker import owned_by
 from weightrelay.relay.traffic import Traffic
@@ -31,6 +45,22 @@ from weightrelay.transfer.fetcher import Fetcher, Presence
 _WIRE_BITS_PER_BYTE = 8 * 1.05
 # About what one outstanding request to each store carries over a long link, at the real size.
 _BITS_PER_S_PER_REQUEST = 100e6
+
+
+@dataclass
+class _Noted:
+    """What a sibling has said through the stores."""
+
+    by_store: dict[str, list[Announcement]] = field(default_factory=dict)
+    heard_at_s: dict[str, float] = field(default_factory=dict)  # likewise
+
+    def fresh(self) -> list[list[Announcement]]:
+        since_s = now_s() - TIMING.relay_heartbeat_s - TIMING.link_deadline_s
+        return [self.by_store.get(it, []) for it, at_s in self.heard_at_s.items() if at_s > since_s]
+
+    def held(self, series: Series) -> int:
+        notes = self.by_store.values()
+        return reduce(or_, (unpack(a.held) for it in notes for a in it if a.series == series), 0)
 
 
 class Link:
@@ -48,12 +78,19 @@ class Link:
         self._paid_until_s = -math.inf
         self._unshared = ItemSet()
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
-        self.scheduler = Scheduler(self._owned)
+        self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
+        self._noted: dict[str, _Noted] = {}  # by sibling
+        # For each store: the connection, and what was last said on it, and when.
+        self._said: dict[str, tuple[object, list[Announcement], float]] = {}
+        self.scheduler = Scheduler(self._owned, is_needed=self._is_needed, rank=self._rank)
         silence_s = sibling_silence_s(cluster.settings.lease_s)
         self.fetcher = Fetcher(
             client, self.scheduler, self._accept, sources_show_all=True, near_silence_s=silence_s
         )
-        self.fetcher.on_stalled = _log_stall
+        self.fetcher.on_stalled, self.fetcher.on_left = _log_stall, self._on_left
+        self.fetcher.on_note = self._on_note
+        self.held = ItemSet()  # what this relay announces
+        self.left_version = 0  # the newest delta that it has left to the other relays
         self.traffic = Traffic()
         self.count_followers: Callable[[], int] = lambda: 0  # the relays that know this one is up
 
@@ -63,7 +100,10 @@ class Link:
         stores = ACROSS_LINK._replace(depth=int(depth))
         await gather_or_cancel(
             forever("check deadlines", self.fetcher.tick),
-            self.fetcher.follow(lambda now: addresses_of(now.stores), stores),
+            forever("send notes", self._send_notes),
+            self.fetcher.follow(
+                lambda now: addresses_of(now.stores), stores, [Hello(self._node.address)]
+            ),
             self.fetcher.follow(self._siblings, SERVER, heartbeat_s=TIMING.relay_heartbeat_s),
         )
 
@@ -73,8 +113,11 @@ class Link:
     def place_standing_requests(self, series: Series, ranges: int) -> None:
         """Not under a limit, which is kept by holding requests back."""
         if ranges and self._limit_bits_per_s == math.inf:
-            stores = rotated(addresses_of(self._client.cluster.stores), self._first_store)
-            self.fetcher.place_standing_requests(series, ranges, stores)
+            self.fetcher.place_standing_requests(series, ranges, self._stores())
+
+    def note_waiting_worker(self, series: Series) -> None:
+        if self.scheduler.is_wanted(series):  # A worker may name any.
+            self._waited_at_s[series] = now_s()
 
     async def fetch_unshared(self, item: Item) -> None:
         """For an item that the other relays have no reason to want. Its usual owner would never
@@ -93,25 +136,100 @@ class Link:
     def was_held_by_failed_sibling(self, series: Series, bits: int) -> bool:
         """Whether the other relays had announced all of these items, and one that had some of them
         is no longer up."""
-        siblings, fetcher = self._siblings(self._client.cluster), self.fetcher
-        failed = (it for it in siblings if fetcher.presence_of(it) is not Presence.UP)
-        if not any(bits & fetcher.last_announced(it, series) for it in failed):
+        siblings = self._siblings(self._client.cluster)
+        failed = (it for it in siblings if self.fetcher.presence_of(it) is not Presence.UP)
+        if not any(bits & self._last_held(it, series) for it in failed):
             return False
-        return not bits & ~reduce(or_, (fetcher.last_announced(it, series) for it in siblings))
+        return not bits & ~reduce(or_, (self._last_held(it, series) for it in siblings))
+
+    def _last_held(self, sibling: str, series: Series) -> int:
+        noted = self._noted[sibling].held(series) if sibling in self._noted else 0
+        return noted | self.fetcher.last_announced(sibling, series)
+
+    def _stores(self) -> list[str]:
+        return rotated(addresses_of(self._client.cluster.stores), self._first_store)
+
+    def _rank(self, store: str) -> int:
+        return [*self._stores(), store].index(store)
 
     def _siblings(self, cluster: Cluster) -> list[str]:
         return addresses_of(cluster.relays_of(self._node.region), but=self._node)
 
+    def _unheard_siblings(self) -> list[str]:
+        siblings = self._siblings(self._client.cluster)
+        return [it for it in siblings if self.fetcher.presence_of(it) is Presence.DOWN]
+
+    def _parted_siblings(self) -> list[str]:
+        return [it for it in self._unheard_siblings() if self._noted.get(it, _Noted()).fresh()]
+
     def _living_relays(self) -> list[str]:
-        relays = addresses_of(self._client.cluster.relays_of(self._node.region))
-        return [relay for relay in relays if self.fetcher.presence_of(relay) is not Presence.DOWN]
+        """Sorted, since their cluster files may list them in different orders."""
+        failed = set(self._unheard_siblings()) - set(self._parted_siblings())
+        return sorted({self._node.address, *self._siblings(self._client.cluster)} - failed)
 
     def _owned(self, series: Series) -> int:
         """Until the others know that this relay is up, they take its share themselves."""
         living = self._living_relays()
-        is_agreed = self.knows_siblings() and self.count_followers() >= len(living) - 1
+        followers = self.count_followers() + len(self._parted_siblings())
+        is_agreed = self.knows_siblings() and followers >= len(living) - 1
         share = owned_by(living.index(self._node.address), len(living), series) if is_agreed else 0
         return share | self._unshared[series]
+
+    def _is_needed(self, series: Series) -> bool:
+        since_s = now_s() - TIMING.link_deadline_s
+        return bool(self._unshared[series]) or self._waited_at_s.get(series, -math.inf) > since_s
+
+    def _on_left(self, series: Series) -> None:
+        if not series.compacted:
+            self.left_version = max(self.left_version, series.version)
+
+    # Notes.
+
+    async def _send_notes(self) -> None:
+        """Whenever they change, and otherwise as a heartbeat."""
+        await asyncio.sleep(TIMING.tick_s)
+        self._waited_at_s = {it: at for it, at in self._waited_at_s.items() if self._is_needed(it)}
+        self._take_notes()
+        if not self._unheard_siblings():
+            return
+        announcements = self._newest_announcements()
+        for store in self._stores():
+            now = self.fetcher.connection_to(store), announcements
+            *before, said_at_s = self._said.get(store, (None, [], -math.inf))
+            is_new = tuple(before) != now
+            if is_new or now_s() - said_at_s >= TIMING.deadline_s:
+                self._said[store] = *now, now_s()
+                self.fetcher.send(
+                    store, Note(self._node.address, announcements if is_new else None)
+                )
+
+    def _newest_announcements(self) -> list[Announcement]:
+        """A keyframe that it has compacted for itself is of no interest."""
+        held, crossing = self.held, self.scheduler.crossing
+        series = {it for it in held.series if not it.compacted} | set(crossing.series)
+        return [
+            Announcement(it, pack(held[it]), pack(crossing[it]))
+            for it in sorted(series, key=lambda it: (bool(crossing[it]), it.version, it))
+        ][-NOTE_SERIES:]
+
+    def _on_note(self, source: str, note: Note) -> None:
+        if source in self._stores() and note.relay in self._siblings(self._client.cluster):
+            noted = self._noted.setdefault(note.relay, _Noted())
+            if note.announcements is not None:
+                noted.by_store[source] = note.announcements
+            if note.is_fresh:
+                noted.heard_at_s[source] = now_s()
+            self._take_notes()
+
+    def _take_notes(self) -> None:
+        self.scheduler.parted(
+            {
+                sibling: [it for note in self._noted[sibling].fresh() for it in note]
+                for sibling in self._parted_siblings()
+            }
+        )
+
+    # What arrives.
 
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)

@@ -66,9 +66,11 @@ class Relay:
         held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
         self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
         self._for_siblings.check_is_of_use = _check_disk
+        self._link.held = held
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._on_lacking)
+        self._seeder.on_waiting = self._prefetcher.on_waiting_worker
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)

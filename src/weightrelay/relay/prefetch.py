@@ -3,11 +3,11 @@
 Only what is new crosses the link unasked. The region's workers may well hold the rest, and they
 give it to new workers themselves. So that is compacted here or copied from another relay, or else
 left until a stalled worker says that it needs it. A version that another relay held whole before
-it failed is not new either, since that relay has given it to the workers.
+it failed is not new either, since that relay has given it to the workers. Nor is one that another
+relay has brought in and doesn't pass on to this one, unless a worker is waiting for it.
 """
 
 import contextlib
-import math
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -19,6 +19,7 @@ from weightrelay.protocol.announcements import (
     ItemSet,
     PendingVersion,
     Series,
+    Waiting,
     locate,
     may_commit,
 )
@@ -37,6 +38,7 @@ from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, 
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
+from weightrelay.transfer.fetcher import LeftToRegion
 
 # Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
 _WIDTH = 2048
@@ -63,9 +65,7 @@ class Prefetcher:
         self._dropped: set[Attempt] = set()  # those of them that the region turned out to have had
         self._for_workers = SingleFlight[Series, None]()
         self._chain_for_workers = SingleFlight[None, None]()
-        # The oldest version that another relay was bringing in when this one started.
-        self._joined_version = math.inf
-        self._region_version = 0  # the newest that another relay held whole when it failed
+        self._lost_version = 0  # the newest that another relay held whole when it failed
         # The head when it last had all the deltas that it wants.
         self._caught_up: Entry | None = None
 
@@ -89,25 +89,41 @@ class Prefetcher:
             return False
         self._pending_versions.append(attempt)
         self._link.fetcher.prefetch(series, ALL & ~self._cache.held[series])
-        self._link.place_standing_requests(series, pending.ranges)
+        if self._watcher.is_current:  # Otherwise the region may have had it for a long time.
+            self._link.place_standing_requests(series, pending.ranges)
         self._end_pending_versions()
         return True
 
     def fetch_for_worker(self, series: Series, needed: int, needs_later: bool = False) -> None:
+        self._link.note_waiting_worker(series)
         if needs_later:
             self._chain_for_workers.start(None, partial(self._fetch_later, series))
         if len(self._for_workers) < _MOST_FOR_WORKERS:
             self._for_workers.start(series, partial(self._fetch_needed, series, needed))
 
+    def on_waiting_worker(self, waiting: Waiting) -> None:
+        """A lying relay can keep a worker from stalling. So if one has waited as long for a recent
+        delta, that is fetched although this relay had taken the region to have it."""
+        series, head = waiting.series, self._watcher.state.version
+        self._link.note_waiting_worker(series)
+        is_recent = not series.compacted and head - MAX_BEHIND <= series.version <= head
+        if waiting.is_late and is_recent and series not in self._fetched:
+            self.fetch_for_worker(series, 0)
+
     def is_for_workers(self, item: Item) -> bool:
         """Other old pieces come slowly, for a compaction. A worker that was given those would
         never stall, and so would never ask for the rest."""
         series, _ = locate(item)
-        is_new = self._is_since_start(series.version)
-        return is_new or isinstance(item, Attempt) or series in self._for_workers
+        is_since_start = series.version > self._watcher.first_version
+        return is_since_start or isinstance(item, Attempt) or series in self._for_workers
 
-    def _is_since_start(self, version: int) -> bool:
-        return version > self._watcher.first_version or version >= self._joined_version
+    def _is_new(self, version: int) -> bool:
+        return version > max(self._watcher.first_version, self._region_version)
+
+    @property
+    def _region_version(self) -> int:
+        """The newest that the workers have had from another relay, though this one has not."""
+        return max(self._lost_version, self._link.left_version)
 
     async def _on_change(
         self, work: Callable[[LogState], Awaitable[None]], again_s: float | None = None
@@ -126,8 +142,6 @@ class Prefetcher:
         self._fetched = {series for series in self._fetched if series.version >= floor}
         self._end_pending_versions()
         chain = await self._chain_after(wanted_after(state, self._caught_up), state.head)
-        if self._caught_up is None:
-            self._join_siblings(chain)
         while True:
             steps = list(filter(self._is_unfetched, map(Step, chain)))
             new = await self._copy_old(steps)
@@ -139,21 +153,13 @@ class Prefetcher:
         self._end_pending_versions()
         self._watcher.changes.announce()
 
-    def _join_siblings(self, chain: list[Manifest]) -> None:
-        """A relay that starts gets its share back at once, also of what the others are still
-        bringing in. Their word counts only for the last few versions, as they may lie."""
-        for manifest in chain[-MAX_BEHIND:]:
-            if self._link.scheduler.is_crossing_for_sibling(Series(manifest.attempt)):
-                self._joined_version = min(self._joined_version, manifest.version)
-
     async def _copy_old(self, steps: list[Step]) -> list[Step]:
         """Returns the others, which are new."""
         lost = [step.manifest.version for step in steps if self._loss_of(step)()]
-        self._region_version = max([self._region_version, *lost])
+        self._lost_version = max([self._lost_version, *lost])
         new = []
         for step in steps:
-            version = step.manifest.version
-            if self._is_since_start(version) and version > self._region_version:
+            if self._is_new(step.manifest.version):
                 new.append(step)
             else:
                 await first_of(
@@ -280,6 +286,8 @@ class Prefetcher:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
                 await self._fetch([step], _WIDTH)
+            if self._is_unfetched(step):  # It has been left to another relay.
+                return
             existing = ItemSet(step.pieces())[series] | 1  # with the manifest
             # A disk that has lost one file may have lost more, and each would cost another stall.
             has_lost = existing & ~self._cache.held[series]
@@ -306,9 +314,9 @@ class Prefetcher:
         blobs = self._cache.blobs
         missing = {step: await in_thread(None, blobs.missing_pieces, step) for step in steps}
         names = in_building_order(missing)
-        with contextlib.suppress(_NotInRegion):
+        with contextlib.suppress(_NotInRegion, LeftToRegion):
             await map_bounded(names, obtain or self._cache.obtain, width=min(width, len(names)))
-            for step in steps:
+            for step in filter(self._is_unfetched, steps):
                 self._fetched.add(Series(step.manifest.attempt, step.compacted))
                 if obtain is None and not step.compacted:
                     metrics.VERSION_BYTES.inc(step.manifest.size_bytes + len(step.manifest.encoded))
@@ -331,7 +339,8 @@ class Prefetcher:
 
     async def _compact(self, state: LogState, item: Item) -> None:
         """Compaction fetches the deltas that this relay has missed, and if no other relay holds
-        them they cross the link. No worker needs them, so new versions go first."""
+        them they cross the link. No worker needs them, so new versions go first. Those that are
+        known to have crossed for another relay wait until it is back."""
         base, newest = state.keyframes[-2:][0], state.keyframes[-1]
 
         def may_cross() -> bool:
@@ -339,11 +348,20 @@ class Prefetcher:
             has_base = self._cache.held[Series(base.entry.attempt, base.compacted)] > 1
             return has_base and not fetched.issuperset(range(base.version + 1, newest.version + 1))
 
+        if may_cross() and self._lacks_what_has_crossed(
+            range(base.version + 1, newest.version + 1)
+        ):
+            raise _NotInRegion
         # A version may stay pending for ever, if its publisher has died.
         changes = self._watcher.changes
         await changes.until(lambda: not may_cross() or self._is_link_free(), _LOOK_AGAIN_S)
         await changes.until(lambda: not may_cross() or self._caught_up == self._watcher.state.head)
         await self._from_region(item)
+
+    def _lacks_what_has_crossed(self, versions: range) -> bool:
+        fetched = {series.version for series in self._fetched if not series.compacted}
+        crossed = range(self._watcher.first_version + 1, self._region_version + 1)
+        return any(version in crossed and version not in fetched for version in versions)
 
     def _is_link_free(self) -> bool:
         state = self._watcher.state

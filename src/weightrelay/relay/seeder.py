@@ -12,6 +12,7 @@ from weightrelay.protocol.announcements import (
     PeerList,
     Series,
     Stalled,
+    Waiting,
     unpack,
 )
 from weightrelay.protocol.tracker import Tracker
@@ -32,6 +33,7 @@ class Seeder(Uploader):
         super().__init__(held, read)
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
+        self.on_waiting: Callable[[Waiting], None] = lambda _: None
         # What each stalled worker last asked for that had not arrived yet.
         self._waiting_for: dict[Subscriber, Stalled] = {}
         self._stall_s = stall_s
@@ -58,6 +60,8 @@ class Seeder(Uploader):
             peers = self._tracker.join(subscriber, message.address, subscriber.host)
             subscriber.send(PeerList(peers))
             self._refresh_if_few()
+        elif isinstance(message, Waiting):
+            self.on_waiting(message)
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
             self._waiting_for[subscriber] = message

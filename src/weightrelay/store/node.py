@@ -129,7 +129,9 @@ class Store:
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
-        self._for_relays = LinkUploader(cache.held, read)
+        self._for_relays = LinkUploader(
+            cache.held, read, lambda: {it.address: it.region for it in client.cluster.relays}
+        )
         self._pending_version: PendingVersion | None = None
         self._history = VersionHistory(folder, Publication)
         self._stores = Stores(cluster, client)

@@ -23,6 +23,7 @@ from weightrelay.protocol.announcements import (
     FromSubscriber,
     ItemSet,
     Leaving,
+    Note,
     PeerList,
     PendingVersion,
     Ping,
@@ -48,6 +49,10 @@ T = TypeVar("T")
 
 _MAX_ANNOUNCED_BYTES = 16 << 20  # by one source: thousands of versions
 _BYTES_PER_SERIES = 500
+
+
+class LeftToRegion(Missing):
+    """Another relay has brought it over the link, and no worker is waiting for it."""
 
 
 class Presence(Enum):
@@ -144,7 +149,9 @@ class Fetcher(Generic[T]):
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Notifier()  # of what is available
         self.on_message: Callable[[str, PendingVersion | PeerList], None] = lambda *_: None
+        self.on_note: Callable[[str, Note], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
+        self.on_left: Callable[[Series], None] = lambda _: None
 
     # Items.
 
@@ -166,6 +173,9 @@ class Fetcher(Generic[T]):
     @property
     def awaited(self) -> list[Item]:
         return list(self._waiters)
+
+    def awaited_of(self) -> dict[Series, int]:
+        return {series: self._awaited[series] for series in self._awaited.series}
 
     def prefetch(self, series: Series, bits: int) -> None:
         """Fetches these items once each, when they are announced. It replaces the last call's."""
@@ -291,6 +301,10 @@ class Fetcher(Generic[T]):
         if subscription := self._subscriptions.get(address):
             subscription.send(message)
 
+    def connection_to(self, address: str) -> object:
+        """Something that differs for each connection, or None."""
+        return self._subscriptions.get(address)
+
     @property
     def sources(self) -> list[str]:
         return list(self._subscriptions)
@@ -314,6 +328,11 @@ class Fetcher(Generic[T]):
             _give_up(self._subscriptions[address], "it has not sent what it announced")
         for series in overdue.stalled:
             self.on_stalled(series, self._awaited[series])
+        for series in overdue.left:
+            self.on_left(series)
+            self._prefetched[series] = 0
+            for item in series.items(self._awaited[series]):
+                self._fail(item, LeftToRegion(f"another relay has {item}, and has not sent it"))
         if self._sources_show_all:
             self._fail_unannounced()
         self._changed()
@@ -414,6 +433,8 @@ class Fetcher(Generic[T]):
                         raise Unavailable("the keys have changed since the connection was made")
                     case PendingVersion() | PeerList():
                         self.on_message(address, message)
+                    case Note():
+                        self.on_note(address, message)
                 await turns.step()
             if address in self._presence:
                 self._presence[address] = Presence.UP

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterable
+from dataclasses import dataclass
 from itertools import islice
 
 from aiohttp import web
@@ -20,8 +21,10 @@ from weightrelay.protocol.announcements import (
     Due,
     FromSource,
     FromSubscriber,
+    Hello,
     ItemSet,
     Leaving,
+    Note,
     PendingVersion,
     Ping,
     Refusal,
@@ -69,7 +72,11 @@ class Subscriber:
         return len(self.deltas) + len(self.snapshots)
 
     def send(self, message: FromSource) -> None:
-        topic = message.series if isinstance(message, Announcement) else type(message)
+        topic: object = type(message)
+        if isinstance(message, Announcement):
+            topic = message.series
+        elif isinstance(message, Note):
+            topic = message.relay, message.announcements is None
         self.outbox[topic] = message
         self.has_work.set()
 
@@ -257,14 +264,33 @@ class Uploader:
                     await connection.send([*subscriber.take_outbox(), block])
 
 
+@dataclass
+class _Listener:
+    """A relay that has said which one it is."""
+
+    address: str
+    told: dict[str, list[Announcement]]  # of each other relay of its region
+
+
 class LinkUploader(Uploader):
-    """A store as the relays' source. It takes standing requests, and so can announce seldom."""
+    """A store as the relays' source. It takes standing requests, and so can announce seldom. It
+    also passes on notes between the relays of a region."""
 
     # Tens of GB. A relay that is further behind connects again, and requests a few at a time.
     most_owed = 1 << 14
     # A relay needs one, but many may share an address, and a lost connection lingers.
     most_per_host = 64
     _batches = 0
+
+    def __init__(
+        self, held: ItemSet, read: Read, regions: Callable[[], dict[str, str]] = dict
+    ) -> None:
+        """`regions` gives that of each relay, by its address."""
+        super().__init__(held, read)
+        self._regions = regions
+        self._listeners: dict[Subscriber, _Listener] = {}
+        self._notes: dict[str, list[Announcement]] = {}  # the last, even of a relay that has gone
+        self._heard: set[str] = set()  # since the last batch
 
     def announce(self, series: Series) -> None:
         for subscriber in self._subscribers:
@@ -273,9 +299,12 @@ class LinkUploader(Uploader):
 
     async def send_announcements(self) -> None:
         """It waits first, so that a quick publish costs one batch."""
-        await self._changes.until(lambda: self._changed)
+        await self._changes.until(lambda: self._changed or self._heard)
         await asyncio.sleep(TIMING.link_announce_s)
         self._send_batch()
+        heard, self._heard = self._heard, set()
+        for subscriber in self._listeners:
+            self._pass_on_notes(subscriber, heard)
 
     def _send_batch(self) -> None:
         """A large compaction changes a long bitmap for minutes, while no relay is waiting for it.
@@ -303,6 +332,37 @@ class LinkUploader(Uploader):
         elif isinstance(message, Leaving):
             subscriber.is_leaving = True
             subscriber.has_work.set()
+        elif isinstance(message, Hello) and subscriber not in self._listeners:
+            self._listeners[subscriber] = _Listener(message.address, {})
+            self._pass_on_notes(subscriber, set())
+        elif isinstance(message, Note) and message.relay in self._regions():
+            if message.announcements is not None:
+                self._notes[message.relay] = message.announcements
+            self._heard.add(message.relay)
+            self._changes.announce()
+
+    def _on_leave(self, subscriber: Subscriber) -> None:
+        self._listeners.pop(subscriber, None)
+
+    def _pass_on_notes(self, subscriber: Subscriber, heard: set[str]) -> None:
+        """In batches, and only about items that exist, so that notes can't fill a connection."""
+        listener, regions = self._listeners[subscriber], self._regions()
+        for relay, announcements in self._notes.items():
+            if relay == listener.address or regions.get(relay) != regions.get(listener.address, ""):
+                continue
+            existing = [self._of_what_exists(it) for it in announcements if self._held[it.series]]
+            if existing != listener.told.get(relay):
+                listener.told[relay] = existing
+                subscriber.send(Note(relay, existing, is_fresh=relay in heard))
+            elif relay in heard:
+                subscriber.send(Note(relay, None))
+
+    def _of_what_exists(self, it: Announcement) -> Announcement:
+        """This store may lag a little behind the one that the relay uses."""
+        existing = (1 << 2 * self._held[it.series].bit_length()) - 1
+        return Announcement(
+            it.series, pack(unpack(it.held) & existing), pack(unpack(it.crossing) & existing)
+        )
 
     def _is_leaving(self, connection: Channel, subscriber: Subscriber) -> bool:
         """The link may not be idle before the old certificate is retired, which resets this."""

@@ -21,6 +21,7 @@ from weightrelay.protocol.signed_head import (
     open_answer,
 )
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.storage.high_water_mark import HighWaterMark
@@ -54,6 +55,7 @@ class HeadWatcher:
         # Both stay None until a read issued by this process returns, whatever is on its disk.
         self.read: Read | None = None
         self.state: LogState | None = None
+        self.recent_states = Recent[int, LogState](1 + MAX_BEHIND)  # by version, oldest first
         self.trouble = "no relay has answered yet"
         self.changes = Notifier()
         self.timeline = Timeline()
@@ -134,7 +136,7 @@ class HeadWatcher:
         if is_confirmed:
             self.timeline.mark(state.version, "hear")
             if self.state is None or state.is_after(self.state):
-                self.state = state
+                self.state = self.recent_states[state.version] = state
         else:
             self._relays.pass_over(every_s=self._timeout_s)
         self.trouble = "no relay is answering"

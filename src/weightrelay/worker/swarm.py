@@ -5,6 +5,7 @@ a worker whose standby buffer is pinned keeps nobody waiting. It also announces 
 version that it holds, and encodes those pieces out of its buffer when they are requested.
 """
 
+import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from dataclasses import dataclass
@@ -32,6 +33,7 @@ from weightrelay.protocol.announcements import (
     PendingVersion,
     Series,
     Stalled,
+    Waiting,
     locate,
     may_commit,
     pack,
@@ -41,7 +43,7 @@ from weightrelay.protocol.detour import Detour, Way
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.scheduler import SERVER, Scheduler, State, worker_timing
+from weightrelay.protocol.scheduler import PEER, SERVER, TIMING, Scheduler, State, worker_timing
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
@@ -106,6 +108,7 @@ class Swarm:
             Attempt, Manifest
         ]()  # likewise, while a build has them
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
+        self._waited_s: dict[Series, float] = {}  # see `_say_what_it_waits_for`
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
         self.detour = Detour()
@@ -121,6 +124,7 @@ class Swarm:
                 forever("check deadlines", self._fetcher.tick),
                 forever("announce pieces", self._peers.send_announcements),
                 forever("find peers", self._peers.keep_enough),
+                forever("say what it waits for", self._say_what_it_waits_for),
                 forever("follow the log", self._follow_the_log),
             )
         finally:
@@ -335,6 +339,18 @@ class Swarm:
             for offered in self._scheduler.announced_series()
             if offered.compacted and oldest <= offered.version <= state.version
         )
+
+    async def _say_what_it_waits_for(self) -> None:
+        """Only for this does a relay bring over the link what another says that it has."""
+        await asyncio.sleep(TIMING.deadline_s)
+        self._waited_s = {
+            series: self._waited_s.get(series, 0) + TIMING.deadline_s
+            for series, bits in self._fetcher.awaited_of().items()
+            if bits & ~self._scheduler.available(series, [PEER])
+        }
+        for series, waited_s in self._waited_s.items():
+            for relay in self._relays.addresses:
+                self._fetcher.send(relay, Waiting(series, is_late=waited_s > TIMING.stall_s))
 
     def _has_fresh_peer(self) -> bool:
         peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]

@@ -16,8 +16,9 @@ from weightrelay.codec.chunk import Decoding, hash_chunks
 from weightrelay.codec.piece import Piece, join_slices, plan_delta_pieces, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError, WrongBase
-from weightrelay.protocol.catchup import Route, choose_keyframe, newest_keyframe
+from weightrelay.protocol.catchup import Route, Step, choose_keyframe, newest_keyframe
 from weightrelay.protocol.detour import Way
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.runtime import metrics
@@ -40,6 +41,7 @@ _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
 _SAVE_S = 1.0  # for which a swap waits for the disk
 _MOST_PASSES = 3  # of hashing before one swap. Memory that fails them all is reported as trouble.
+_DENSE_SHARE = 0.04  # of the weights: more than two usual deltas, and 5 s of the brief's link
 
 
 class Builder:
@@ -113,6 +115,8 @@ class Builder:
         assert state and state.head
         if self._buffers.standby_pins:  # Their time to drain starts now.
             return None
+        if self._due_before(state):
+            return None
         await self._swarm.manifest(state.head.attempt)
         return state
 
@@ -157,7 +161,8 @@ class Builder:
         if takes_snapshots or choose_keyframe(self._watcher.state, held.entry if held else None):
             gathered = await self._bootstrap.fill()
         state = self._watcher.state
-        entry = self._choose_target(state, None if gathered else awaited)
+        assert state.head is not None
+        entry = state.head if gathered else await self._choose_target(state, awaited)
         target = await named_manifest(self._swarm, entry)
         if gathered and gathered.layout == target.layout:
             held = gathered
@@ -189,10 +194,12 @@ class Builder:
         )
         raise Unavailable("the log has been restored")
 
-    def _choose_target(self, state: LogState, awaited: LogState | None) -> Entry:
+    async def _choose_target(self, state: LogState, awaited: LogState | None) -> Entry:
         """When deltas queue for the link, the next is committed before this one's manifest arrives.
         A worker that moved on to it would leave a version that it has received unserved."""
         assert state.head is not None
+        if (earlier := self._due_before(state)) and not await self._has_arrived(state.head):
+            return earlier
         if (
             awaited
             and awaited.head
@@ -202,6 +209,24 @@ class Builder:
         ):
             return awaited.head
         return state.head
+
+    def _due_before(self, state: LogState) -> Entry | None:
+        """The next version, if it could be served, and the deltas after it are so dense that it
+        would be late if it waited for them."""
+        for earlier in self._watcher.recent_states.values() if self._buffers.manifest else ():
+            is_next = earlier.epoch == state.epoch and earlier.version > self._buffers.version
+            if is_next and earlier.head and state.head:
+                later_bytes = state.head.total_bytes - earlier.head.total_bytes
+                is_dense = later_bytes > _DENSE_SHARE * self._buffers.size_bytes
+                is_fresh = state.version - earlier.version <= MAX_BEHIND
+                return earlier.head if is_dense and is_fresh else None
+        return None
+
+    async def _has_arrived(self, entry: Entry) -> bool:
+        if not self._swarm.is_within_reach(entry.attempt):
+            return False
+        pieces = Step(await named_manifest(self._swarm, entry)).pieces()
+        return all(map(self._swarm.is_within_reach, pieces))
 
     async def _build_the_rest(self, standby: Buffer, route: Route, target: Manifest) -> None:
         spans = [span for span in target.spans if not standby.has(target, span)]

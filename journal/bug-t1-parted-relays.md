@@ -1,0 +1,17 @@
+# T1 and T20: a relay that could not hear its sibling took it for dead
+
+**How it showed.** Relays that were cut off from each other both downloaded every version: 2.1 copies, and 44 s for a delta of 20% (T1, found by the reviews of transfer and of the promises).
+A relay that reached the stores again before it reached its sibling downloaded what that had brought in meanwhile (T20, found by the audit).
+
+**Cause.** Relays heard of each other only directly.
+
+**Fix.** A relay that can't hear a sibling sends its announcements to the stores, in a `Note`, and they pass it on to the region's other relays. While notes keep coming
+the sibling counts as up, and the workers put the two halves together. A store keeps the last note of each listed relay, for one that returns. It passes notes on twice a second at most, and
+cuts them down to about the pieces that exist. A relay whose read of the log is old places no standing request.
+
+A note is believed no further than an announcement. A worker tells its relays each second if it awaits pieces that none of its peers has (`Waiting`). If a version then stalls, it crosses, whatever the sibling says.
+
+**Tests.** `test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes` and `test_what_a_relay_has_missed_does_not_cross_again`. On real processes the delta took 25.2 s and 1.06 copies.
+
+**Cost.** Two new messages, which a node from before this change takes for corrupt. A relay whose sibling is down sends each store a heartbeat every second. Parted relays each fetch the manifests.
+Each holds only half of a delta, so neither compacts, or completes a keyframe that is sent, until they meet again. A lying relay can bring that about too. New workers then start from their peers, and the keyframe crosses if one of them waits for it.

@@ -1,0 +1,24 @@
+# T3: dense deltas in a row were late, and a starved connection made pieces cross twice
+
+**How it showed.** Four deltas of 13 s, published 10 s apart, took up to 38 s where the link needs 23. With one store's connection starved, a delta cost the
+link 1.5 times its size. Found by the reviews of transfer and of the promises. [Three orders of requests](mesh.md#dense-deltas-in-a-row-not-solved) had not helped.
+
+**Cause.** A relay's whole share was requested at once, on up to three connections, and nothing could be taken back or taken over. Later versions overtook
+whatever was on a slow connection. And a worker that had fallen two versions behind built both at once, so the first waited for the second.
+
+**Fix.** Nearly everything now stays unrequested until some connection has room for it. T1, T2, T4, T5, T13 and T14 rest on this too.
+
+- A store owes only what it has sent in the last half second, and three more. A standing request covers only the first piece of each range.
+- A relay uses one store, unless one connection may be too little for the link.
+- A share only says who goes first. A piece that its owner leaves for a second is anyone's, except for the owner's next few, which it may be requesting just then.
+- New versions cross strictly in order, and ahead of any chain that a worker has missed.
+- A store is disconnected once another source has sent what it has owed for 2.5 s. That takes its requests back.
+- A worker builds the next version alone if the later ones are dense, and have not all arrived.
+
+One relay that downloads everything would be simpler. But its sibling could not tell it from a liar that drips without downloading too, and a store can't either.
+
+**Tests.** `tests/simulation/test_link.py`, at the brief's ratio of link to model. On real processes the four deltas took 13.9, 17.8, 20.7 and 23.9 s, where the link needs
+13.1, 16.2, 19.4 and 22.5. The starved connection cost 1.05 copies, as its control did.
+
+**Cost.** The later pieces of a range that is cut wait for an announcement and a request, up to half a second and a round trip. A connection that has been idle needs four round trips to
+reach a full queue. A round trip of over half a second limits a connection to a few pieces in each. Links of over 200 Mbit/s were not measured. A worker may swap once more among dense deltas.
