@@ -520,3 +520,25 @@ In the last, a `publish` failed 9 s after the killed bucket had been recorded as
 `make simulate ARGS="--seed 567591 roles:200 service:60 crowd:120 hostile:40 peer:60"` had **one violation**, and a probe found another
 fault. [Both were left open](bugs.md#the-two-that-the-trees-left-open). This reader judged both changes to the harness as strict as before. The clock's excuse was
 compared with the old one over all 262,144 combinations of damage to the stores.
+
+## Failing disks, every kept version, and pins beside engines
+
+The campaign had missed the losses of [L1](bug-l1-lost-commit.md) to L6. It now has more:
+
+- **Passing I/O errors.** One store's reads fail with EIO, or those of all three, or one's file system is read-only. The first run found [a bug](bug-x-read-only-accounts.md).
+- **Every kept version.** The auditor exports one of the last `keyframe_every` versions beside each head, and all of them at the end. Only a keyframe from the trainer excuses
+  one, or a full store beside a second fault, or a bucket that loses objects just before every store is lost.
+- **Readers under `--gateway`.** A pin counts for `forward`, so an engine must not answer from an older version after it. It doesn't count as the engine's being in time.
+
+It still can't show L1, L2 or L4, as it loses the log only while the trainer is dead and every store is well. The simulation's tier `amnesia` does. With each fix taken out:
+
+| Planted bug | Caught by seed | As |
+|---|---|---|
+| L1: `publish` doesn't check what the stores read | 0 | `publish` returned a version that one store had saved |
+| L2: an empty store counts at once | 1 | a store deleted a version that is kept |
+| L4: a restore takes an empty store for a witness | 3 | a number was reused |
+
+The last was missed by 100 seeds at first. The operator waited until all had healed, and the lagging store already had the attempt whose commit was lost. Now half of the schedules differ in each.
+
+8 of the first 150 seeds of `roles` had been failing since [a full store may leave the older chain to others](bug-x-smaller-store.md). The ledger allowed that only under
+`disk_limit_bytes`, and not on a full file system. It now does there too, and then demands that two copies remain.

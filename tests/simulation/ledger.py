@@ -161,6 +161,11 @@ class Ledger:
         kept = {step.manifest.attempt for step in chain}
         self._require(attempt not in kept, f"1: {store} deleted {attempt}, which is still kept")
 
+    def left_to_others(self, attempt: Attempt) -> None:
+        """A store that was full has deleted it. If the log keeps it, two others must hold it."""
+        if not self.log_is_lost:
+            self._check_copies([it for it in self.chain(0) if it.manifest.attempt == attempt], 0.0)
+
     def _draw(self, entry: Entry) -> str:
         return self.manifest(entry.attempt).labels["draw"]
 

@@ -88,6 +88,7 @@ class RealFleet(Fleet):
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
+        self._have_been_full: set[str] = set()
         self._written_in: dict[tuple[Loop, int], int] = {}  # the last event, by a chunk's address
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
@@ -133,9 +134,13 @@ class RealFleet(Fleet):
         remove, serials = DiskBlobStore.remove, itertools.count()
 
         def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
-            if (name := self.world.current.name) in STORES:
-                self.ledger.deleted(name, attempt, is_small=name in self.limits_bytes)
+            name = self.world.current.name
+            is_small, was_full = name in self.limits_bytes, name in self._have_been_full
+            if name in STORES:
+                self.ledger.deleted(name, attempt, is_small=is_small or was_full)
             remove(blobs, attempt)
+            if name in STORES and was_full and not is_small:
+                self.ledger.left_to_others(attempt)
 
         def free_under_limit(blobs: DiskBlobStore) -> int:
             return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - blobs.used_bytes
@@ -147,6 +152,7 @@ class RealFleet(Fleet):
 
         def write_unless_full(path: Path, data: bytes, *, durable: bool) -> None:
             if self.world.current.name in self.full:
+                self._have_been_full.add(self.world.current.name)
                 raise OSError(errno.ENOSPC, "full")
             write_file(path, data, durable=durable)
 

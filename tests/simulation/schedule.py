@@ -75,7 +75,8 @@ class Schedule:
             fleet.kill(lagging)
             return_lagging = partial(fleet.start, lagging)
         head = ledger.head
-        self._world.run_until(lambda: max(ledger.returned_s, default=0) > head, _DUE_S)
+        last = head + rng.choice((1, 2))  # The first may be on the lagging store already.
+        self._world.run_until(lambda: max(ledger.returned_s, default=0) >= last, 2 * _DUE_S)
         restarted = [TRAINERS[0], harmed, *fleet.relays, rng.choice(fleet.workers)]
         for name in restarted:
             fleet.kill(name)
