@@ -356,6 +356,7 @@ LONG_ROPE["long_factor"] = [1.0 + 2 * at for at in range(32)]
             "decoder_attention_heads": 4,
             "decoder_ffn_dim": 64,
         },
+        {"kind": "roberta", "is_decoder": True},
         {
             "kind": "llama4_text",
             "floor_scale": 8,
@@ -370,8 +371,11 @@ def test_a_rollout_gets_the_models_own_logprobs_whatever_runs_beside_it(
     start: Start, tmp_path: Path, config: Json
 ) -> None:
     """One stays below LongRoPE's length, one crosses it, and one begins above it. Marian's
-    positions count from the start of the cache, and Llama 4 scales queries by its width."""
+    positions count from the start of the cache, RoBERTa's from above its padding token, and
+    Llama 4 scales queries by the cache's width."""
     trained = tiny_model(1, pad_token_id=0, **config).float()
+    for name, parameter in trained.named_parameters():
+        parameter.data += name.endswith("LayerNorm.weight")
     load = (driver := start()).load(save(trained, tmp_path / "m"))
     prompts = [PROMPT[:3], PROMPT[:13], PROMPT]
 

@@ -21,7 +21,8 @@ Made = list[tuple[Choice, Json]]
 
 
 def can_pad(model: Any) -> bool:
-    """Tries a batch. A model that ignores `position_ids` would count the padding as tokens.
+    """Tries a batch. A model that ignores `position_ids` would count the padding as tokens, and
+    one that doesn't count them from 0, such as RoBERTa, would be misled by ours.
     Raises BadConfig if it doesn't keep its past in the cache."""
 
     def logits_at(position: int) -> torch.Tensor:
@@ -35,8 +36,15 @@ def can_pad(model: Any) -> bool:
         mask = torch.tensor([[1, 1, 1], [0, 1, 1]])
         return _forward(model, ids, cache, position_ids=positions, attention_mask=mask)
 
+    def unpadded(**given: torch.Tensor) -> torch.Tensor:
+        _forward(model, torch.tensor([[0, 1]] * 2), cache := DynamicCache())
+        return _forward(model, torch.tensor([[2], [3]]), cache, **given)
+
     with torch.inference_mode():
         ignores = torch.allclose(logits_at(2), logits_at(3), rtol=0, atol=0, equal_nan=True)
+        ours = unpadded(position_ids=torch.tensor([[2]] * 2))
+        if not torch.allclose(ours, unpadded(), rtol=0, atol=0, equal_nan=True):
+            return False
     # Llama 4 heeds them in some layers. The others scale their queries by the cache's width.
     return not (ignores or getattr(model.config.get_text_config(), "attn_temperature_tuning", 0))
 
@@ -68,14 +76,14 @@ class Batch:
 
     def _join(self, ids: list[int], choices: list[Choice]) -> Made:
         kind = len(ids) > self._short_tokens if self._pads else object()
-        return self._groups.setdefault(kind, _Group(self._model)).join(ids, choices)
+        return self._groups.setdefault(kind, _Group(self._model, self._pads)).join(ids, choices)
 
 
 class _Group:
     """Rows that share each forward pass."""
 
-    def __init__(self, model: Any) -> None:
-        self._model = model
+    def __init__(self, model: Any, pads: bool) -> None:
+        self._model, self._pads = model, pads
         self._rows: list[Choice] = []
         self._cache: Any = None  # It has all of each row's tokens but the last.
 
@@ -100,14 +108,11 @@ class _Group:
         with torch.inference_mode():
             positions = torch.tensor([[_cached_tokens(row)] for row in self._rows])
             width = self._cache.get_seq_length()
-            logits = _forward(
-                self._model,
-                torch.tensor([row.ids[-1:] for row in self._rows]),
-                self._cache,
-                position_ids=positions,
-                attention_mask=(torch.arange(width + 1) >= width - positions).long(),
-            )
-            return _extend(self._rows, logits)
+            padding = {"attention_mask": (torch.arange(width + 1) >= width - positions).long()}
+            if self._pads:
+                padding["position_ids"] = positions
+            ids = torch.tensor([row.ids[-1:] for row in self._rows])
+            return _extend(self._rows, _forward(self._model, ids, self._cache, **padding))
 
     def take(self, leaves: Callable[[Choice], bool]) -> list[Choice]:
         """Removes the rows that leave, and those that have ended. Returns the former."""
