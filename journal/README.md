@@ -212,3 +212,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t1-parted-relays](bug-t1-parted-relays.md): T1 and T20, relays hear of each other through the stores
 - [bug-t14-swamped-relays](bug-t14-swamped-relays.md): T14 and T12, pieces crossed twice for no worker
 - [bug-x-slow-store](bug-x-slow-store.md): one slow store made a whole region late
+- [bug-x-outer-caches](bug-x-outer-caches.md): vLLM answered from an older version's cache in a connector
+- [bug-x-vllm-dies-in-a-load](bug-x-vllm-dies-in-a-load.md): a vLLM that died in a load was not replaced for 600 s
+- [bug-x-malformed-tool-call](bug-x-malformed-tool-call.md): a malformed tool call vanished from vLLM's reply
+- [bug-x-roberta-positions](bug-x-roberta-positions.md): the transformers engine gave RoBERTa wrong positions

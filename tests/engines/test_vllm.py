@@ -208,6 +208,31 @@ class TestCutsWithoutTokenIds:
             assert not message.get("reasoning")
 
 
+class TestToolCalls:
+    WORDS = ("Sure.", "<tool_call>", '{"name": "f", "arguments": ', "{}}", "oops}", "</tool_call>")
+
+    def test_a_malformed_call_is_left_as_text_as_in_vllms_whole_reply(self, tmp_path: Path) -> None:
+        parsing = ("--enable-auto-tool-choice", "--tool-call-parser", "hermes")
+        subject = subject_in(tmp_path, kit.options("--enforce-eager", *parsing))
+        path = subject.versions[0] / "tokenizer.json"
+        for at, word in enumerate(self.WORDS):
+            path.write_text(path.read_text().replace(f'"<{290 + at}>"', json.dumps(word)))
+        asked: Json = {"messages": [{"role": "user", "content": "hi"}], "ignore_eos": False}
+        asked |= {"tools": [{"type": "function", "function": {"name": "f"}}], "logprobs": True}
+        asked |= {"repetition_penalty": 100}  # Each token is the likeliest until it has been said.
+        with driving(subject, tmp_path) as driver:
+            load = driver.load(subject.versions[0])
+            for said, end in ([0, 1, 2, 4, 5], "stop"), ([0, 1, 2, 3, 5], "tool_calls"):
+                made = [*(290 + it for it in said), models.EOS]
+                asked["logit_bias"] = {str(it): 100 - 12 * at for at, it in enumerate(made)}
+                *chunks, last = driver.ask(load, "chat/completions", **asked)
+                [choice], text = last["choices"], "".join(self.WORDS[it] for it in said)
+                assert (choice["finish_reason"], choice["token_ids"]) == (end, ids(chunks))
+                assert choice["message"]["content"] == (text if end == "stop" else "Sure.")
+                assert len(choice["logprobs"]["content"]) == last["usage"]["completion_tokens"] == 6
+            assert not driver.ask(load, "chat/completions", stream=True, **asked)[-1]["choices"]
+
+
 class LikeAFreshServer:
     """In 16 bits, and to the last digit."""
 

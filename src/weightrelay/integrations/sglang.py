@@ -48,6 +48,11 @@ _HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
 _FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
+# Settings of the server's. Its flush doesn't reach what they keep, and other servers may share it.
+_OUTER_CACHES = (
+    *("hicache_storage_backend", "enable_lmcache", "enable_flexkv", "enable_mm_global_cache"),
+    "enable_unified_cache_external_linker",
+)
 # A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
 _HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
@@ -177,6 +182,7 @@ class SglangEngine:
         server, (_, last_hash) = await self._get("/server_info"), await self._held()
         folder_hash = await in_thread(None, check_unchanged, self._model_dir, last_hash, server)
         await in_thread(None, _check_precision, load, config, server)
+        _check_caches(server)
         if server.get("quantization") and not _quantized_by(self._model_dir, config):
             raise BadConfig("SGLang would quantize the weights: start it without --quantization")
         return config, server, folder_hash
@@ -317,6 +323,14 @@ def _has_media(body: Json) -> bool:
         return any(part["type"] not in ("text", "thinking") for part in parts)
     except (AttributeError, KeyError, TypeError):
         raise Rejected("give messages as a list, each with a text or a list of parts") from None
+
+
+def _check_caches(server: Json) -> None:
+    if used := next(filter(server.get, _OUTER_CACHES), None):
+        raise BadConfig(
+            "SGLang could answer from a cache of other weights: start it without"
+            f" --{used.replace('_', '-')}"
+        )
 
 
 def _caches_media(server: Json) -> bool:

@@ -19,6 +19,7 @@ from weightrelay.integrations.streams import (
 )
 from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
+from weightrelay.integrations.vllm.replay import announce_replay
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.stops import announce_stops
 from weightrelay.runtime.threads import in_thread
@@ -86,6 +87,8 @@ class VllmEngine:
         body, headers = announce_stops(
             _streamed_if_possible(request.body), self._first_field(request)
         )
+        if body["stream"] and request.route == "chat/completions":
+            headers |= announce_replay(request.body)
         route, headers = f"/v1/{request.route}", headers | {TOKEN_HEADER: request.token}
         async with posting(_NAME, self._server.session, route, body, headers) as reply:
             if not body["stream"]:

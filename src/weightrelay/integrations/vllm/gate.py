@@ -15,6 +15,7 @@ from contextvars import ContextVar
 from functools import cache
 from typing import Any
 
+from weightrelay.integrations.vllm.replay import REPLAY_HEADER, Replay
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
 
 LOAD = "/weightrelay/load"
@@ -28,6 +29,8 @@ STALLED = 202
 _STALL_S = 15.0
 
 _GENERATING = ("/v1/completions", "/v1/chat/completions")
+_DONE = b"data: [DONE]\n\n"
+_POLL_S = 0.1
 
 Message = dict[str, Any]
 Receive = Callable[[], Awaitable[Message]]
@@ -35,6 +38,7 @@ Send = Callable[[Message], Awaitable[None]]
 
 log = logging.getLogger(__name__)
 _withheld: ContextVar[Withheld | None] = ContextVar("withheld", default=None)  # of this request
+_replay: ContextVar[Replay | None] = ContextVar("replay", default=None)
 
 
 class Gate:
@@ -55,7 +59,7 @@ class Gate:
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
             async with self._loading:
-                await _reply(send, *await self._load(_engine(scope), order["path"], order["token"]))
+                await _reply(send, *await self._load_unless_it_dies(_engine(scope), order))
         else:
             await _reply(send, 404, "weightrelay does not serve this route")
 
@@ -80,20 +84,51 @@ class Gate:
 
         stops = headers.get(STOPS_HEADER.encode())
         withheld = Withheld(stops, _engine(scope).renderer.tokenizer.decode) if stops else None
+        changes = headers.get(REPLAY_HEADER.encode())
+        replay = Replay(changes, scope) if changes else None
         _withheld.set(withheld)
+        _replay.set(replay)
         _show_outputs_of(_engine(scope))
+
+        async def receive_noting() -> Message:
+            message = await receive()
+            if replay:
+                replay.body += message.get("body", b"")
+            return message
 
         async def send_while_held(message: Message) -> None:
             if withheld and message.get("more_body"):  # Each such message is one event.
                 message = message | {"body": withheld.add_to(message["body"])}
+            if replay and message.get("body") == _DONE:
+                message = message | {"body": await replay.event(self._app) + _DONE}
             # A request may still be with the tokenizer while a load comes and goes.
             if token == self._token:
                 await send(message)
 
-        await self._app(scope, receive, send_while_held)
+        await self._app(scope, receive_noting, send_while_held)
+
+    async def _load_unless_it_dies(self, engine: Any, order: Message) -> tuple[int, str]:
+        """vLLM never answers a call that was waiting for its core when that died."""
+        loading = asyncio.create_task(self._load(engine, order["path"], order["token"]))
+        try:
+            while not (await asyncio.wait([loading], timeout=_POLL_S))[0]:
+                if engine.errored:
+                    return 500, "one of its processes has died"
+            return loading.result()
+        finally:
+            loading.cancel()
 
     async def _load(self, engine: Any, path: str, token: str) -> tuple[int, str]:
         self._token = ""
+        config = engine.vllm_config
+        # vLLM takes a connector that can't drop its cache for one that has.
+        if (config.kv_transfer_config and config.kv_transfer_config.kv_connector) or (
+            config.ec_transfer_config and config.ec_transfer_config.ec_connector
+        ):
+            return UNFIT, (
+                "a connector could bring in a cache of other weights: leave out"
+                " --kv-transfer-config, --kv-offloading-size and --ec-transfer-config"
+            )
         try:
             # This ends every request, and drops the prefix cache, which is of the old weights.
             await engine.pause_generation(mode="abort", clear_cache=True)
@@ -114,11 +149,13 @@ def _engine(scope: Message) -> Any:
 
 @cache
 def _show_outputs_of(engine: Any) -> None:
-    """Lets a request's `Withheld` see its tokens. vLLM has no hook for that."""
+    """Lets a request's `Withheld` and `Replay` see its tokens. vLLM has no hook for that."""
     generate = engine.generate
 
     def generate_in_sight(prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
         outputs, withheld = generate(prompt, sampling, *more, **options), _withheld.get()
+        if replay := _replay.get():
+            outputs = replay.follow(outputs)
         return withheld.follow(outputs, sampling.n) if withheld else outputs
 
     engine.generate = generate_in_sight

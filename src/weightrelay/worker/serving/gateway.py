@@ -181,6 +181,8 @@ class _Whole:
         self.response = web.Response(headers=_headers(load, "application/json"))
 
     async def add(self, chunk: Json) -> None:
+        if chunk.get("object") == "chat.completion":  # It takes the place of the chunks so far.
+            self._joined = {}
         join(self._joined, chunk)
 
     async def end(self, _: WeightRelayError | None) -> None:
