@@ -9,6 +9,10 @@
 **Still open.** With the heartbeat's own 0.5 s, a takeover needs over 1.5 s, which is too long for a lease of 1 s. A shorter wait would take
 any busy relay for frozen. The wait for a frozen store is not scaled, and was not tried with a short lease.
 
+We also tried taking a sibling for down once it had been silent through two commits, which needs no heartbeat. With a lease of 1 s that noticed it after 0.7 to 1.0 s, and workers still fell
+4 or 5 behind with three seeds in eight. Crossing the link and the region takes about half of that second, and a worker waits a whole one for a reply from the frozen relay. Every deadline would have to
+shrink with the lease, to where a busy node looks frozen. We didn't keep it.
+
 **Test.** `test_a_frozen_relay_is_replaced_within_a_short_lease`.
 
 **Cost.** Under a lease shorter than 5 s, a relay that is short of CPU is taken for frozen sooner, and its share may then cross twice. Not measured.
