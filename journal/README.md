@@ -216,3 +216,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-dies-in-a-load](bug-x-vllm-dies-in-a-load.md): a vLLM that died in a load was not replaced for 600 s
 - [bug-x-malformed-tool-call](bug-x-malformed-tool-call.md): a malformed tool call vanished from vLLM's reply
 - [bug-x-roberta-positions](bug-x-roberta-positions.md): the transformers engine gave RoBERTa wrong positions
+- [bug-t19-keyframe-after-a-cut](bug-t19-keyframe-after-a-cut.md): T19, relays waited for each other while making a keyframe

@@ -54,7 +54,8 @@ def _brief_cut(seed: int) -> str | None:
 
 # It matters which relay answers whom first.
 @pytest.mark.parametrize(
-    ("cut", "seed"), [*product([_long_cut], [1, 2, 3, 21, 23]), *product([_brief_cut], [4, 13, 19])]
+    ("cut", "seed"),
+    [*product([_long_cut], [1, 2, 3, 21, 23, 26]), *product([_brief_cut], [4, 13, 19])],
 )
 def test_workers_do_not_wait_for_each_other_after_a_cut(
     cut: Callable[[int], str | None], seed: int

@@ -38,6 +38,7 @@ from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, 
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import manifests_after, named_manifest
+from weightrelay.storage.compaction import keyframe_before
 from weightrelay.transfer.fetcher import LeftToRegion
 
 # Pieces that are awaited at once. Nearly all of them wait in the scheduler, at little cost.
@@ -285,6 +286,7 @@ class Prefetcher:
         if series.attempt in kept:
             step = Step(await self._cache.manifest(series.attempt), series.compacted)
             if self._is_unfetched(step):
+                await self._want_deltas_under(step)
                 await self._fetch([step], _WIDTH)
             if self._is_unfetched(step):  # It has been left to another relay.
                 return
@@ -297,6 +299,18 @@ class Prefetcher:
                 *map(self._cache.obtain, series.items(needed & existing)),
                 map_bounded(suspects, self._repair, width=min(_REPAIR_WIDTH, len(suspects))),
             )
+
+    async def _want_deltas_under(self, keyframe: Step) -> None:
+        """Those that this relay has missed, if it is to make the keyframe itself. Compaction alone
+        would await a few pieces at a time, and some of the share of a relay that awaits others."""
+        state, version = self.kept_state(), keyframe.manifest.version
+        base = keyframe_before(state, keyframe.manifest.entry) if keyframe.compacted else None
+        if base is None or is_sent(self._watcher.state, version, self._send_every):
+            return
+        if self._cache.held[Series(base.entry.attempt, base.compacted)] > 1:
+            for manifest in await manifests_after(self._cache, base.version, keyframe.manifest):
+                if self._is_unfetched(Step(manifest)):
+                    self.fetch_for_worker(Series(manifest.attempt), 0)
 
     async def _repair(self, item: Item) -> None:
         if not await self._cache.is_intact(item):
