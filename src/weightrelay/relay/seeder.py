@@ -37,7 +37,7 @@ class Seeder(Uploader):
         # What each stalled worker last asked for that had not arrived yet.
         self._waiting_for: dict[Subscriber, Stalled] = {}
         self._stall_s = stall_s
-        self._needed_later_at_s: dict[Subscriber, float] = {}
+        self._awaited: dict[Subscriber, tuple[int, float]] = {}  # the last version named, and when
         held.listeners.append(self._on_change)
 
     def seed(self, item: Item, *, has_crossed: bool) -> None:
@@ -61,20 +61,27 @@ class Seeder(Uploader):
             subscriber.send(PeerList(peers))
             self._refresh_if_few()
         elif isinstance(message, Waiting):
+            self._note_awaited(subscriber, message.series)
             self.on_waiting(message)
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
             self._waiting_for[subscriber] = message
+            self._note_awaited(subscriber, series)
             self._help_if_held(subscriber, message)
             if not message.only_if_held and (lacking := needed & ~self._held[series]):
-                needs_later = message.needs_later and self._do_most_need_later(subscriber)
+                needs_later = message.needs_later and self._do_most_await(series.version)
                 self._on_lacking(series, lacking, needs_later)
 
-    def _do_most_need_later(self, subscriber: Subscriber) -> bool:
-        """One worker can't speak for its region: it may just be unable to reach its peers."""
-        self._needed_later_at_s[subscriber] = now_s()
+    def _note_awaited(self, subscriber: Subscriber, series: Series) -> None:
+        if not series.compacted:
+            self._awaited[subscriber] = series.version, now_s()
+
+    def _do_most_await(self, version: int) -> bool:
+        """This version or an older one. One worker can't speak for its region: it may just be
+        unable to reach its peers. The others needn't have stalled, since what is fetched for the
+        first would keep them from it."""
         since_s = now_s() - 2 * self._stall_s
-        count = sum(at_s > since_s for at_s in self._needed_later_at_s.values())
+        count = sum(it <= version and at_s > since_s for it, at_s in self._awaited.values())
         return 2 * count > len(self._subscribers)
 
     def _help_if_held(self, subscriber: Subscriber, stalled: Stalled) -> None:
@@ -93,7 +100,7 @@ class Seeder(Uploader):
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._tracker.leave(subscriber)
         self._waiting_for.pop(subscriber, None)
-        self._needed_later_at_s.pop(subscriber, None)
+        self._awaited.pop(subscriber, None)
         self._refresh_if_few()
 
     def _refresh_if_few(self) -> None:
