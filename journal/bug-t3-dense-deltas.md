@@ -13,7 +13,8 @@ whatever was on a slow connection. And a worker that had fallen two versions beh
 - A share only says who goes first. A piece that its owner leaves for a second is anyone's, except for the owner's next few, which it may be requesting just then.
 - New versions cross strictly in order, and ahead of any chain that a worker has missed.
 - A store is disconnected once another source has sent what it has owed for 2.5 s. That takes its requests back.
-- A worker builds the next version alone if the later ones are dense, and have not all arrived.
+- A worker builds the next version alone if it has lately waited long for pieces, and the later ones are dense and have not all arrived.
+  Without the first condition, the extra swaps made a worker with long rollouts fall 4 behind (`ambush`, seed 29).
 
 One relay that downloads everything would be simpler. But its sibling could not tell it from a liar that drips without downloading too, and a store can't either.
 

@@ -35,6 +35,10 @@ def test_a_seed_repeats_its_run_exactly(tier: str) -> None:
     assert len({outcome.next_draw for outcome in forwards}) == 3
 
 
+def test_a_worker_that_long_rollouts_hold_back_does_not_stop_at_each_dense_delta() -> None:
+    assert [outcome.violation for outcome in run("ambush", range(29, 30), None, jobs=1)] == [None]
+
+
 def test_every_planted_bug_still_fits_the_code() -> None:
     package = Path(weightrelay.__file__).parent
     assert [m.name for m in MUTATIONS if (package / m.file).read_text().count(m.right) != 1] == []

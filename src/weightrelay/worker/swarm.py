@@ -7,6 +7,7 @@ version that it holds, and encodes those pieces out of its buffer when they are 
 
 import asyncio
 import contextlib
+import math
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
@@ -44,6 +45,7 @@ from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import PEER, SERVER, TIMING, Scheduler, State, worker_timing
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
@@ -109,6 +111,7 @@ class Swarm:
         ]()  # likewise, while a build has them
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
         self._waited_s: dict[Series, float] = {}  # see `_say_what_it_waits_for`
+        self.late_at_s = -math.inf  # when it last said that it had waited long
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
         self.detour = Detour()
@@ -349,8 +352,10 @@ class Swarm:
             if bits & ~self._scheduler.available(series, [PEER])
         }
         for series, waited_s in self._waited_s.items():
+            if is_late := waited_s > TIMING.stall_s:
+                self.late_at_s = now_s()
             for relay in self._relays.addresses:
-                self._fetcher.send(relay, Waiting(series, is_late=waited_s > TIMING.stall_s))
+                self._fetcher.send(relay, Waiting(series, is_late))
 
     def _has_fresh_peer(self) -> bool:
         peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]

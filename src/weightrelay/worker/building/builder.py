@@ -41,6 +41,7 @@ _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
 _ONE_THREAD_BYTES = 4 << 20  # Sharing out less costs more than it gains.
 _SAVE_S = 1.0  # for which a swap waits for the disk
 _MOST_PASSES = 3  # of hashing before one swap. Memory that fails them all is reported as trouble.
+_QUEUE_LASTS_S = 15.0  # after a long wait for pieces: enough for a drain and a build
 _DENSE_SHARE = 0.04  # of the weights: more than two usual deltas, and 5 s of the brief's link
 
 
@@ -211,9 +212,11 @@ class Builder:
         return state.head
 
     def _due_before(self, state: LogState) -> Entry | None:
-        """The next version, if it could be served, and the deltas after it are so dense that it
-        would be late if it waited for them."""
-        for earlier in self._watcher.recent_states.values() if self._buffers.manifest else ():
+        """The next version, if it could be served, and would be late if it waited for the dense
+        deltas after it. A swap may cost a drain, so this is only while the link has a queue."""
+        if not self._buffers.manifest or now_s() - self._swarm.late_at_s > _QUEUE_LASTS_S:
+            return None
+        for earlier in self._watcher.recent_states.values():
             is_next = earlier.epoch == state.epoch and earlier.version > self._buffers.version
             if is_next and earlier.head and state.head:
                 later_bytes = state.head.total_bytes - earlier.head.total_bytes
