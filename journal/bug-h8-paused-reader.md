@@ -12,13 +12,18 @@ worker. A file that only other programs hold is left alone.
 
 The first version of this waited with `time.sleep`, which raises under libfaketime. The campaign's `kill_worker` found that, as a worker that died at its start.
 
-**Still open.** A reader that is paused *inside* a pin's block keeps its buffer's memory until it wakes or dies. Without room for a third buffer, the worker
-waits and says why. Freeing that memory could kill the reader when it wakes. Reusing the file would help after a crash, but not after a stop, which must free it.
+**A reader that is paused inside a pin's block** keeps its buffer's memory, whatever we do. So the worker uses that very memory: the file is renamed, as a
+*spare*, and the next buffer is made out of it, after a crash, a stop or a new layout. The pin has been revoked by then, as it is before any buffer is
+written again, so the reader reads on and then gets `PinRevoked`. The spare's lock goes with it, so this works any number of times.
 
-**Tests.** `test_an_idle_reader_that_is_paused_keeps_no_dead_buffer` and `test_a_reader_that_is_paused_in_a_pin_survives_its_workers_restart`. What is open is
-`test_a_worker_restarts_beside_a_reader_that_is_paused_in_a_pin`, which is expected to fail.
+**Impossible.** A spare can grow, but it can't become the file of a smaller model: a safetensors file has an exact size, and reading beyond a file's end is
+a SIGBUS. Without room for two of the smaller buffers beside it, the worker waits for the reader and says why.
+
+**Tests.** `test_an_idle_reader_that_is_paused_keeps_no_dead_buffer`, `test_a_worker_serves_beside_a_reader_that_is_paused_in_a_pin` and the two after it.
 
 **Cost.** Five system calls more for each pin, and an empty `.pins` file beside each buffer. A stop takes up to 0.5 s longer beside a reader, and 1.5 s beside a
 paused one. A paused program that uses its arrays after the block, against the documents, may get a SIGBUS as it wakes.
+A worker that stops beside a reader that is paused in a pin leaves the spare, and logs its name. The reader deletes it as it leaves its pin, if its user may.
+If it is killed instead, the file stays until a worker starts, as after a crash.
 
 **Trying to break it.** A tester reran its script and its test, and found no way round by reading.

@@ -4,12 +4,14 @@ import asyncio
 import mmap
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 import pytest
@@ -25,6 +27,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.mapping import spares_in
 
 WORKER = "us-worker-1"
 MODEL_BYTES = 10 << 20
@@ -60,11 +63,13 @@ class Host:
         self.files = {"config.json": b"{}"}
         self.head = 0
 
-    def publish(self, *, add_tensor: bool = False) -> None:
+    def publish(self, *, add_tensor: bool = False, new_layout: bool = False) -> None:
         self.tensors["w"][self.head] += 1
         if add_tensor:
             self.tensors[f"empty{self.head}"] = np.ones(0, np.uint8)
-        self.head = self._publisher.publish(self.tensors, files=self.files).number
+        self.head = self._publisher.publish(
+            self.tensors, files=self.files, new_layout=new_layout
+        ).number
 
     def assert_serves_the_head(self) -> None:
         assert served_by(self.local, WORKER, self.head) == (self.head, flatten(self.tensors))
@@ -89,8 +94,10 @@ class Host:
 def start(tmpfs: Callable[[int], Path], launch: Launch) -> Iterator[Callable[..., Host]]:
     with ExitStack() as stack:
 
-        def start_host(engine: str | None = None) -> Host:
-            settings = Settings(cutoff_s=3.0, drain_s=2.0, shm_dir=str(tmpfs(2 * BUFFER_BYTES)))
+        def start_host(engine: str | None = None, **more: Any) -> Host:
+            settings = Settings(
+                cutoff_s=3.0, drain_s=2.0, shm_dir=str(tmpfs(2 * BUFFER_BYTES)), **more
+            )
             local = launch(
                 settings=settings, engine=EngineSettings(kind=engine) if engine else None
             )
@@ -162,33 +169,53 @@ def test_an_idle_reader_that_is_paused_keeps_no_dead_buffer(start: Start, change
             host.assert_serves_the_head()
 
 
-def restart_beside_a_reader_that_is_paused_in_a_pin(host: Host) -> bool:
-    """Returns whether the worker served meanwhile. The reader then reads on, and is told."""
+def assert_reads_on_and_is_told(reader: subprocess.Popen[bytes]) -> None:
+    reader.send_signal(signal.SIGCONT)
+    assert reader.wait() == 3
 
+
+@pytest.mark.parametrize("change", ["stop", "kill", "layout"])
+def test_a_worker_serves_beside_a_reader_that_is_paused_in_a_pin(start: Start, change: str) -> None:
     def is_decided() -> bool:
         status = host.local.status(WORKER)
-        return status["state"] == "serving" or "a deleted buffer" in status["reason"]
+        return status["version"] == host.head or "a deleted buffer" in str(status)
 
+    host = start(stop_timeout_s=0.5)
+    with paused_reader(host, in_a_pin=True) as reader:
+        for _ in range(2):  # The second time, the reader's file has been a buffer again.
+            if change != "layout":
+                getattr(host.local, change)(WORKER)
+                host.local.start(WORKER)
+            for _ in range(2):
+                host.publish(add_tensor=change == "layout")
+                wait_until(is_decided)
+                assert host.local.status(WORKER)["version"] == host.head
+                host.assert_serves_the_head()
+        assert_reads_on_and_is_told(reader)
+    host.read_both_buffers()
+
+
+def test_a_smaller_model_waits_for_a_reader_that_is_paused_in_a_pin(start: Start) -> None:
+    """Shrinking its file would kill it."""
+    host = start()
     with paused_reader(host, in_a_pin=True) as reader:
         host.local.kill(WORKER)
+        host.tensors["w"] = host.tensors["w"][: MODEL_BYTES * 3 // 4]
+        host.publish(new_layout=True)
         host.local.start(WORKER)
-        wait_until(is_decided)
-        has_served = host.local.status(WORKER)["version"] == host.head
-        reader.send_signal(signal.SIGCONT)
-        assert reader.wait() == 3
+        wait_until(lambda: "a deleted buffer" in host.local.status(WORKER)["reason"])
+        assert_reads_on_and_is_told(reader)
     host.assert_serves_the_head()
-    return bool(has_served)
 
 
-def test_a_reader_that_is_paused_in_a_pin_survives_its_workers_restart(start: Start) -> None:
-    restart_beside_a_reader_that_is_paused_in_a_pin(start())
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="H8: a hole under a pin could kill its reader"
-)
-def test_a_worker_restarts_beside_a_reader_that_is_paused_in_a_pin(start: Start) -> None:
-    assert restart_beside_a_reader_that_is_paused_in_a_pin(start())
+def test_a_reader_that_wakes_frees_what_a_stopped_worker_has_left_it(start: Start) -> None:
+    host = start(stop_timeout_s=0.5)
+    folder = host.local.cluster.shm_dir(WORKER)
+    with paused_reader(host, in_a_pin=True) as reader:
+        host.local.stop(WORKER)
+        assert len(spares_in(folder)) == 1
+        assert_reads_on_and_is_told(reader)
+    assert shutil.disk_usage(folder.parent).used == 0 and not folder.exists()
 
 
 def test_neither_a_revoked_pin_nor_a_forked_child_keeps_a_dead_buffer(start: Start) -> None:

@@ -30,7 +30,7 @@ from weightrelay.weights.folder import place_for
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
-from weightrelay.worker.mapping import MappedFile, delete_mapped, pins_file
+from weightrelay.worker.mapping import MappedFile, choose_spare, delete_mapped, pins_file, spares_in
 
 _LOOK_FOR_ROOM_S = 0.1
 
@@ -42,9 +42,15 @@ class Buffer:
     take time in proportion to its size, so they belong on a thread.
     """
 
-    def __init__(self, folder: Path, layout: Layout, replaces: "Buffer | None" = None) -> None:
+    def __init__(
+        self,
+        folder: Path,
+        layout: Layout,
+        replaces: "Buffer | None" = None,
+        spare: Path | None = None,
+    ) -> None:
         """It takes over the weights' file of the buffer that it `replaces`, which has the same
-        tensors, and what that file is known to hold."""
+        tensors, and what that file is known to hold. Otherwise that is made out of any `spare`."""
         self.layout = layout
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
@@ -62,7 +68,7 @@ class Buffer:
         try:
             if replaces:
                 self._take_over(replaces)
-            self._file = self._allocate()
+            self._file = self._allocate(spare)
         except BaseException:
             self.remove()
             raise
@@ -76,9 +82,9 @@ class Buffer:
         self._private, old._private = old._private, None
         old._remove_folder()
 
-    def _allocate(self) -> memoryview:
+    def _allocate(self, spare: Path | None) -> memoryview:
         self._weights_file = self._weights_file or MappedFile.create(
-            self.path, len(self.header) + self.layout.weights.size_bytes
+            self.path, len(self.header) + self.layout.weights.size_bytes, spare
         )
         pins_file(self.path).touch(0o640)
         self.folder.mkdir(0o750)
@@ -255,13 +261,17 @@ class Buffers:
 
     async def _allocate_standby(self, layout: Layout) -> Buffer:
         """A standby buffer that is still there differs only in its small files."""
-        old = self._standby
-        await self._wait_for_room(layout, _footprint_bytes(old.layout) if old else 0)
+        old, spare = self._standby, None
+        reused_bytes = _footprint_bytes(old.layout) if old else 0
+        if not old and spares_in(self._folder):
+            size_bytes = _file_bytes(layout)
+            spare, reused_bytes = await in_thread(None, choose_spare, self._folder, size_bytes)
+        await self._wait_for_room(layout, reused_bytes)
         self._standby = None
 
         def allocate() -> Buffer:
             # Assigned on the thread, or a cancelled caller would leave a file that nothing owns.
-            self._standby = Buffer(self._folder, layout, replaces=old)
+            self._standby = Buffer(self._folder, layout, old, spare)
             return self._standby
 
         try:
@@ -331,8 +341,12 @@ class Buffers:
         self.changes.announce()
 
 
+def _file_bytes(layout: Layout) -> int:
+    return len(encode_header(layout)) + layout.weights.size_bytes
+
+
 def _footprint_bytes(layout: Layout) -> int:
     """What a buffer takes of shared memory, where each file fills whole pages."""
     sizes_bytes = [file.size_bytes for file in layout.files.values()]
-    sizes_bytes.append(len(encode_header(layout)) + layout.weights.size_bytes)
+    sizes_bytes.append(_file_bytes(layout))
     return sum(size + -size % mmap.PAGESIZE for size in sizes_bytes)

@@ -12,6 +12,10 @@ A reader that is paused can't unmap anything, so `delete_mapped` frees the memor
 never do that to a reader that may go on reading: a hole reads as zeros, or, once shared memory is
 full again, kills the process. Two locks tell it who is there, even after the worker has crashed.
 One is on the file, and lasts as long as a reader's mapping. The other is held by `reading`.
+
+A file that such a reader may go on reading is kept under another name, as a *spare*, and the next
+buffer is made out of it. Its pin has been revoked by then, so its bytes may change, but it may
+never shrink.
 """
 
 import contextlib
@@ -31,6 +35,7 @@ from weightrelay.runtime.threads import core_count
 
 LOOK_FOR_DELETED_S = 0.5  # how often a reader looks for files to unmap
 _UNMAP_S = 3 * LOOK_FOR_DELETED_S
+_SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
 _MAX_THREADS = 8  # More only contend for the kernel's locks on the file.
@@ -71,11 +76,16 @@ class MappedFile:
             return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
     @classmethod
-    def create(cls, path: Path, size_bytes: int) -> "MappedFile":
+    def create(cls, path: Path, size_bytes: int, out_of: Path | None = None) -> "MappedFile":
         """Makes a file and takes all its pages now, since a page that can't be had later would
         kill the process, and no version should pay for the page faults. The caller deletes the
-        file, also after an error."""
-        fd = os.open(path, os.O_RDWR | os.O_CREAT | os.O_EXCL, 0o640)
+        file, also after an error. `out_of` is a spare that is no larger."""
+        flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
+        if out_of:
+            with contextlib.suppress(FileNotFoundError):  # Its reader has woken, and deleted it.
+                _rename(out_of, path)
+                flags = os.O_RDWR
+        fd = os.open(path, flags, 0o640)
         try:
             os.ftruncate(fd, size_bytes)
             mapped = cls(fd, writable=True)
@@ -132,21 +142,70 @@ def reading(path: Path) -> Iterator[None]:
 
 
 def delete_mapped(paths: Iterable[Path]) -> None:
-    """Readers get a moment to unmap these files. Then the memory is taken from idle ones."""
+    """Readers get a moment to unmap these files. Then the memory is taken from idle ones, and a
+    file that is still being read stays as a spare."""
     with contextlib.ExitStack() as stack:
-        opened: list[tuple[BinaryIO, BinaryIO]] = []
+        opened: list[tuple[Path, BinaryIO, BinaryIO]] = []
         for path in paths:
-            with contextlib.suppress(OSError):
+            try:
                 file: BinaryIO = stack.enter_context(path.open("r+b"))
-                opened.append((file, stack.enter_context(pins_file(path).open("rb"))))
-            pins_file(path).unlink(missing_ok=True)
-            path.unlink(missing_ok=True)
+                pins: BinaryIO = stack.enter_context(pins_file(path).open("rb"))
+                _rename(path, spare := _as_spare(path))  # To readers, it has now gone.
+                opened.append((spare, file, pins))
+            except OSError:
+                _unlink(path)
         deadline_s = time.monotonic() + _UNMAP_S
-        for file, pins in opened:
+        for spare, file, pins in opened:
             while (is_mapped := _is_locked(file)) and time.monotonic() < deadline_s:
                 select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
-            if is_mapped and not _is_locked(pins):
+            if is_mapped and _is_locked(pins):
+                continue
+            _unlink(spare)
+            if is_mapped:
                 _libc.fallocate(file.fileno(), _PUNCH_HOLE, 0, os.fstat(file.fileno()).st_size)
+
+
+def spares_in(folder: Path) -> list[Path]:
+    return sorted(folder.glob(f"*{_SPARE}"))
+
+
+def choose_spare(folder: Path, size_bytes: int) -> tuple[Path | None, int]:
+    """One that can become a file of this size, and the memory that it has. Larger ones go."""
+    chosen: tuple[Path | None, int] = None, 0
+    for spare in spares_in(folder):
+        with contextlib.suppress(FileNotFoundError):
+            if (status := spare.stat()).st_size > size_bytes:
+                _unlink(spare)
+            else:
+                chosen = spare, 512 * status.st_blocks
+    return chosen
+
+
+def delete_unread_spare(path: Path) -> None:
+    """If this file has become one. The folder goes too, unless a worker has locked it again."""
+    with contextlib.suppress(OSError), pins_file(_as_spare(path)).open("rb") as pins:
+        if not _is_locked(pins):
+            _unlink(_as_spare(path))
+            folder = os.open(path.parent, os.O_RDONLY)
+            try:
+                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                path.parent.rmdir()
+            finally:
+                os.close(folder)
+
+
+def _as_spare(path: Path) -> Path:
+    return path if path.name.endswith(_SPARE) else path.with_name(path.stem + _SPARE)
+
+
+def _rename(path: Path, new: Path) -> None:
+    pins_file(path).rename(pins_file(new))
+    path.rename(new)
+
+
+def _unlink(path: Path) -> None:
+    pins_file(path).unlink(missing_ok=True)
+    path.unlink(missing_ok=True)
 
 
 def _is_locked(file: BinaryIO) -> bool:

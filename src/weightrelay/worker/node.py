@@ -26,6 +26,7 @@ from weightrelay.net.service import own_folder
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests, run_and_drain
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
@@ -34,7 +35,7 @@ from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
-from weightrelay.worker.mapping import delete_mapped
+from weightrelay.worker.mapping import delete_mapped, pins_file, spares_in
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
@@ -81,16 +82,21 @@ def _own_shared_memory(folder: Path) -> Iterator[None]:
         finally:
             with contextlib.suppress(OSError):
                 _empty(folder)
-            shutil.rmtree(folder, ignore_errors=True)
+            if spares := spares_in(folder):
+                logger.warning("leaving %s to a reader that is paused in a pin", spares[0])
+            else:
+                shutil.rmtree(folder, ignore_errors=True)
 
 
 def _empty(folder: Path) -> None:
-    delete_mapped([path for path in folder.glob("*.safetensors") if path.is_file()])
-    for leftover in folder.iterdir():
+    """But for the buffers that a paused reader may go on reading."""
+    delete_mapped(filter(Path.is_file, [*folder.glob("*.safetensors"), *spares_in(folder)]))
+    spares = spares_in(folder)
+    for leftover in set(folder.iterdir()) - {*spares, *map(pins_file, spares)}:
         if leftover.is_dir() and not leftover.is_symlink():
             shutil.rmtree(leftover)
         else:
-            leftover.unlink()
+            leftover.unlink(missing_ok=True)
 
 
 class Worker:

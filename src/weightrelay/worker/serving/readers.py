@@ -16,7 +16,10 @@ from weightrelay.worker.serving.admission import Admission
 
 @contextlib.asynccontextmanager
 async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[None]:
+    links: set[asyncio.StreamWriter] = set()
+
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        links.add(writer)
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:
@@ -24,6 +27,8 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
                     await _lend(pin, reader, writer)
             except Stale as refusal:
                 _tell(writer, msgspec.json.encode(Grant(refusal=str(refusal)[:1000])) + b"\n")
+            finally:
+                links.remove(writer)
 
     with socket_path(folder) as path:
         server = await asyncio.start_unix_server(serve, path, backlog=1024)
@@ -31,6 +36,8 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
         yield
     finally:
         server.close()
+        for writer in links:  # A reader unmaps a deleted buffer only once its pins have ended.
+            writer.close()
 
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
