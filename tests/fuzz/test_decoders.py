@@ -1,9 +1,11 @@
 import random
+import time
 
 import pytest
 from hypothesis import given
 
 from tests.fuzz.examples import INPUTS, examples
+from tests.fuzz.metered import LONGEST_TURN_S
 from tests.fuzz.targets import TARGETS, run
 from weightrelay.codec import packing
 
@@ -12,7 +14,9 @@ from weightrelay.codec import packing
 @examples(100)
 @given(data=INPUTS)
 def test_a_decoder_raises_only_its_own_error_and_allocates_little(name: str, data: bytes) -> None:
+    began_s = time.thread_time()
     run(name, data)
+    assert time.thread_time() - began_s < LONGEST_TURN_S
 
 
 @pytest.mark.parametrize("name", [name for name, (_, errors) in TARGETS.items() if errors])

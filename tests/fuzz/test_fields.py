@@ -3,10 +3,8 @@
 import asyncio
 import contextlib
 import json
-import os
 import random
 import socket
-import sys
 from collections import Counter
 from collections.abc import Sequence
 from functools import partial
@@ -25,6 +23,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.cluster.kit import Trainer
 from tests.fuzz.examples import SCALE, examples
 from tests.fuzz.hostile import LIED, LYING
+from tests.fuzz.metered import Metered
 from tests.fuzz.test_routes import tiny_cluster
 from tests.fuzz.values import TEXTS, draw
 from weightrelay.cli import explain, log, status
@@ -140,14 +139,11 @@ def test_no_report_harms_the_commands_or_the_monitor(capsys: pytest.CaptureFixtu
     look()
 
 
-class WithLiars(LocalCluster):
+class WithLiars(Metered):
     liars: Sequence[str] = ()
 
-    def node_command(self, name: str) -> list[str]:
-        command = super().node_command(name)
-        if name in self.liars:
-            return [sys.executable, "-m", "tests.fuzz.hostile", *command[3:]]
-        return command
+    def module_of(self, name: str) -> str:
+        return "tests.fuzz.hostile" if name in self.liars else super().module_of(name)
 
     def lies(self) -> list[str]:
         logs = (self.log_path(name).read_text().splitlines() for name in self.liars)
@@ -180,14 +176,12 @@ LIARS = {
 
 
 @pytest.mark.parametrize("liars", LIARS, ids=lambda it: it[0])
-def test_no_field_that_a_node_lies_in_harms_another(
-    liars: tuple[str, ...], tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_no_field_that_a_node_lies_in_harms_another(liars: tuple[str, ...], tmp_path: Path) -> None:
     """As for any cluster, an unexpected error in a node's log fails it: see `tests/conftest.py`."""
-    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     local = WithLiars(tmp_path, 1, 4, Settings(cutoff_s=1.0), relays=1, monitor=True)
     local.liars, rng = liars, random.Random(0)
     with local, (trainer := Trainer(local, size_bytes=500_000)).publisher:
+        local.read_meters(honest := [name for name in local.metered if name not in liars])
         (tmp_path / LYING).touch()  # from the start, when workers have nothing
         while not local.has_lied_enough(LIARS[liars].split()):
             trainer.synth.step()
@@ -198,5 +192,6 @@ def test_no_field_that_a_node_lies_in_harms_another(
             assert [name for name in local.names if not local.running(name)] == []
         (tmp_path / LYING).unlink()
         trainer.assert_served(trainer.publish().number)
+        local.assert_cheap(honest)
     for node in [*local.cluster.stores, *local.cluster.relays, *local.cluster.workers]:
         assert_is_one_clean_line_each(local.log_path(node.name).read_text())

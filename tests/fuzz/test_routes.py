@@ -22,6 +22,7 @@ from msgspec.structs import replace
 import weightrelay
 from tests.cluster.kit import Trainer, files_of
 from tests.fuzz.examples import INPUTS, examples
+from tests.fuzz.metered import Metered
 from tests.fuzz.mutator import Mutator
 from tests.fuzz.targets import LAYOUT, REPORT, forged_manifest, in_json, packed
 from tests.fuzz.values import distort
@@ -30,7 +31,6 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, Settings, StoreNode, split_address
 from weightrelay.errors import PinRevoked, Stale, Unavailable, WeightRelayError
-from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
@@ -65,7 +65,7 @@ HEADERS = [
 
 @dataclass
 class Fleet:
-    local: LocalCluster
+    local: Metered
     trainer: Trainer
     manifest: Manifest
     piece: bytes
@@ -98,17 +98,19 @@ class Fleet:
             assert held <= {"attempts", "partial", "seen", "seen.partial", *history, *owner}
         assert {path.name for path in (self.local.dir / "data").iterdir()} == set(self.local.names)
         self.trainer.assert_served(self.trainer.publish().number)
+        self.local.assert_cheap()
 
 
 @pytest.fixture(scope="module")
 def fleet(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
     folder = tmp_path_factory.mktemp("routes")
-    with LocalCluster(folder, 1, 1, Settings(cutoff_s=3.0), relays=1) as local:
+    with Metered(folder, 1, 1, Settings(cutoff_s=3.0), relays=1) as local:
         trainer = Trainer(local, size_bytes=200_000)
         with trainer.publisher:
             trainer.assert_served(trainer.publish(2).number)
             [path, *_] = [p for n in (1, 2) for p in files_of(local, f"store-{n}", 2, "manifest")]
             piece = next(p for n in (1, 2) for p in files_of(local, f"store-{n}", 2, "p0"))
+            local.read_meters()
             yield Fleet(local, trainer, Manifest(path.read_bytes()), piece.read_bytes())
 
 

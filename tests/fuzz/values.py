@@ -5,6 +5,7 @@ reach the code that uses them. A new message or field needs no change here.
 """
 
 import contextlib
+import functools
 import math
 import random
 import re
@@ -31,6 +32,9 @@ WORDS = ["serving", "stale", "stopped", "up", "commit", "cross", "receive", "us-
 _INTEGERS = [0, 1, 2, 3, -1, 1 << 31, 1 << 53, (1 << 63) - 1, (1 << 64) - 1, -(1 << 63)]
 _FLOATS = [0.0, 5e-324, 1.0, -1.0, 1e308, -1e308, math.inf, -math.inf, math.nan]
 _LENGTHS = [0, 1, 2, 3, 8]
+_UNLIMITED_BYTES, _UNLIMITED_ITEMS = 100_000, 100  # for a field that has no limit of its own
+
+_type_info = functools.cache(inspect.type_info)
 
 
 def draw(kind: Any, rng: random.Random) -> Any:
@@ -38,6 +42,11 @@ def draw(kind: Any, rng: random.Random) -> Any:
     while True:
         with contextlib.suppress(Corrupt, msgspec.ValidationError):
             return msgspec.convert(_draw(inspect.type_info(kind), rng), kind)
+
+
+def largest(kind: Any, rng: random.Random) -> Any:
+    """A whole message with every field at its limit. Its names and nonces are new each time."""
+    return msgspec.convert(_largest(_type_info(kind), rng), kind)
 
 
 def distort(message: msgspec.Struct, rng: random.Random) -> tuple[Any, str]:
@@ -119,10 +128,48 @@ def _draw(info: inspect.Type, rng: random.Random) -> Any:
             count = _length(info, rng)
             return {_draw(info.key_type, rng): _draw(info.value_type, rng) for _ in range(count)}
         case inspect.StructType():
-            drawn = {field.encode_name: _draw(field.type, rng) for field in info.fields}
-            tagged = {info.tag_field: info.tag, **drawn} if info.tag_field else drawn
-            return list(tagged.values()) if info.array_like else tagged
+            return _as_encoded(info, [_draw(field.type, rng) for field in info.fields])
     raise NotImplementedError(f"teach the fuzzer to make {info}")
+
+
+def _largest(info: inspect.Type, rng: random.Random) -> Any:
+    match info:
+        case inspect.Metadata():
+            return _largest(info.type, rng)
+        case inspect.UnionType():
+            options = [each for each in info.types if not isinstance(each, inspect.NoneType)]
+            return _largest(rng.choice(options), rng)
+        case inspect.IntType():
+            most = min(max(_within(info, _INTEGERS)), (1 << 63) - 1)
+            return most - rng.getrandbits(30) * (most > 1 << 32)
+        case inspect.FloatType():
+            return float(max(it for it in _within(info, _FLOATS) if math.isfinite(it)))
+        case inspect.StrType():
+            size = info.max_length or _UNLIMITED_BYTES // 4
+            fresh = f"{rng.getrandbits(32):x}".ljust(size, "\U0001f4a5")[:size]
+            return max(_admitted(info, [fresh, *TEXTS]), key=len)
+        case inspect.BytesType() | inspect.ByteArrayType() | inspect.MemoryViewType():
+            return b"\xff" * (info.max_length or _UNLIMITED_BYTES)
+        case inspect.TupleType():
+            return [_largest(item, rng) for item in info.item_types]
+        case inspect.NamedTupleType():
+            return [_largest(field.type, rng) for field in info.fields]
+        case inspect.CollectionType():
+            return [_largest(info.item_type, rng)] * (info.max_length or _UNLIMITED_ITEMS)
+        case inspect.DictType():
+            keys = (
+                _largest(info.key_type, rng) for _ in range(info.max_length or _UNLIMITED_ITEMS)
+            )
+            return dict.fromkeys(keys, _largest(info.value_type, rng))
+        case inspect.StructType():
+            return _as_encoded(info, [_largest(field.type, rng) for field in info.fields])
+    return _draw(info, rng)
+
+
+def _as_encoded(info: inspect.StructType, values: list[Any]) -> Any:
+    fields = {field.encode_name: it for field, it in zip(info.fields, values, strict=True)}
+    tagged = {info.tag_field: info.tag, **fields} if info.tag_field else fields
+    return list(tagged.values()) if info.array_like else tagged
 
 
 def _within(info: inspect.IntType | inspect.FloatType, numbers: list[Any]) -> list[Any]:

@@ -4,7 +4,7 @@ from collections import Counter
 
 import pytest
 
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import MAX_PIECES, Attempt
 from weightrelay.protocol.announcements import ALL, Announcement, Series, locate, pack
 from weightrelay.protocol.scheduler import (
     ACROSS_LINK,
@@ -419,6 +419,19 @@ def test_a_store_owes_nothing_while_the_trainer_is_slow() -> None:
     node.wait(10 * TIMING.link_deadline_s)
     assert node.scheduler.fall_due(node.now_s) == []
     assert not node.to_disconnect
+
+
+def test_a_version_that_is_claimed_to_be_huge_falls_due_a_part_at_a_time() -> None:
+    node, everything = Node(), (1 << MAX_PIECES) - 1
+    node.connect("a", ACROSS_LINK, held=everything)
+    node.want(ALL, is_awaited=False)
+    [(_, standing)] = node.scheduler.place_standing_requests(V1, MAX_PIECES // 16, ["a"])
+    assert standing.bit_length() < MAX_PIECES // 4
+    [(_, _, due)] = node.scheduler.fall_due(node.now_s)
+    assert due.bit_count() == 1024 and node.scheduler.fall_due(node.now_s) == []
+    node.deliver("a", 0)
+    [(_, _, later)] = node.scheduler.fall_due(node.now_s)
+    assert later > due and not later & due
 
 
 def test_a_frozen_store_is_found_out_by_what_another_announces() -> None:

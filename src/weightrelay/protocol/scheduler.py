@@ -28,7 +28,7 @@ from collections import deque
 from collections.abc import Callable, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
-from functools import reduce
+from functools import lru_cache, reduce
 from itertools import accumulate, cycle, islice, product
 from operator import and_
 from typing import NamedTuple
@@ -103,6 +103,9 @@ _LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
 _CONNECTION_BYTES_PER_S = 16e6
 # The standing requests that a store and a relay each remember on one connection.
 STANDING_SERIES = 16
+# Nobody signs a pending version or an announcement, so a store may claim any size. Standing
+# requests cover half a TB of weights, and their items become owed this many at a time.
+_MOST_STANDING_RANGES, _MOST_DUE = 4096, 1024
 
 
 class Kind(NamedTuple):
@@ -389,6 +392,7 @@ class Scheduler:
         one would be many seconds of the link that no other relay could take over.
         A relay that is still fetching older deltas places none, as it may yet skip this version.
         """
+        ranges = min(ranges, _MOST_STANDING_RANGES)
         sources = [self._sources[name] for name in stores if name in self._sources]
         sources = [store for store in sources if store.is_reliable]
         if not sources or any(not it.compacted for s in sources for it in s.requested.series):
@@ -409,7 +413,10 @@ class Scheduler:
         due = []
         stores = self._stores
         for store, series in product(stores, self._wants):
-            if bits := store.standing[series] & _union([it.announced[series] for it in stores]):
+            bits = store.standing[series] & _union([it.announced[series] for it in stores])
+            if bits and store.owed < _MOST_DUE:
+                if bits.bit_count() > _MOST_DUE:
+                    bits &= (1 << next(islice(positions(bits), _MOST_DUE, None))) - 1
                 for item in series.items(bits):
                     self._request(store, item, now_s)
                 due.append((store.name, series, bits))
@@ -743,6 +750,7 @@ class Scheduler:
                 want.stalled |= 1 << position
 
 
+@lru_cache(maxsize=4)
 def _in_turns(ranges: int, per_turn: int) -> list[int]:
     """Divides the first pieces of a delta's ranges into bitmaps of at most `per_turn` each. They
     are interleaved, so that all have work from the start. The manifest goes with the first."""
