@@ -50,3 +50,10 @@ def test_files_that_the_package_and_the_benchmarks_name_exist() -> None:
 def test_the_journal_lists_all_its_pages() -> None:
     listed = {target for target, _ in _LINK.findall(prose(ROOT / "journal/README.md"))}
     assert {page.name for page in ROOT.glob("journal/*.md")} - listed == {"README.md"}
+
+
+def test_the_attacks_that_the_threat_model_names_are_tests() -> None:
+    tests = "".join(path.read_text() for path in ROOT.glob("tests/**/test_*.py"))
+    named = re.findall(r"`(test_\w+)`", prose(ROOT / "docs/security.md"))
+    assert named
+    assert [name for name in named if f"def {name}(" not in tests] == []

@@ -5,7 +5,7 @@ import secrets
 import threading
 from collections import Counter
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Iterator
-from contextlib import AsyncExitStack, contextmanager
+from contextlib import AbstractContextManager, AsyncExitStack, contextmanager
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -76,17 +76,18 @@ class Impostor:
     """It always says that it is ready, and announces to everyone all that the stores announce.
     It fetches the truth from a store, and answers with `lie`."""
 
-    def __init__(self, local: LocalCluster, name: str, role: Role) -> None:
+    def __init__(self, local: LocalCluster, address: str, role: Role) -> None:
         self.lie: Lie = honesty
         self.asked, self.lies = Counter[str](), Counter[str]()  # by kind
         self.requests = 0
         self.stock: dict[Item, bytes] = {}  # what it also announces, and sends instead of the truth
+        self.read = Counter[Item]()
         self.pending_versions: list[PendingVersion] = []  # that it is yet to tell of
         self.only_promises = False  # It then says that each item is still crossing the link.
         self._held, self._crossing = ItemSet(), ItemSet()
         self._uploader = _LivelyUploader(self._held, self._read, self._crossing)
         self._local = local
-        self._address = local.address(name)
+        self.address = address
         self._store = local.address("store-1")
         self._shown = Keyring(local.cluster, role)
 
@@ -104,7 +105,7 @@ class Impostor:
         await runner.setup()
         resources.push_async_callback(runner.cleanup)
         tls = self._shown.server_context()
-        await web.TCPSite(runner, *split_address(self._address), ssl_context=tls).start()
+        await web.TCPSite(runner, *split_address(self.address), ssl_context=tls).start()
 
     async def _mirror_the_stores(self) -> None:
         async def accept(*_: object) -> None:
@@ -145,6 +146,7 @@ class Impostor:
             return web.Response(status=503)
 
     async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        self.read[item] += 1
         answer = self.stock.get(item) or await self._answer(path_of(item), b"")
         if not isinstance(answer, bytes):
             async for data in answer:
@@ -171,11 +173,17 @@ class Impostor:
         return messages.encode(batch.answer(head, 0))
 
 
-@contextmanager
-def take_over(local: LocalCluster, name: str, role: Role = Role.RELAY) -> Iterator[Impostor]:
+def take_over(
+    local: LocalCluster, name: str, role: Role = Role.RELAY
+) -> AbstractContextManager[Impostor]:
     """Replaces a relay, showing the certificate of `role`."""
     local.kill(name)
-    impostor, resources = Impostor(local, name, role), AsyncExitStack()
+    return running(Impostor(local, local.address(name), role))
+
+
+@contextmanager
+def running(impostor: Impostor) -> Iterator[Impostor]:
+    resources = AsyncExitStack()
     loop = asyncio.new_event_loop()
     thread = threading.Thread(target=loop.run_forever, daemon=True)
 

@@ -11,9 +11,17 @@ import pytest
 from msgspec.structs import replace
 
 from tests.cluster.kit import Trainer, files_of, send
+from tests.conftest import Launch
 from weightrelay import Publisher
 from weightrelay.codec.piece import decode_piece, encode_piece
-from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, split_address
+from weightrelay.config import (
+    Cluster,
+    EngineSettings,
+    RegionNode,
+    Settings,
+    StoreNode,
+    split_address,
+)
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
@@ -155,6 +163,15 @@ def test_each_route_admits_only_the_callers_that_it_should(local: LocalCluster, 
     assert admitted == GRANTED[name]
 
 
+def test_only_an_api_key_reaches_an_engine(launch: Launch) -> None:
+    local = launch(engine=EngineSettings(kind="standin"))
+    Authority(foreign(local.cluster)).create()
+    rollouts = ["POST /v1/completions", "POST /v1/chat/completions", "GET /v1/models"]
+    address, routes = local.address("us-worker-1"), [*rollouts, *READS, *WRITES]
+    admitted = {(it, route) for it in CALLERS for route in reached(local, address, it, routes)}
+    assert admitted == grant(rollouts, "api key")
+
+
 @pytest.mark.parametrize(("port", "route"), [(0, "POST /v3/kv/txn"), (1, "GET /members")])
 def test_only_the_trainer_and_stores_reach_etcd(local: LocalCluster, port: int, route: str) -> None:
     host, client_port = split_address(local.address("etcd-1"))
@@ -227,7 +244,7 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
         assert (reply.status, "not signed" in reply.json["error"]) == (400, True)
 
 
-@pytest.mark.parametrize("role", ["relay", "worker", "operator"])
+@pytest.mark.parametrize("role", ["relay", "worker", "operator", "prometheus"])
 def test_other_credentials_cannot_publish_even_from_the_trainer_s_folder(
     local: LocalCluster, tmp_path: Path, role: str
 ) -> None:

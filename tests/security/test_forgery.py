@@ -4,6 +4,7 @@ Each test lets the worker swallow the same lie several times, and then has the r
 the worker must come out with the trainer's very bits.
 """
 
+import asyncio
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 
@@ -14,17 +15,19 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
 from tests.cluster.kit import Trainer, files_of, flip_byte, rollout
-from tests.security.impostor import Exchange, Impostor, honesty, take_over
+from tests.ports import reserved_port
+from tests.security.impostor import Exchange, Impostor, honesty, running, take_over
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.chunk import Coding, encode_chunk
 from weightrelay.codec.piece import Attempt, Item, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.config import Settings
-from weightrelay.errors import Corrupt
+from weightrelay.errors import Corrupt, Missing
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import PendingVersion
+from weightrelay.protocol.announcements import Hello, PendingVersion
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Manifest, PieceInfo
 from weightrelay.protocol.signed_head import PUBLIC_NONCE, Batch, HeadAnswer, HeadQuery, sign_head
@@ -200,6 +203,58 @@ def test_a_signed_attempt_that_was_never_committed_is_not_activated(
     assert scene.served == head.version
     scene.relay.lie = honesty
     scene.trainer.assert_served(scene.trainer.publish().number)
+
+
+@pytest.mark.parametrize("signer", ["nobody", "the store"])
+def test_a_head_that_a_store_has_signed_does_not_vouch_for_its_bits(
+    scene: Scene, signer: str
+) -> None:
+    """Here the stores, or etcd behind them, are in league with the relay."""
+    head, store = scene.manifest(scene.head), Keyring(scene.local.cluster, Role.STORE)
+    attempt = replace(head.attempt, version=head.version + 1)
+    forged, files = zeroed(head, attempt, envelope.unsigned if signer == "nobody" else store.sign)
+
+    def forge(exchange: Exchange) -> bytes:
+        answer = messages.decode(exchange.truth, HeadAnswer)
+        false_head = sign_head(naming(forged, answer), answer.head.root, store.sign)
+        return messages.encode(replace(answer, head=false_head))
+
+    scene.relay.stock = files
+    scene.lie_about({"head"}, forge)
+    wait_until(lambda: scene.relay.read[attempt] >= 4 or scene.served != head.version)
+    assert scene.served == head.version
+    scene.relay.lie, scene.relay.stock = honesty, {}
+    scene.local.wipe(WORKER)  # It would refuse the true log for good, as one that has gone back.
+    scene.local.start(WORKER)
+    scene.trainer.assert_served(scene.head)
+
+
+def test_a_peer_s_altered_piece_is_refused(scene: Scene) -> None:
+    """The relay withholds the pieces meanwhile, so the worker has only this peer to ask."""
+    local, before = scene.local, scene.head
+
+    def withhold(_: Exchange) -> bytes:
+        raise Missing("it withholds it")
+
+    async def greet_until_asked(peer: Impostor) -> None:
+        async with Client(local.cluster, Keyring(local.cluster, Role.WORKER)) as client:
+            while peer.lies["pieces"] < 3 and scene.served == before:
+                async with client.connect(
+                    local.address(WORKER), "/subscribe/worker", 30
+                ) as channel:
+                    await channel.send([Hello(peer.address)])
+                    await asyncio.sleep(0.5)
+
+    scene.lie_about({"pieces", "compacted", "chunks"}, withhold)
+    with running(Impostor(local, f"127.0.0.1:{reserved_port()}", Role.WORKER)) as peer:
+        Scene(local, scene.trainer, peer).lie_about(
+            {"pieces", "compacted"}, lambda exchange: altered(exchange, scene)
+        )
+        scene.trainer.publish()
+        asyncio.run(greet_until_asked(peer))
+    assert scene.served == before
+    scene.relay.lie = honesty
+    scene.trainer.assert_served(scene.head)
 
 
 @pytest.mark.parametrize("disguise", ["none", "a new root"])
