@@ -7,9 +7,9 @@ The review of weakened promises listed seven things that no one had followed up.
 | A store's memory was still rising after 500 versions | Refuted, as far as the simulation can. We weighed all that a store refers to at versions 50, 100, 150 and 200. Only its history grew steadily, by 0.7 kB a version, and that stops at 1,000. The allocator's share was not measured. |
 | Under a quota, a compaction is begun and deleted for ever | Real, and [fixed](bug-h15-quota.md). |
 | Nodes on one file system ignore each other's reservations | Real: one's unfinished keyframe makes another's write fail. They would need shared accounts. |
-| A container's memory limit is ignored | Real in the worker, though `doctor` checks it. The limit can't simply be compared with the buffers, since they may be on a disk. |
 | A hung vLLM seems ready for 60 s | Real, and [now fixed](bug-h15-vllm.md). |
 | A killed vLLM leaks shared memory | Real, with several ranks on a CPU, and [now fixed](bug-h15-vllm.md). |
+| A container's memory limit is ignored | Real, and [fixed](bug-h15-container-limit.md). |
 | Starved stores | Still unexplained. |
 
 **Trying to break it.** There is no fix to attack. The four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,

@@ -1,38 +1,79 @@
 """What a worker should notice about its host: a limit on memory, and a device that hangs."""
 
 import asyncio
+import tempfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any
 from unittest.mock import Mock
 
 import pytest
 
 from weightrelay.config import Settings
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm.server import Options
+from weightrelay.runtime import host
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
 
+MB = 1_000_000
+LAYOUT = Layout([Tensor("w", DTYPES["U8"], (10 * MB,))])
+Limit = Callable[[int, int], None]
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="H15: it asks only the file system"
-)
-def test_buffers_that_a_container_s_memory_cannot_hold_are_refused(
-    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
-) -> None:
+
+@pytest.fixture
+def shm() -> Iterator[Path]:
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as folder:
+        yield Path(folder)
+
+
+@pytest.fixture(params=["cgroups v1", "cgroups v2"])
+def limit(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> Limit:
+    """Sets it on a group above this process's own, and says how much that group uses."""
+    files, read_text = dict[str, str](), Path.read_text
+
+    def set_limit(limit_bytes: int, used_bytes: int) -> None:
+        half = used_bytes // 2
+        if request.param == "cgroups v1":
+            files["/proc/self/cgroup"] = "5:cpu:/\n4:memory:/pod/worker\n0::/\n"
+            files["/sys/fs/cgroup/memory/pod/memory.limit_in_bytes"] = f"{limit_bytes}\n"
+            counts = f"total_cache {limit_bytes}\ntotal_rss {half}\ntotal_shmem {half}\n"
+            files["/sys/fs/cgroup/memory/pod/memory.stat"] = counts
+        else:
+            files["/proc/self/cgroup"] = "0::/pod/worker\n"
+            files["/sys/fs/cgroup/pod/worker/memory.max"] = "max\n"
+            files["/sys/fs/cgroup/pod/memory.max"] = f"{limit_bytes}\n"
+            counts = f"anon {half}\nfile {limit_bytes}\nshmem {half}\n"
+            files["/sys/fs/cgroup/pod/memory.stat"] = counts
+
+    monkeypatch.setattr(Path, "read_text", lambda it: files.get(str(it)) or read_text(it))
+    return set_limit
+
+
+def test_buffers_that_a_container_s_memory_cannot_hold_are_refused(shm: Path, limit: Limit) -> None:
     """The kernel would kill the worker, at each start."""
-    size_bytes, read_text = 1 << 20, Path.read_text
+    limit(115 * MB, 0)
+    with pytest.raises(BadConfig, match=r"memory limit.*raise it to 121 MB"):
+        asyncio.run(Buffers(shm, Settings()).claim_standby(LAYOUT))
+    assert not list(shm.iterdir())
 
-    def with_room_for_one(path: Path, *arguments: Any) -> str:
-        is_limit = path.name in ("memory.max", "memory.limit_in_bytes")
-        return str(size_bytes) if is_limit else read_text(path, *arguments)
 
-    monkeypatch.setattr(Path, "read_text", with_room_for_one)
-    layout = Layout([Tensor("w", DTYPES["U8"], (size_bytes,))])
-    with pytest.raises(BadConfig, match="memory"):
-        asyncio.run(Buffers(tmp_path, Settings()).claim_standby(layout))
+def test_a_buffer_waits_for_memory_that_the_container_is_using(shm: Path, limit: Limit) -> None:
+    buffers = Buffers(shm, Settings())
+    limit(200 * MB, 195 * MB)
+    with pytest.raises(NoSpace, match="195 MB in use"):
+        asyncio.run(buffers.claim_standby(LAYOUT))
+    limit(200 * MB, 150 * MB)
+    asyncio.run(buffers.claim_standby(LAYOUT))
+
+
+def test_buffers_on_a_disk_are_not_held_to_the_limit(
+    shm: Path, limit: Limit, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(host, "_file_system", lambda _: 0xEF53)  # ext4
+    limit(MB, 0)
+    asyncio.run(Buffers(shm, Settings()).claim_standby(LAYOUT))
 
 
 def test_a_vllm_whose_core_has_hung_for_30_seconds_is_not_said_to_be_ready(

@@ -4,7 +4,6 @@ import contextlib
 import os
 import re
 import shutil
-from collections.abc import Iterator
 from pathlib import Path
 
 from rich.filesize import decimal
@@ -12,6 +11,7 @@ from rich.filesize import decimal
 from weightrelay.config import Cluster, Node
 from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
+from weightrelay.runtime.host import memory_limits
 
 # A worker has two buffers and a cache of pieces, and the publisher keeps the last version.
 _MODELS_IN_MEMORY = {Role.WORKER: 2.025, Role.TRAINER: 1.0}
@@ -28,22 +28,12 @@ def check_memory(role: Role, size_bytes: int, held_bytes: int) -> Finding:
     available = re.search(r"MemAvailable: *(\d+)", Path("/proc/meminfo").read_text())
     free_bytes = 1024 * int(available[1] if available else 0) + held_bytes
     advice = "free some, or use a larger host"
-    if (limit_bytes := min(_cgroup_limits(), default=free_bytes)) < free_bytes:
+    limit_bytes = min((it.limit_bytes for it in memory_limits()), default=free_bytes)
+    if limit_bytes < free_bytes:
         free_bytes, advice = limit_bytes, "raise the memory limit of this container or unit"
     if role is Role.TRAINER:
         advice += "; if the trainer is sharded, give this host's share as --size"
     return _room("memory", free_bytes, need_bytes, advice)
-
-
-def _cgroup_limits() -> Iterator[int]:
-    """Of this process's group and those above it, which count shared memory too."""
-    for line in Path("/proc/self/cgroup").read_text().splitlines():
-        _, controllers, group = line.split(":", 2)
-        if name := {"": "memory.max", "memory": "memory.limit_in_bytes"}.get(controllers):
-            own = Path("/sys/fs/cgroup", controllers, group.lstrip("/"))
-            for folder in (own, *own.parents):
-                with contextlib.suppress(OSError, ValueError):  # It is absent, or says "max".
-                    yield int((folder / name).read_text())
 
 
 def check_shared_memory(folder: Path, size_bytes: int) -> Finding:

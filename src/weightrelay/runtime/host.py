@@ -1,19 +1,64 @@
-"""What Linux can tell of this host's files."""
+"""What Linux can tell of this host's files and memory."""
 
 import contextlib
 import ctypes
 import fcntl
 import os
+import re
 import signal
 import stat
 import struct
 import threading
+from collections.abc import Iterator
 from concurrent.futures import Future
 from pathlib import Path
+from typing import NamedTuple
 
 # Linux's values, which Python lacks.
 _F_SETOWN_EX, _F_OWNER_TID = 15, 0
 _NETWORK_FILE_SYSTEMS = {0x6969, 0xFF534D42, 0xFE534D42}  # NFS, CIFS and SMB2
+_MEMORY_FILE_SYSTEMS = {0x01021994, 0x858458F6}  # tmpfs and ramfs
+# By cgroups' controller, which the second version leaves blank: the limit's file, and the lines of
+# `memory.stat` that count what can't be dropped to make room.
+_CGROUP_NAMES = {
+    "": ("memory.max", "anon|shmem"),
+    "memory": ("memory.limit_in_bytes", "total_rss|total_shmem"),
+}
+
+
+class MemoryLimit(NamedTuple):
+    limit_bytes: int
+    used_bytes: int
+
+
+def memory_limits() -> Iterator[MemoryLimit]:
+    """Of this process's container or unit, and those above it. They count shared memory too."""
+    lines = []
+    with contextlib.suppress(OSError):  # A kernel may have no cgroups.
+        lines = Path("/proc/self/cgroup").read_text().splitlines()
+    for _, controllers, group in (line.split(":", 2) for line in lines):
+        if names := _CGROUP_NAMES.get(controllers):
+            own = Path("/sys/fs/cgroup", controllers, group.lstrip("/"))
+            for folder in (own, *own.parents):
+                with contextlib.suppress(OSError, ValueError):  # It is absent, or says "max".
+                    limit_bytes = int((folder / names[0]).read_text())
+                    yield MemoryLimit(limit_bytes, _used_bytes(folder, names[1]))
+
+
+def _used_bytes(cgroup: Path, kinds: str) -> int:
+    try:
+        counts = (cgroup / "memory.stat").read_text()
+    except OSError:
+        return 0
+    return sum(map(int, re.findall(rf"^(?:{kinds}) (\d+)$", counts, re.MULTILINE)))
+
+
+def is_in_memory(folder: Path) -> bool:
+    fd = os.open(folder, os.O_RDONLY)
+    try:
+        return _file_system(fd) in _MEMORY_FILE_SYSTEMS
+    finally:
+        os.close(fd)
 
 
 def is_open_for_writing(fd: int) -> bool:

@@ -24,6 +24,7 @@ from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.host import is_in_memory, memory_limits
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.folder import place_for
@@ -33,6 +34,8 @@ from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
 from weightrelay.worker.mapping import MappedFile, choose_spare, delete_mapped, pins_file, spares_in
 
 _LOOK_FOR_ROOM_S = 0.1
+# What a worker needs beside its buffers: for its own process, and its cache of pieces.
+_OTHER_BYTES, _OTHER_SHARE_OF_MODEL = 100_000_000, 0.025
 
 
 class Buffer:
@@ -267,6 +270,8 @@ class Buffers:
             size_bytes = _file_bytes(layout)
             spare, reused_bytes = await in_thread(None, choose_spare, self._folder, size_bytes)
         await self._wait_for_room(layout, reused_bytes)
+        if is_in_memory(self._folder):  # Pages of a disk can be dropped.
+            self._check_memory_limits(layout, reused_bytes)
         self._standby = None
 
         def allocate() -> Buffer:
@@ -299,6 +304,23 @@ class Buffers:
                     " enough: look for other files there, or a process that holds a deleted buffer"
                 )
             await asyncio.sleep(_LOOK_FOR_ROOM_S)
+
+    def _check_memory_limits(self, layout: Layout, reused_bytes: int) -> None:
+        """Beyond one of these no allocation fails. The kernel kills the worker instead."""
+        need_bytes = _footprint_bytes(layout)
+        all_bytes = (2 + _OTHER_SHARE_OF_MODEL) * need_bytes + _OTHER_BYTES
+        for limit_bytes, used_bytes in memory_limits():
+            limit = f"the memory limit of this container or unit, {limit_bytes // 10**6:,} MB,"
+            if limit_bytes < all_bytes:  # With a version, it serves on.
+                raise (NoSpace if self.manifest else BadConfig)(
+                    f"{limit} is too low for two buffers: raise it to"
+                    f" {math.ceil(all_bytes / 1e6):,} MB, and whatever the engine needs"
+                )
+            if limit_bytes - used_bytes + reused_bytes < need_bytes:
+                raise NoSpace(
+                    f"{limit} leaves no room for a buffer beside the {used_bytes // 10**6:,} MB"
+                    " in use: raise it, or look for a process that holds a deleted buffer"
+                )
 
     def _advice(self, layout: Layout) -> str:
         return (
