@@ -7,11 +7,20 @@ a chunk has taken half of `publish_timeout_s`, the rank refuses those who watch 
 Test: `test_a_rank_whose_read_hangs_does_not_hang_the_other`.
 
 **A collective that one rank stays away from**, because its tensors are bad or it is late. Collectives ran before the ranks had spoken. Now
-each rank first checks what it can alone, and all meet, in a call of their own. A rank that fails after that, in the midst of the
-collectives, still holds the others until torch's own timeout: a collective can't be abandoned without spoiling the process group.
-Test: `test_no_rank_enters_a_collective_that_another_stays_away_from`.
+each rank first checks what it can alone, and all meet, in a call of their own. Test: `test_no_rank_enters_a_collective_that_another_stays_away_from`.
 
-**Cost.** With several ranks, two more round trips for each publish. Not measured.
+**A refusal in the midst of the collectives.** A shard of the wrong size, a dtype that one rank alone has, or freed memory under FSDP1 (a tester's lead)
+came to light only there. Now whatever can differ from rank to rank is checked before the first collective or after the last, so every rank gets that error, and the
+process group stays sound. Test: the cases `one-rank-*` of `test_torchrun_ranks_give_the_hash_of_the_whole_model`.
+
+**A rank that fails inside a collective**, as when its device runs out of memory. Nothing can end the others' collective, so it now runs on a thread that
+can be left in it, while the ranks watch each other. Those that are left raise `BadConfig`, from `submit` too, since the trainer's next collective would be paired with
+the wrong one. No deadline cuts a gather that is merely slow. So if a device hangs and every rank waits for it in a collective, all are stuck, and torch's timeout ends that.
+Tests: `test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other` and the one after it.
+
+**Cost.** With several ranks, four more round trips and a thread for each publish. Not measured. All ranks must be of one release, as they count their calls
+differently. A rank that freezes for `publish_timeout_s` inside a collective now ends the run, where the others used to wait for it. The thread takes over the
+trainer's device and stream, which has not run on a GPU.
 
 **A race in a test.** `test_a_rank_lost_in_mid_publish_fails_it_everywhere_and_nothing_is_served` once saw a frozen rank 0 wake and commit.
 The others had stored their pieces and raised `Uncertain`, so that was allowed, and only its own timeouts usually came first. The test now

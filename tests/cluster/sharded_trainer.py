@@ -73,7 +73,23 @@ def _cases() -> Iterator[tuple[str, Any]]:
         yield f"fsdp1-{is_flat}", (old := FullyShardedDataParallel(_model(), **options))
     old.set_state_dict_type(old, StateDictType.SHARDED_STATE_DICT)
     yield "fsdp1-shards", old.state_dict()
+    yield from _bad_on_one_rank(line)
     yield "partial", {"w": DTensor.from_local(torch.ones(3), line, [Partial()])}
+
+
+def _bad_on_one_rank(line: Any) -> Iterator[tuple[str, Any]]:
+    """Before a collective, in which the other ranks would then wait."""
+    is_bad = line.get_rank() == 1
+    columns = distribute_tensor(torch.ones(8, 8), line, [Shard(1)])
+    rows = torch.ones(3 if is_bad else 2)
+    rows = DTensor.from_local(rows, line, [Shard(0)], shape=torch.Size([8]), stride=(1,))
+    yield "one-rank-miscut", {"a": rows, "b": columns}
+    odd = torch.ones(2, dtype=torch.complex128 if is_bad else torch.float32)
+    yield "one-rank-complex", {"a": odd, "b": columns}
+    old = FullyShardedDataParallel(_model(), device_id=torch.device("cpu"))
+    if is_bad:
+        next(old.parameters()).untyped_storage().resize_(0)
+    yield "one-rank-freed", old
 
 
 def _whole(weights: Any) -> dict[str, Any]:
@@ -99,7 +115,7 @@ def _main(config: str, folder: Path) -> None:
             except BadWeights as error:
                 outcome = str(error)
             (folder / f"{case}.{ranks.rank}").write_text(outcome)
-            whole = {} if case == "fsdp1-shards" else _whole(weights)
+            whole = {} if case.startswith(("fsdp1-shards", "one-rank")) else _whole(weights)
             if ranks.rank == 0:
                 save_file(whole, folder / f"{case}.safetensors")
     torch.distributed.destroy_process_group()

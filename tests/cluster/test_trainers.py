@@ -41,6 +41,8 @@ def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_pat
         assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
     assert all("partial sum" in outcome for outcome in outcomes("partial"))
     assert all("ShardedTensor" in outcome for outcome in outcomes("fsdp1-shards"))
+    for case, words in {"miscut": "not cut as", "complex": "complex", "freed": "freed"}.items():
+        assert all(words in outcome for outcome in outcomes(f"one-rank-{case}"))
 
 
 def test_changing_nothing_or_nearly_everything_logs_the_likely_cause(
@@ -192,7 +194,6 @@ def test_no_rank_enters_a_collective_that_another_stays_away_from(
     assert exchanged == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H9: nothing can end a collective")
 def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
     launch: Launch, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -203,21 +204,47 @@ def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
 
     def as_if_by_a_collective(name: str, value: Any) -> object:
         if name == "of rank 1":
-            raise BadWeights("it has failed")
-        were_told.append(has_raised.wait(2))  # in the place of torch's ten minutes
+            raise RuntimeError("out of memory")
+        were_told.append(has_raised.wait(60))  # in the place of torch's ten minutes
         return own(name, value)
 
     def train(publisher: weightrelay.Publisher, rank: int) -> None:
-        with pytest.raises(WeightRelayError):
-            publisher.publish({f"of rank {rank}": torch.ones(8)})
-        if rank == 0:
+        weights = {f"of rank {rank}": torch.ones(8)}
+        if rank == 1:
+            with pytest.raises(RuntimeError, match="out of memory"):
+                publisher.submit(weights)
+        else:
+            for _ in range(2):
+                with pytest.raises(weightrelay.BadConfig, match="restart the trainer"):
+                    publisher.submit(weights)
             has_raised.set()
         wait_until(has_raised.is_set, "rank 0 to raise")
 
     monkeypatch.setattr(state, "_own", as_if_by_a_collective)
-    on_two_ranks(launch(regions=0, settings=QUICK), train)
+    on_two_ranks(launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=6.0)), train)
     wait_until(lambda: were_told, "the collective to end")
     assert were_told == [True]
+
+
+def test_a_rank_that_hangs_before_it_has_its_tensors_does_not_hold_the_other(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    torch = pytest.importorskip("torch")
+    from weightrelay.publisher.torch import state
+
+    own, has_raised = state._own, threading.Event()
+
+    def on_a_hung_device(name: str, value: Any) -> object:
+        assert name == "of rank 0" or has_raised.wait(60)
+        return own(name, value)
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> None:
+        with pytest.raises(WeightRelayError if rank else weightrelay.Unavailable):
+            publisher.publish({f"of rank {rank}": torch.ones(8)})
+        has_raised.set()
+
+    monkeypatch.setattr(state, "_own", on_a_hung_device)
+    on_two_ranks(launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=6.0)), train)
 
 
 def test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files(launch: Launch) -> None:

@@ -1,8 +1,10 @@
 """Tiny models and data for real trainers. Under torchrun, it trains with the callback."""
 
 import sys
+from contextlib import AbstractContextManager
 from pathlib import Path
-from typing import Any
+from typing import Any, NoReturn
+from unittest.mock import patch
 
 import datasets
 import peft
@@ -13,6 +15,7 @@ from torch.distributed.fsdp import fully_shard
 
 import weightrelay
 from weightrelay.integrations.callback import PublishCallback
+from weightrelay.publisher.follower import Follower
 
 WORDS = ["<pad>", "<eos>", *(f"w{n}" for n in range(99))]
 _SIZES = {"hidden_size": 64, "intermediate_size": 96, "num_hidden_layers": 2}
@@ -97,10 +100,22 @@ def make_trainer(model: Any, folder: Path, callbacks: list[Any], **options: Any)
     )
 
 
+def _only_rank_0_knowing() -> AbstractContextManager[object]:
+    """The others lose sight of it each time, just as it commits."""
+    publish = Follower.publish
+
+    async def uncertain(*arguments: Any) -> NoReturn:
+        await publish(*arguments)
+        raise weightrelay.Uncertain("rank 0 is lost")
+
+    return patch.object(Follower, "publish", uncertain)
+
+
 def _main(config: str, folder: Path) -> None:
     callback = PublishCallback(config, skip_if_busy=True)
     trainer = make_trainer(tiny_model(), folder, [callback], ddp_backend="gloo", max_steps=20)
-    trainer.train()
+    with _only_rank_0_knowing():
+        trainer.train()
     trainer.save_model(folder / "trained")
     assert callback.version is not None
     hashes = [callback.version.hash]

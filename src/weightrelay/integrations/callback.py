@@ -10,7 +10,7 @@ from typing import Any
 import torch
 from transformers import PreTrainedModel, TrainerCallback
 
-from weightrelay.errors import BadConfig, Unavailable, Uncertain
+from weightrelay.errors import BadConfig, Unavailable, Uncertain, WeightRelayError
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.ranks.place import ALONE
@@ -56,6 +56,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._pending: Future[Version] | None = None
         self._step: int | None = None  # of the last publish, unless it failed
         self._failures = 0  # in a row
+        self._device: Any = None  # for collectives, if there are other ranks
 
     def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
         self.close()  # An earlier `train` may have raised.
@@ -68,16 +69,17 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._options = {"files": files, "dtype": dtype}
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
+        has_group = args.world_size > 1 and torch.distributed.is_initialized()
+        self._device = args.device if has_group else None
         self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
         self._submit(model, state.global_step)
 
     def on_step_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
-        if self._pending and self._pending.done():
+        is_due = state.global_step % self._every == 0
+        if (is_due and not self._skip_if_busy) or not self._is_busy():
             self._settle(self._max_failures)
-        if state.global_step % self._every or (self._skip_if_busy and self._is_busy(args)):
-            return
-        self._settle(self._max_failures)
-        self._submit(model, state.global_step)
+            if is_due:
+                self._submit(model, state.global_step)
 
     def on_train_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         self._settle(self._max_failures)
@@ -103,23 +105,37 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     def _settle(self, max_failures: int) -> None:
         if (pending := self._pending) is None:
             return
-        error, self._pending = pending.exception(), None
-        if error is None:
-            self.version, self._failures = pending.result(), 0
+        outcome, self._pending = self._as_on_rank_0(pending.exception() or pending.result()), None
+        if isinstance(outcome, Version):
+            self.version, self._failures = outcome, 0
             logger.info("step %d is version %d", self._step, self.version.number)
             return
         self._step, self._failures = None, self._failures + 1
-        if self._failures > max_failures or not isinstance(error, Unavailable | Uncertain):
+        if self._failures > max_failures or not isinstance(outcome, Unavailable | Uncertain):
             self.close()
-            raise error
+            raise outcome
 
-    def _is_busy(self, args: Any) -> bool:
-        """On any rank, since all must skip the same steps."""
-        if args.world_size == 1:
-            return self._pending is not None
-        busy = torch.tensor([int(self._pending is not None)], device=args.device)
+    # Ranks that didn't skip, publish and raise at the same steps would wait for each other.
+
+    def _is_busy(self) -> bool:
+        """On any rank."""
+        is_busy = self._pending is not None and not self._pending.done()
+        if self._pending is None or self._device is None:
+            return is_busy
+        busy = torch.tensor([int(is_busy)], device=self._device)
         torch.distributed.all_reduce(busy)
         return bool(busy.item())
+
+    def _as_on_rank_0(self, own: Version | BaseException) -> Version | BaseException:
+        """Only rank 0 commits. Another may have lost sight of it, and so be uncertain."""
+        if self._device is None:
+            return own
+        # Only our own errors are sure to be pickled.
+        shared = [
+            own if isinstance(own, Version | WeightRelayError) else WeightRelayError(repr(own))
+        ]
+        torch.distributed.broadcast_object_list(shared, src=0, device=self._device)
+        return shared[0] if torch.distributed.get_rank() else own
 
 
 def _default_dtype(model: Any) -> Any:

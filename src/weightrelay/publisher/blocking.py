@@ -61,6 +61,7 @@ class Publisher:
         self._calls = itertools.count(1)
         self._calling = threading.RLock()  # held by whichever thread is giving the loop work
         self._is_closing = False
+        self._exchanger: threading.Thread | None = None
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(report_loop_error)
@@ -153,32 +154,33 @@ class Publisher:
         with self._calling:
             if self._is_closing:
                 raise BadConfig("this publisher is closed: open another")
+            self._check_left_collectives()
             return self._hand_over(weights, dtype, files, options)
 
     def _hand_over(
         self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
     ) -> Future[Version]:
         """Returns once the tensors are no longer read."""
-        meeting, publishing = next(self._calls), next(self._calls)
+        meeting, exchanging, publishing = (next(self._calls) for _ in range(3))
         due = meeting  # the call that the other ranks are waiting for
-
-        def meet() -> None:
-            """Nothing can end a collective that a rank stays away from, so none may come first."""
-            nonlocal due
-            if due == meeting:
-                due = publishing
-                if self._group.followers:
-                    _wait_for(self._start(partial(self._group.call, meeting, self._group.meet)))
-
         try:
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
                 options = replace(options, files=contents_of(files))
-            tensors = Timed(tensors_of(weights, dtype, meet))
-            meet()
+            exchange = _plan_tensors(weights, dtype)
+            if self._group.followers:
+                due = exchanging
+                # No rank may enter a collective that another stays away from.
+                _wait_for(self._start(partial(self._group.call, meeting, self._group.meet)))
+                due = publishing
+                tensors = Timed(self._exchange(exchanging, exchange))
+            else:
+                tensors = Timed(exchange())
         except WeightRelayError as error:  # The other ranks are to hear of it too.
-            return self._start_call(due, partial(_fail, error))
+            future = self._start_call(due, partial(_fail, error))
+            self._check_left_collectives()
+            return future
         publish = partial(self._role.publish, tensors, options)
         future = self._start_call(publishing, publish, tensors.stuck_s)
         # A call that fails early never reads them.
@@ -192,6 +194,34 @@ class Publisher:
                 self._start(partial(asyncio.sleep, 0)).result()
             raise
         return future
+
+    def _exchange(self, number: int, exchange: Callable[[], Tensors]) -> Tensors:
+        """Nothing can end a collective, so they run on a thread that can be left in one."""
+        made = Future[Tensors]()
+        made.set_running_or_notify_cancel()
+
+        def run() -> None:
+            try:
+                made.set_result(exchange())
+            except BaseException as error:
+                made.set_exception(error)
+
+        self._exchanger = threading.Thread(target=run, name="weightrelay-exchange", daemon=True)
+        self._exchanger.start()
+        meet = partial(self._group.meet, after=lambda: asyncio.wrap_future(made))
+        try:
+            _wait_for(self._start(partial(self._group.call, number, meet)))
+        finally:  # Another rank may have failed after its last collective, and before this one's.
+            self._exchanger.join(self._cluster.settings.publish_timeout_s / 2)
+        return made.result()
+
+    def _check_left_collectives(self) -> None:
+        """It isn't left to a future, as the trainer must not go on to a collective of its own."""
+        if self._exchanger and self._exchanger.is_alive():
+            raise BadConfig(
+                "a rank has failed among torch's collectives, and this one is left in one: restart"
+                " the trainer, as its process group can't be used again"
+            )
 
     def _close_at_exit(self) -> None:
         """A daemon thread that is stuck in a call must not keep the process alive."""
@@ -257,18 +287,29 @@ def _threads(ranks: Ranks) -> int:
     return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
-def tensors_of(weights: Any, dtype: object, meet: Callable[[], None] = lambda: None) -> Tensors:
-    """If it may need a collective, it first checks what it can alone, and calls `meet`."""
+def tensors_of(weights: Any, dtype: object) -> Tensors:
+    return _plan_tensors(weights, dtype)()
+
+
+def _plan_tensors(weights: Any, dtype: object) -> Callable[[], Tensors]:
+    """It checks what this rank can check alone. Only what it returns may enter collectives."""
     if isinstance(weights, TensorFiles):
         if dtype is not None:
             raise BadWeights("files are published as they are: leave out dtype")
-        return OnDisk(weights)
-    if "torch" not in sys.modules:  # Then these are not its tensors.
-        return Arrays(weights, dtype)
-    from weightrelay.publisher.torch.state import state_of
+        tensors: Tensors = OnDisk(weights)
+        return lambda: tensors
+    if "torch" in sys.modules:  # Otherwise these are not its tensors.
+        from weightrelay.publisher.torch.state import plan_state
 
-    state = state_of(weights, casts_to_fp16(dtype), meet)
-    return Arrays(state.tensors, dtype, state.uncast, state.statistics)
+        if own_state := plan_state(weights, casts_to_fp16(dtype)):
+
+            def exchange() -> Tensors:
+                state = own_state()
+                return Arrays(state.tensors, dtype, state.uncast, state.statistics)
+
+            return exchange
+    tensors = Arrays(weights, dtype)
+    return lambda: tensors
 
 
 def _wait_for(future: Future[T]) -> T:

@@ -100,16 +100,25 @@ class Group:
             finally:
                 await cancel(watches)
 
-    async def meet(self) -> None:
-        """The work of a call that ends well once every rank has made it."""
+    async def meet(self, after: Callable[[], Awaitable[object]] | None = None) -> None:
+        """The work of a call that ends well once every rank has made it, and has done `after`.
+
+        That may take any time, but no rank may take much longer than another.
+        """
 
         async def come() -> None:
-            if self.rank == LEADER:
-                for rank in self.followers:
-                    await self.receive(rank)
-            else:
-                await self.send(LEADER, b"here")
-                await asyncio.Event().wait()
+            if after:
+                await after()
+            try:
+                async with asyncio.timeout(self._timeout_s if after else None):
+                    if self.rank == LEADER:
+                        for rank in self.followers:
+                            await self.receive(rank)
+                    else:
+                        await self.send(LEADER, b"here")
+                        await asyncio.Event().wait()
+            except TimeoutError:
+                raise Unavailable("another rank is late with its tensors: publish again") from None
 
         try:
             await first_of(self._watched_ending(), come())

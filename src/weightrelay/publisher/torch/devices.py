@@ -1,7 +1,7 @@
 """One torch tensor: a view if it is in this process's memory, and otherwise copies of its parts."""
 
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Callable, Iterable
+from typing import Any, TypeVar
 
 import numpy as np
 import numpy.typing as npt
@@ -12,6 +12,8 @@ from weightrelay.publisher.casting import dtype_of
 from weightrelay.publisher.tensors import Box, Lazy
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
+
+T = TypeVar("T")
 
 
 class Computed(Lazy):
@@ -74,6 +76,25 @@ def wait_for_devices(tensors: Iterable[Any]) -> None:
     for device in {tensor.device for tensor in tensors}:
         if accelerator and device.type == accelerator.type:
             torch.accelerator.synchronize(device)
+
+
+def as_on_this_thread(work: Callable[[], T]) -> Callable[[], T]:
+    """Each thread has its own current device and stream, which collectives go by, and its own
+    inference mode."""
+    device = torch.accelerator.current_accelerator()
+    module = torch.get_device_module(device) if device else None
+    is_in_use = module is not None and getattr(module, "is_initialized", lambda: False)()
+    stream = torch.accelerator.current_stream() if is_in_use else None
+    is_inference = torch.is_inference_mode_enabled()
+
+    def run() -> T:
+        if stream is not None:
+            torch.accelerator.set_device_index(stream.device_index)
+            torch.accelerator.set_stream(stream)
+        with torch.inference_mode(is_inference), torch.no_grad():
+            return work()
+
+    return run
 
 
 def _as_array(name: str, tensor: Any) -> npt.NDArray[Any]:

@@ -13,6 +13,12 @@ def is_sharded(value: object) -> bool:
     return _DTENSORS in sys.modules and isinstance(value, sys.modules[_DTENSORS].DTensor)
 
 
+def check_cut(name: str, tensor: Any) -> None:
+    """Whether this rank's part is as large as its placements say, if that takes no collective."""
+    if _is_by_rows(tensor):
+        own_part(name, tensor)
+
+
 def own_part(name: str, tensor: Any) -> Any:
     """Rows or a whole replica, or None on a rank that is outside the tensor's mesh."""
     mesh = tensor.device_mesh
@@ -41,9 +47,14 @@ def _by_rows(name: str, tensor: Any) -> Any:
     """Other cuts, such as tensor parallelism makes, are exchanged among the ranks."""
     if any(placement.is_partial() for placement in tensor.placements):
         raise BadWeights(f"{name!r} is a partial sum on each rank: redistribute it first")
+    if _is_by_rows(tensor):
+        return tensor
     by_rows = sys.modules[_DTENSORS].Shard(0)
     wanted = tuple(it if it.is_replicate() else by_rows for it in tensor.placements)
-    # By type too: in some releases a strided shard is a Shard, and equals one.
-    if all(type(a) is type(b) and a == b for a, b in zip(tensor.placements, wanted, strict=True)):
-        return tensor
     return tensor.redistribute(placements=wanted)
+
+
+def _is_by_rows(tensor: Any) -> bool:
+    """By type too: in some releases a strided shard is a Shard, and equals one."""
+    shard = sys.modules[_DTENSORS].Shard
+    return all(it.is_replicate() or (type(it) is shard and it.dim == 0) for it in tensor.placements)

@@ -4,6 +4,7 @@ import re
 import sys
 from collections.abc import Callable, Container, Hashable, Mapping
 from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple
 
 import torch
@@ -11,12 +12,13 @@ import torch
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
 from weightrelay.publisher.torch.devices import (
+    as_on_this_thread,
     check_has_memory,
     check_has_values,
     readable,
     wait_for_devices,
 )
-from weightrelay.publisher.torch.shards import is_sharded, own_part
+from weightrelay.publisher.torch.shards import check_cut, is_sharded, own_part
 
 # What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
 _WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
@@ -30,18 +32,26 @@ class State(NamedTuple):
     statistics: set[str]  # buffers such as a running mean, which differ from rank to rank
 
 
-def state_of(weights: Any, to_fp16: bool, meet: Callable[[], None] = lambda: None) -> State:
+def plan_state(weights: Any, to_fp16: bool) -> Callable[[], State] | None:
+    """Checks all that this rank can check alone. None if these are not torch's tensors.
+
+    What it returns may enter collectives. It may run on another thread, and until its last
+    collective it refuses only what every rank refuses, so that it leaves no other rank waiting.
+    """
     if isinstance(weights, torch.nn.Module):
-        state, uncast = _of_module(weights, to_fp16, meet)
-    elif isinstance(weights, Mapping) and _is_torch_state(weights):
+        gather = _plan_module(weights, to_fp16)
+        return as_on_this_thread(lambda: _own_state(*gather()))
+    if isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_memory(weights)
-        meet()
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
-        state, uncast = _untied(_renamed(weights, {""} if is_parallel else set())), set()
-    else:
-        return State(weights, set(), set())
-    with torch.no_grad():
-        tensors = {name: _own(name, value) for name, value in state.items()}
+        state = _untied(_renamed(weights, {""} if is_parallel else set()))
+        return as_on_this_thread(partial(_own_state, state, set()))
+    return None
+
+
+def _own_state(state: dict[str, Any], uncast: set[str]) -> State:
+    parts = {name: _own(name, value) for name, value in state.items()}
+    tensors = {name: _readable(name, value) for name, value in parts.items()}
     wait_for_devices(_torch_tensors(state))
     statistics = {name for name in uncast if _is_statistic(state.get(name))}
     return State({name: it for name, it in tensors.items() if it is not None}, uncast, statistics)
@@ -70,27 +80,36 @@ def _check_memory(state: Mapping[str, Any]) -> None:
         if torch.is_tensor(value):
             check_has_values(name, local := value.to_local() if is_sharded(value) else value)
             check_has_memory(name, local)
+        if is_sharded(value):
+            check_cut(name, value)
 
 
-def _of_module(
-    module: Any, to_fp16: bool, meet: Callable[[], None]
-) -> tuple[dict[str, Any], set[str]]:
-    """Returns its tensors, and the names of those that keep their dtype."""
+def _plan_module(module: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any], set[str]]]:
+    """What it returns gives the tensors, and the names of those that keep their dtype."""
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
     modules = dict(module.named_modules(remove_duplicate=False))
     _refuse_plain_shards(modules)
     parallel = {_plain(path) for path, it in modules.items() if isinstance(it, _PARALLEL)}
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
-    if has_fsdp1 := any("_fsdp_wrapped_module" in path for path in modules):
-        meet()  # Its `state_dict` is itself a collective.
-    state = _renamed(module.state_dict(keep_vars=True), parallel)
-    state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
-    _check_memory(state)
-    meet()
-    uncast = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
-    if has_fsdp1:
-        state = _tied_again(state, layers)
+    buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
+
+    def checked_state() -> dict[str, Any]:
+        state = _renamed(module.state_dict(keep_vars=True), parallel)
+        state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
+        _check_memory(state)
+        return state
+
+    if any("_fsdp_wrapped_module" in path for path in modules):
+        # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
+        _check_memory(dict([*module.named_parameters(), *module.named_buffers()]))
+        return lambda: _as_published(_tied_again(checked_state(), layers), buffers, layers, to_fp16)
+    return partial(_as_published, checked_state(), buffers, layers, to_fp16)
+
+
+def _as_published(
+    state: dict[str, Any], uncast: set[str], layers: dict[str, Any], to_fp16: bool
+) -> tuple[dict[str, Any], set[str]]:
     if "peft" in sys.modules:
         from weightrelay.publisher.torch.lora import merged
 
@@ -200,8 +219,12 @@ def _identity(value: Any) -> Hashable | None:
 
 
 def _own(name: str, value: Any) -> object:
-    if is_sharded(value):
-        value = own_part(name, value)
     if isinstance(value, Rows):
         return replace(value, array=_own(name, value.array))
+    return own_part(name, value) if is_sharded(value) else value
+
+
+def _readable(name: str, value: Any) -> object:
+    if isinstance(value, Rows):
+        return replace(value, array=_readable(name, value.array))
     return readable(name, value) if torch.is_tensor(value) else value
