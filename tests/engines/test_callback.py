@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import datasets
+import peft
 import pytest
 import torch
 import transformers
@@ -175,6 +176,21 @@ def test_replicated_layers_each_have_all_their_tensors() -> None:
 def test_other_adapters_are_refused(options: dict[str, Any]) -> None:
     with pytest.raises(BadWeights, match="merge_and_unload"):
         published(with_lora(tiny_model(), **options))
+
+
+def test_lora_has_the_plain_names_whichever_way_peft_has_wrapped_it() -> None:
+    def model() -> Any:
+        return tiny_model("gpt_neox", tie_word_embeddings=False)  # Its checkpoint renames the head.
+
+    lora, plain = peft.LoraConfig(target_modules=["dense"]), published(model())
+    assert published(peft.get_peft_model(model(), lora, mixed=True)) == plain
+    assert published(peft.LoraModel(model(), lora, "default")) == plain
+
+
+def test_an_adapter_that_replaces_the_attention_is_refused() -> None:
+    config = peft.AdaptionPromptConfig(adapter_len=4, adapter_layers=1, task_type="CAUSAL_LM")
+    with pytest.raises(BadWeights, match="ADAPTION_PROMPT"):
+        published(peft.get_peft_model(tiny_model(), config))
 
 
 def test_lora_is_not_merged_into_fp8_weights() -> None:

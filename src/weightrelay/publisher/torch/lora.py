@@ -7,9 +7,9 @@ from dataclasses import replace
 from typing import Any, NoReturn
 
 import torch
-from peft import PeftModel
+from peft import PeftMixedModel, PeftModel, PeftType
 from peft.tuners.lora import Linear
-from peft.tuners.tuners_utils import BaseTunerLayer
+from peft.tuners.tuners_utils import BaseTuner, BaseTunerLayer
 from peft.utils.other import AuxiliaryTrainingWrapper, ModulesToSaveWrapper
 
 from weightrelay.errors import BadWeights
@@ -45,11 +45,14 @@ def merged(
         state |= {f"{path}.{name}": it for name, it in _state_of_layer(path, layer).items()}
         buffers = buffers | {f"{path}.{name}" for name, _ in _inner(layer).named_buffers()}
 
-    prefix = ""
-    if peft := next((it for it in layers.values() if isinstance(it, PeftModel)), None):
-        if peft.active_peft_config.is_prompt_learning:
-            _refuse("a learned prompt")
-        prefix = "base_model.model."
+    # Not every kind of adapter is a layer of those classes.
+    for peft in (it for it in layers.values() if isinstance(it, PeftModel | PeftMixedModel)):
+        for config in map(peft.peft_config.get, peft.active_adapters):
+            if config.is_prompt_learning:
+                _refuse("a learned prompt")
+            if config.peft_type != PeftType.LORA:
+                _refuse(f"an adapter of the kind {PeftType(config.peft_type).name}")
+    prefix = f"{path}." if (path := base_model_path(layers)) else ""
     # In the model's own order, which decides between tied names.
     order = {path: index for index, path in enumerate(layers)}
     names = sorted(state, key=lambda name: order.get(name.rpartition(".")[0], len(order)))
@@ -57,6 +60,13 @@ def merged(
         {name.removeprefix(prefix): state[name] for name in names},
         {name.removeprefix(prefix) for name in buffers},
     )
+
+
+def base_model_path(layers: dict[str, Any]) -> str:
+    """Of the plain model, within what PEFT has wrapped it in."""
+    if isinstance(layers[""], PeftModel | PeftMixedModel):
+        return "base_model.model"
+    return "model" if isinstance(layers[""], BaseTuner) else ""
 
 
 def _inner(layer: Any) -> Any:

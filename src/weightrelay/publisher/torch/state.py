@@ -110,13 +110,14 @@ def _plan_module(module: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any
 def _as_published(
     state: dict[str, Any], uncast: set[str], layers: dict[str, Any], to_fp16: bool
 ) -> tuple[dict[str, Any], set[str]]:
+    model = layers[""]
     if "peft" in sys.modules:
-        from weightrelay.publisher.torch.lora import merged
+        from weightrelay.publisher.torch.lora import base_model_path, merged
 
         state, uncast = merged(state, uncast, layers)
+        model = layers[base_model_path(layers)]
     uncast |= _kept_in_fp32(state, layers, to_fp16)
     state = _untied(state, getattr(layers[""], "all_tied_weights_keys", None))
-    model = getattr(layers[""], "get_base_model", lambda: layers[""])()
     if _is_from_transformers(model):
         from weightrelay.publisher.torch.checkpoint import as_saved
 

@@ -1,0 +1,12 @@
+# Some PEFT models were published under PEFT's own names
+
+**How it showed.** A mixed LoRA model kept `base_model.model.` in every name, and LLaMA-Adapter went out with its own tensors, with no error. No engine
+knows such names. Found by a tester of the engines.
+
+**Cause.** Only a `PeftModel` was unwrapped, and only adapters that are PEFT's usual kind of layer were refused.
+
+**Fix.** A mixed model and a bare `LoraModel` are unwrapped too, and an active adapter of any kind but LoRA is refused.
+
+**Tests.** `test_lora_has_the_plain_names_whichever_way_peft_has_wrapped_it` and the one after it.
+
+**Cost.** A run that has published such names must say `new_layout` once.
