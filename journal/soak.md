@@ -91,3 +91,19 @@ Four short runs on four cores of the Xeon, with three workers in one region and 
 
 **It is not exact.** What is on the link as a round ends has been sent and has not arrived. That moved a judged version's
 count by up to 33 kB either way, which is more than so small a delta has to spare.
+
+## 2,000 versions
+
+`make bench-fleet ARGS="--scenario soak --compare none --versions 2001 --size 10MB --link-mbit 200 --regions 1"`, seed 2754138544, at c58c655, with 8 workers.
+It ran once, for 48 minutes, on 11 cores that other work kept overloaded, so its times say nothing. Every version was exact. Of 297,771 rollouts none was wrong, and 0.12% were refused.
+
+| Memory, MB | To version 500 | 1,000 | 1,500 | 2,000 |
+|---|---|---|---|---|
+| trainer | 81.8 | 80.3 | 80.6 | 80.6 |
+| etcd | 41.9 | 44.5 | 45.9 | 46.3 |
+| store | 64.3 | 70.6 | 75.8 | 76.3 |
+| relay | 55.6 | 59.3 | 62.6 | 63.6 |
+| worker | 77.3 | 77.6 | 77.6 | 77.6 |
+
+Every role levels off, to 1 MB or less in the last 500 versions, though stores and relays do so only after 1,500. Every limit on growth held, for descriptors, threads and disks too.
+The two limits on the link's bytes were missed: the worst version shows 5.8 times its 0.13 MB, and the sent keyframes 0.96 of their size. That was not looked into.
