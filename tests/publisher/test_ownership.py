@@ -85,6 +85,19 @@ def test_every_byte_is_coded_once_and_comes_from_a_rank_that_holds_it(
         assert reached == size_bytes if edges else holds(owner, index, 0, size_bytes)
 
 
+@given(shardings())
+def test_a_keyframe_gives_each_rank_the_chunks_that_a_delta_does(
+    holdings: list[list[Holding]],
+) -> None:
+    """One that follows a delta whose chain was lost is coded from each rank's own base."""
+
+    def chunks_by_rank(plan: Plan) -> list[set[int]]:
+        runs = ([run for task in it.tasks for run in task.runs] for it in plan.assignments)
+        return [{index for run in own for index in range(*run)} for own in runs]
+
+    assert chunks_by_rank(make_plan(holdings, delta=True)) == chunks_by_rank(make_plan(holdings))
+
+
 def test_one_rank_cuts_pieces_as_a_delta_file_does() -> None:
     plan = make_plan([[Holding(name, "BF16", (3001, 5003)) for name in "abc"]])
     assert pieces_of(plan) == plan_spans(plan.layout)
