@@ -9,7 +9,7 @@ Test: `test_a_rank_whose_read_hangs_does_not_hang_the_other`.
 **A collective that one rank stays away from**, because its tensors are bad or it is late. Collectives ran before the ranks had spoken. Now
 each rank first checks what it can alone, and all meet, in a call of their own. Test: `test_no_rank_enters_a_collective_that_another_stays_away_from`.
 
-**A refusal in the midst of the collectives.** A shard of the wrong size, a dtype that one rank alone has, or freed memory under FSDP1 (a tester's lead)
+**A refusal in the midst of the collectives.** A shard of the wrong size, a dtype that one rank alone has, or freed memory under FSDP1 (a tester's lead: it crashed that rank in the gather)
 came to light only there. Now whatever can differ from rank to rank is checked before the first collective or after the last, so every rank gets that error, and the
 process group stays sound. Test: the cases `one-rank-*` of `test_torchrun_ranks_give_the_hash_of_the_whole_model`.
 
