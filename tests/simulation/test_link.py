@@ -37,6 +37,7 @@ _SHAPE = Shape(regions=1, workers=3, lease_s=15, second_lease_s=15, keyframe_eve
 _TENSORS, _ELEMENTS = 32, 16_384
 _FULL_WEIGHTS_S = 112
 _STEP_S = 0.02
+_LOST_S = 3  # of the link, which promise B13 allows a fault
 _USUAL = 0.005  # of the weights, which codes to about 1.5% of their size
 
 
@@ -49,7 +50,7 @@ class Transfer:
 class Outcome(NamedTuple):
     worst_lag_s: float
     beyond_ideal_s: float  # at worst, beside a link that carries each version once and in order
-    copies: float
+    wasted_s: float  # of the link, on what had crossed already
 
 
 class Linked(Crowd):
@@ -84,9 +85,9 @@ class Linked(Crowd):
             free_s = max(free_s, at_s) + size_bytes / self.bytes_per_s
             lags_s.append(self.served_s[version] - at_s)
             beyond_s.append(self.served_s[version] - free_s)
-        copies = self.link_bytes / sum(size_bytes for _, size_bytes in self.published.values())
+        wasted_bytes = self.link_bytes - sum(size for _, size in self.published.values())
         self.published, self.link_bytes = {}, 0.0
-        return Outcome(max(lags_s), max(beyond_s), copies)
+        return Outcome(max(lags_s), max(beyond_s), wasted_bytes / self.bytes_per_s)
 
     def cut(self, some: Iterable[str], others: Iterable[str]) -> None:
         self.network.troubles += [Trouble([*some], [*others]), Trouble([*others], [*some])]
@@ -194,7 +195,7 @@ def test_dense_deltas_in_a_row_are_in_time_however_the_link_is_shared(
 ) -> None:
     outcome = outcome_of(_dense_deltas_in_a_row, starved_weight)
     assert 20 < outcome.worst_lag_s < 30
-    assert outcome.copies < 1.04
+    assert outcome.wasted_s < 2  # of 50, and headers take 5% more
 
 
 def _relays_are_parted(fleet: Linked) -> None:
@@ -249,7 +250,7 @@ def test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes(
 ) -> None:
     outcome = outcome_of(_usual_and_dense_deltas, fault)
     assert outcome.beyond_ideal_s < 3
-    assert outcome.copies < 1.05  # A relay that gets no manifest from the other fetches its own.
+    assert outcome.wasted_s < _LOST_S
 
 
 def _relay_freezes(fleet: Linked, after_s: float) -> None:
@@ -278,8 +279,31 @@ def _store_is_slow(fleet: Linked, share: float, is_alone: bool, changed: float) 
 )
 def test_a_slow_store_costs_seconds(share: float, is_alone: bool, changed: float) -> None:
     outcome = outcome_of(_store_is_slow, share, is_alone, changed)
-    assert outcome.beyond_ideal_s < 7
-    assert outcome.copies < 1.1
+    assert outcome.beyond_ideal_s < 2 * TIMING.stall_s
+    assert outcome.wasted_s < _LOST_S
+
+
+def _relay_sends_slowly(fleet: Linked) -> None:
+    """Its NIC takes in as much as ever, and sends at a fifth of the link's rate."""
+    free_s = 0.0
+
+    def queue(end: Socket, message: object) -> Iterable[object]:
+        nonlocal free_s
+        if end.name == fleet.relays[0] and isinstance(message, Block):
+            now_s = fleet.world.now_s
+            free_s = max(free_s, now_s) + 5 * len(message.data) / fleet.bytes_per_s
+            fleet.world.after(free_s - now_s, end.process, fleet._forger.deliver, end, message)
+            return []
+        return [message]
+
+    fleet.lie = queue
+    fleet.publish(_DENSE)
+
+
+def test_a_relay_that_cannot_pass_its_share_on_leaves_the_link_to_its_sibling() -> None:
+    outcome = outcome_of(_relay_sends_slowly)
+    assert outcome.beyond_ideal_s < TIMING.stall_s
+    assert outcome.wasted_s < _LOST_S
 
 
 def _relay_misses_deltas(fleet: Linked, does_sibling_die: bool) -> None:
@@ -300,7 +324,7 @@ def _relay_misses_deltas(fleet: Linked, does_sibling_die: bool) -> None:
 
 @pytest.mark.parametrize("does_sibling_die", [False, True])
 def test_what_a_relay_has_missed_does_not_cross_again(does_sibling_die: bool) -> None:
-    assert outcome_of(_relay_misses_deltas, does_sibling_die).copies < 1.15  # with manifests
+    assert outcome_of(_relay_misses_deltas, does_sibling_die).wasted_s < _LOST_S
 
 
 def _relay_drips(fleet: Linked, is_parted: bool) -> None:

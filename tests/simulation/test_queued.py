@@ -1,6 +1,7 @@
 """Deltas that queue for the link, so that each one's manifest arrives after the next commit."""
 
 import multiprocessing
+from typing import Any
 from unittest.mock import patch
 
 from tests.simulation.crowd import Crowd
@@ -10,9 +11,15 @@ from tests.simulation.schedule import Schedule
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.publisher.previous import Options
 from weightrelay.worker.swarm import Swarm
 
 _SHAPE = Shape(1, workers=2, lease_s=15, second_lease_s=15, keyframe_every=50, step_s=0)
+
+
+def _deltas_only(labels: dict[str, str], _keyframe: bool, **others: Any) -> Options:
+    """A worker rightly skips to a keyframe."""
+    return Options(labels, False, **others)
 
 
 def _served_versions() -> list[int]:
@@ -26,7 +33,10 @@ def _served_versions() -> list[int]:
         served.add(fleet.ledger.active[fleet.workers[0]])
         return len(served) > 4
 
-    with Crowd.running(world := World(seed=1), _SHAPE) as fleet:
+    with (
+        Crowd.running(world := World(seed=1), _SHAPE) as fleet,
+        patch("tests.simulation.roles.Options", _deltas_only),
+    ):
         fleet.has_rollouts = False
         Schedule(fleet).settle()
         with patch.multiple(Swarm, manifest=late, is_within_reach=lambda *_: False):

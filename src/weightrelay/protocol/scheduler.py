@@ -232,6 +232,7 @@ class _Want:
     awaited_since_s: float = math.inf
     largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
     was_pending: bool = False
+    withheld_ticks: int = 0  # see `_check_withheld`
     # What a store had and no other relay had taken, at each tick of the last `deadline_s`.
     untaken: deque[int] = field(default_factory=deque)
     ripe: int = 0  # what has been so for all that time
@@ -711,6 +712,7 @@ class Scheduler:
                 want.stalls_at_s = math.inf
             elif crossing_version <= series.version:
                 want.stalls_at_s += self._timing.tick_s
+                self._check_withheld(series, want)
             elif (late_s := now_s - self._crossing_time_s(series, want)) < want.stalls_at_s:
                 if late_s >= want.awaited_since_s + self._timing.stall_s and self._is_needed(
                     series
@@ -724,6 +726,16 @@ class Scheduler:
             elif (bits := want.bits & self._at_stores(series)) and not bits & ~self._taken(series):
                 left.append(series)
         return stalled, left
+
+    def _check_withheld(self, series: Series, want: _Want) -> None:
+        """A relay that has stopped using the link has had time to pass on what it holds. If the
+        rest waited for a stall, the link would stand idle for it."""
+        siblings = self._siblings()
+        withheld = want.bits & _union([it.announced[series] for it in self._in_region()])
+        is_idle = not any(map(self._next_requests_of, siblings))
+        want.withheld_ticks = want.withheld_ticks + 1 if withheld and is_idle else 0
+        if want.withheld_ticks > self._stall_ticks and self._is_needed(series):
+            want.stalled |= withheld
 
     def _oldest_held_up_by_link(self, now_s: float) -> float:
         """The oldest version that is owed by a store with a full queue or a long reply. A request

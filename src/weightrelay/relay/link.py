@@ -12,10 +12,12 @@ subscribe to both, put the halves together.
 
 import asyncio
 import math
+from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
+from typing import NamedTuple
 
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of
@@ -63,6 +65,12 @@ class _Noted:
         return reduce(or_, (unpack(a.held) for it in notes for a in it if a.series == series), 0)
 
 
+class _Arrival(NamedTuple):
+    at_s: float
+    item: Item
+    has_crossed: bool
+
+
 class Link:
     def __init__(
         self,
@@ -79,6 +87,8 @@ class Link:
         self._unshared = ItemSet()
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
         self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
+        self._arrivals = deque[_Arrival]()  # of the last `stall_s`
+        self._yields_until_s = -math.inf  # see `_yield_if_slow`
         self._noted: dict[str, _Noted] = {}  # by sibling
         # For each store: the connection, and what was last said on it, and when.
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
@@ -100,7 +110,7 @@ class Link:
         stores = ACROSS_LINK._replace(depth=int(depth))
         await gather_or_cancel(
             forever("check deadlines", self.fetcher.tick),
-            forever("send notes", self._send_notes),
+            forever("watch the other relays", self._watch_siblings),
             self.fetcher.follow(
                 lambda now: addresses_of(now.stores), stores, [Hello(self._node.address)]
             ),
@@ -172,7 +182,10 @@ class Link:
         living = self._living_relays()
         followers = self.count_followers() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
-        share = owned_by(living.index(self._node.address), len(living), series) if is_agreed else 0
+        is_yielding = now_s() < self._yields_until_s and not self._unheard_siblings()
+        if is_yielding or not is_agreed:
+            return self._unshared[series]
+        share = owned_by(living.index(self._node.address), len(living), series)
         return share | self._unshared[series]
 
     def _is_needed(self, series: Series) -> bool:
@@ -183,13 +196,37 @@ class Link:
         if not series.compacted:
             self.left_version = max(self.left_version, series.version)
 
-    # Notes.
-
-    async def _send_notes(self) -> None:
-        """Whenever they change, and otherwise as a heartbeat."""
+    async def _watch_siblings(self) -> None:
         await asyncio.sleep(TIMING.tick_s)
         self._waited_at_s = {it: at for it, at in self._waited_at_s.items() if self._is_needed(it)}
+        self._yield_if_slow()
         self._take_notes()
+        self._send_notes()
+
+    def _yield_if_slow(self) -> None:
+        """What a relay downloads and can't pass on has to cross again. So if the others' pieces
+        reach it, but most of its own don't reach them, it leaves the link to them for a while."""
+        arrivals, siblings = self._arrivals, self._siblings(self._client.cluster)
+        while arrivals and arrivals[0].at_s < now_s() - TIMING.stall_s:
+            arrivals.popleft()
+        crossed = [it for it in arrivals if it.has_crossed]
+        if 2 * (len(arrivals) - len(crossed)) < len(crossed):
+            return
+        due = ItemSet(it.item for it in crossed if it.at_s < now_s() - TIMING.link_deadline_s)
+        due_count = unsent_count = unreceived_count = 0
+        for series in due.series:
+            theirs = reduce(or_, (self.scheduler.announced_by(it, series) for it in siblings), 0)
+            if theirs > 1:  # Otherwise they may not want it.
+                due_count += due[series].bit_count()
+                unsent_count += (due[series] & ~theirs).bit_count()
+                unreceived_count += (theirs & ~self.held[series]).bit_count()
+        if unsent_count > max(2, due_count / 2, 2 * unreceived_count):
+            self._yields_until_s = now_s() + 2 * TIMING.disconnect_s
+
+    # Notes.
+
+    def _send_notes(self) -> None:
+        """Whenever they change, and otherwise as a heartbeat."""
         if not self._unheard_siblings():
             return
         announcements = self._newest_announcements()
@@ -233,6 +270,7 @@ class Link:
 
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)
+        self._arrivals.append(_Arrival(now_s(), item, has_crossed))
         if has_crossed:
             metrics.LINK_BYTES.labels("keyframe" if is_compacted(item) else "version").inc(
                 len(data)
