@@ -13,3 +13,5 @@ were then used twice. Now two machines must remember, however many are listed. *
 **Skipped numbers counted as versions.** After `--accept-loss` had skipped a million, the next compaction took the older versions to be a million old,
 and released them. Now the log has the restored version's number, and releases no keyframe until `keyframe_every` versions have followed that.
 **Cost:** one more field in the log, and until then up to one more keyframe and its deltas on disk. Test: `test_numbers_that_a_restore_has_skipped_…`.
+
+**Trying to break it.** A second tester reran the three scripts, read the change, and found no way round it.

@@ -8,3 +8,5 @@ Found by a tester of the core. With the leader's NIC at 200 or 300 kbit/s, its h
 
 **Cost.** Behind a proxy, a member that restarts between two questions is noticed only when it is relied on. If the other two stores are down by then,
 the last one refuses where it might have gone on.
+
+**Trying to break it.** The script passes. An idle member still sends 170 to 190 kbit/s, so a leader that is slower than that may still stop the fleet.

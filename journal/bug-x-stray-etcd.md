@@ -9,3 +9,6 @@ Found by a tester of the operator's tools. A new machine's etcd had run once, as
 Test: `test_an_etcd_that_is_a_cluster_of_its_own_is_no_member`.
 
 **Cost.** A process's first read of the log takes a second round trip, and needs a majority in its own reach.
+
+**Trying to break it.** Three etcds that had each run with a package's defaults all had one id. So members are now counted by their own ids too:
+`test_lone_members_that_ran_with_the_same_defaults_are_no_cluster`.

@@ -12,3 +12,6 @@ Found by a tester of the operator's tools.
   Stores now say which they use. Test: `test_no_store_vouches_for_a_bucket_that_it_does_not_use`.
 - A restarted store said that it held every older version until it had looked, so `wait` could return early. That was a lead from a tester of the core.
   Test: `test_a_restarted_store_claims_no_older_version_…`.
+
+**Trying to break it.** An edit of the bucket's `endpoint` alone went unseen, and older stores, which don't say, were taken to use none, which stopped an upgrade.
+Both are fixed. A worker that never reaches a relay stays `starting`: `status` calls it late, and only a warning fires.

@@ -85,6 +85,10 @@ class BucketSettings(_Section, frozen=True):
     region: Name | None = None
 
     @property
+    def place(self) -> str:
+        return f"{self.url} at {self.endpoint}" if self.endpoint else self.url
+
+    @property
     def is_plaintext(self) -> bool:
         return urlsplit(self.endpoint or "").scheme == "http"
 

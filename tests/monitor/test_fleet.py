@@ -4,6 +4,7 @@ import pytest
 from rich.console import Console
 
 from weightrelay.cli.status import screen
+from weightrelay.config import BucketSettings
 from weightrelay.monitor import fleet
 from weightrelay.monitor.fleet import (
     FleetStatus,
@@ -91,12 +92,18 @@ def test_a_store_is_able_to_take_a_version_only_if_it_is_up_and_can_use_the_buck
     assert able.samples[0].value == 1
 
 
-def test_no_store_vouches_for_a_bucket_that_it_does_not_use() -> None:
-    found = healthy()
-    found.bucket = fleet.BucketReport("s3://new")
+@pytest.mark.parametrize(
+    ("place", "is_sound"),
+    [("s3://b at http://new", True), (None, True), ("s3://b at http://old", False), ("", False)],
+)
+def test_no_store_vouches_for_a_bucket_that_it_does_not_use(
+    place: str | None, is_sound: bool
+) -> None:
+    found, listed = healthy(), BucketSettings(url="s3://b", endpoint="http://new")
+    found.bucket = fleet.BucketReport(listed.url, listed.place)
     for store in found.stores:
-        store.bucket_url, store.bucket_version = "s3://old", 9
-    assert at_risk(found, 10) == {"safe", "publishable"}
+        store.bucket_place, store.bucket_version = place, 9
+    assert at_risk(found, 10) == (set() if is_sound else {"safe", "publishable"})
 
 
 def test_900_workers_in_trouble_fit_one_screen() -> None:

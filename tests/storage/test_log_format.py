@@ -10,7 +10,7 @@ import msgspec
 import pytest
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog
+from weightrelay.errors import BadLog, Unavailable
 from weightrelay.protocol.log import Keyframe, LogState, check_follows, supersede_compaction
 from weightrelay.protocol.manifest import Entry
 from weightrelay.storage.etcd import Log, decode_state
@@ -53,3 +53,12 @@ def test_a_later_format_is_refused() -> None:
     *fields, _ = written(STATE)
     with pytest.raises(BadLog, match="upgrade weightrelay"):
         decode_state(json.dumps([*fields, {"format": 3, "state": "anything"}]).encode())
+
+
+def test_lone_members_that_ran_with_the_same_defaults_are_no_cluster() -> None:
+    client = Mock(cluster=Mock(etcd=["a", "b", "c"]))
+    client.request = AsyncMock(return_value=b'{"header": {"cluster_id": "1", "member_id": "2"}}')
+    log = Log(Mock(cluster="lab"), client)
+    assert all(asyncio.run(log.troubles(1.0)).values())
+    with pytest.raises(Unavailable, match="another cluster"):
+        asyncio.run(log.read())

@@ -61,7 +61,8 @@ class StatusCollector:
 
     async def collect(self) -> FleetStatus:
         cluster, fleet_status, ages_s = self._client.cluster, FleetStatus(), dict[int, float]()
-        fleet_status.bucket = fleet.BucketReport(cluster.bucket.url) if cluster.bucket else None
+        if bucket := cluster.bucket:
+            fleet_status.bucket = fleet.BucketReport(bucket.url, bucket.place)
         fleet_status.regions = [
             RegionReport(name=name) for name in dict.fromkeys(r.region for r in cluster.relays)
         ]
@@ -224,7 +225,7 @@ def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
     for worker in fleet_status.workers:
         worker.slowest = readable(worker.slowest)
     for store in fleet_status.stores:
-        store.bucket_url = store.bucket_url and printable(store.bucket_url)
+        store.bucket_place = store.bucket_place and printable(store.bucket_place)
         store.bucket_trouble = store.bucket_trouble and printable(store.bucket_trouble)
 
 

@@ -62,7 +62,7 @@ class StoreReport(DiskReport, kw_only=True):
     lacks_room_for_older: bool = False
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
     compaction_shortfall_bytes: Natural = 0
-    bucket_url: str | None = None  # A store takes that up only when it starts.
+    bucket_place: str | None = None  # as of its start. An older store doesn't say.
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one
     bucket_oldest: int = 0
     bucket_trouble: str | None = None
@@ -110,6 +110,7 @@ class RegionReport(msgspec.Struct, kw_only=True):
 
 class BucketReport(msgspec.Struct):
     url: str
+    place: str = ""  # with its server
     version: int = 0  # the newest that a store has found whole there, with its chain
     is_behind: bool = False  # It should have been found to hold a newer one by now.
     reason: str | None = None  # why a store can't use it
@@ -191,9 +192,9 @@ def _copies(stores: list[StoreReport], versions: range) -> int:
 
 def _sum_up_bucket(bucket: BucketReport, stores: list[StoreReport], due: int) -> None:
     for store in stores:
-        if store.state != "unreachable" and store.bucket_url != bucket.url:
+        if store.bucket_place not in (None, bucket.place):
             store.bucket_version = store.bucket_oldest = 0
-            store.bucket_trouble = f"it uses {store.bucket_url or 'no bucket'}: restart it"
+            store.bucket_trouble = f"it uses {store.bucket_place or 'no bucket'}: restart it"
     bucket.version = max((store.bucket_version for store in stores), default=0)
     bucket.is_behind = bucket.version < due
     if troubled := [store for store in stores if store.bucket_trouble]:

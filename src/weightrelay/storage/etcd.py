@@ -87,7 +87,7 @@ class Log:
     def __init__(self, cluster: Cluster, client: Client, first: int = 0) -> None:
         self._name = cluster.cluster
         self._members = Sources(client, lambda now: now.etcd, first)
-        self._cluster_ids: dict[str, str | None] = {}  # by address, from its last answer
+        self._headers: dict[str, dict[str, str]] = {}  # by address, of its last answer
 
     async def read(self) -> LogState:
         """Linearizable."""
@@ -195,12 +195,15 @@ class Log:
     ) -> T:
         post = partial(self._members.client.request, address, "POST", timeout_s=timeout_s)
         answer = await _call(post, verb, arguments, kind)
-        self._cluster_ids[address] = answer.header.get("cluster_id")
+        self._headers[address] = answer.header
         return answer
 
     def _is_among_most(self, address: str) -> bool:
-        ids, listed = self._cluster_ids, self._members.addresses
-        return sum(it in ids and ids[it] == ids[address] for it in listed) > len(listed) // 2
+        """Lone ones that ran with the same defaults have one cluster's id, but one member's too."""
+        listed, own = self._members.addresses, self._headers[address].get("cluster_id")
+        headers = (self._headers[it] for it in listed if it in self._headers)
+        members = {it.get("member_id") for it in headers if it.get("cluster_id") == own}
+        return len(members) > len(listed) // 2
 
     async def _compare_with_the_others(self, address: str) -> None:
         query = {"key": self._key("state"), "serializable": True, "keys_only": True}

@@ -91,7 +91,7 @@ class Store:
             self._tethers,
             bucket,
         )
-        self._bucket_url = cluster.bucket.url if cluster.bucket else None
+        self._bucket_place = cluster.bucket.place if cluster.bucket else ""
         self._scheduler = Scheduler()
         self._fetcher = Fetcher(
             client,
@@ -243,7 +243,7 @@ class Store:
             "disk_free_bytes": self._cache.blobs.free_bytes(),
             "compaction_shortfall_bytes": self._shortfall_bytes(),
             "members_tag": self._client.cluster.members_tag,
-            "bucket_url": self._bucket_url,
+            "bucket_place": self._bucket_place,
             **(self._bucket.status() if self._bucket else {}),
         }
 
