@@ -22,6 +22,9 @@ We did not have workers vouch for each other, since an attacker's names would vo
 
 **What is left.** A worker can still load a relay, as the threat model says. One that fills a relay's NIC with downloads slows what the relay sends to others.
 
+**Trying to break it.** More seeds showed that the wait began anew for each version that a worker came to need. One new worker had not joined after 60 s, and old ones took 26.
+The wait now lasts for as long as the stalls do, and 12 seeds gave 9 to 16 s.
+
 **Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
 
 **Cost.** `Stalled` has one more field, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:

@@ -199,6 +199,15 @@ def test_workers_that_stall_for_other_items_each_time_are_not_rescued() -> None:
     assert not unchoked(tracker)
 
 
+def test_a_wait_is_not_begun_anew_when_the_worker_comes_to_need_another_version() -> None:
+    tracker = region(10)
+    for round_, series in enumerate([V1, V1, V1, V2, V2, V2, V2]):
+        tracker.rescue(0, series, 1, round_ * STALL_S, is_bootstrapping=True)
+    for round_, series in [(0, V1), (0, V2), (1, V2), (2, V2)]:
+        tracker.rescue(1, series, 1, round_ * STALL_S, is_bootstrapping=False)
+    assert unchoked(tracker, V2) == {0, 1}
+
+
 def test_a_few_are_rescued_first_and_one_that_the_relay_is_too_slow_for_is_choked_again() -> None:
     tracker, counts = region(100), []
     for round_ in range(3):

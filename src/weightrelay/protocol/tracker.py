@@ -67,12 +67,21 @@ def _turns(count: int) -> list[int]:
 
 @dataclass
 class _Wait:
-    """Items that a stalled worker has kept asking for, though the relay held them."""
+    """One worker's run of stalls for items that the relay held."""
 
-    series: Series
-    items: int
-    began_s: float
-    asked_at_s: float
+    stalled_at_s: float = -math.inf
+    # It counts from the first stall that was repeated for the same item. Until there is one, its
+    # peers are bringing what it lacks, however slowly.
+    began_s: float = math.inf
+    asked: dict[Series, tuple[int, float]] = field(default_factory=dict)  # what, and when
+
+    def add(self, series: Series, items: int, now_s: float, stall_s: float) -> None:
+        before, at_s = self.asked.get(series, (0, now_s))
+        if not before & items:
+            self.asked[series] = items, now_s
+        elif now_s - at_s > stall_s / 2:
+            self.began_s = min(self.began_s, at_s)
+        self.stalled_at_s = now_s
 
 
 @dataclass
@@ -81,9 +90,8 @@ class _Worker:
     host: str
     seeded: ItemSet = field(default_factory=ItemSet)
     unchoked_version: int = 0
-    wait: _Wait | None = None
+    wait: _Wait = field(default_factory=_Wait)
     rescued_version: int = 0
-    rescued_at_s: float = -math.inf
 
 
 @dataclass
@@ -162,6 +170,7 @@ class Tracker(Generic[W]):
     def forget(self, series: Series) -> None:
         for worker in self._workers.values():
             worker.seeded[series] = 0
+            worker.wait.asked.pop(series, None)
 
     def shown_to(self, worker: W, series: Series) -> int:
         """The items of a series that may be announced to this worker."""
@@ -186,7 +195,7 @@ class Tracker(Generic[W]):
         if is_owed and version <= known.unchoked_version and worker not in self._round.stalled:
             self._round.unhelped.add(self._host_of(worker))
         if is_owed and version <= known.rescued_version:
-            known.wait, known.rescued_version, known.rescued_at_s = None, 0, -math.inf
+            known.wait, known.rescued_version = _Wait(), 0
         if len(self._round.unhelped) > _MOST_UNHELPED:
             self._round = _Round(now_s)
             for other in self._workers.values():
@@ -207,20 +216,17 @@ class Tracker(Generic[W]):
         """
         if (known := self._workers.get(worker)) is None:
             return
-        recently_s, wait = now_s - 3 * self._stall_s, known.wait
-        if not wait or wait.asked_at_s < recently_s:
-            wait = known.wait = _Wait(series, items, now_s, now_s)
-        chance = 0.0
-        if wait.series == series:
-            if not wait.items & items:
-                wait = known.wait = _Wait(series, items, now_s, now_s)
-            wait.items, wait.asked_at_s = wait.items & items, now_s
-            most = _BOOTSTRAP_RESCUE_STALLS if is_bootstrapping else RESCUE_STALLS
-            if stalls := min(round((now_s - wait.began_s) / self._stall_s), most):
-                chance = _RESCUE_ODDS ** (stalls / most - 1)
-        if known.rescued_at_s > recently_s or (chance and self._rng.random() < chance):
+        if now_s - known.wait.stalled_at_s > 3 * self._stall_s:
+            known.wait = _Wait()
+        wait = known.wait
+        wait.add(series, items, now_s, self._stall_s)
+        if wait.began_s == math.inf:
+            return
+        most = _BOOTSTRAP_RESCUE_STALLS if is_bootstrapping else RESCUE_STALLS
+        stalls = round(min((now_s - wait.began_s) / self._stall_s, most))
+        if self._rng.random() < _RESCUE_ODDS ** (stalls / most - 1):
             known.rescued_version = max(known.rescued_version, series.version, self._newest_version)
-            known.rescued_at_s = now_s
+            wait.began_s = -math.inf
 
     def _host_of(self, worker: W) -> Hashable:
         """If all come from one address, as behind a proxy, only connections tell them apart."""
