@@ -13,3 +13,5 @@ A record that they can't decode at all would have been simpler. But their advice
 **Cost.** From the first change that a newer node makes to the log, older stores and trainers stop until they are upgraded. While an older store runs, its refusal can fail a newer `publish` too.
 There is no way back but to delete the
 log and restore it. An older `restore` reads nothing before it writes. Newer nodes refuse what it leaves, and a newer `restore` then loses nothing.
+
+**Trying to break it.** Nodes of c58c655 read two more fields, so they still advised deleting the log. That is fixed.

@@ -8,3 +8,5 @@ Found by a tester who tried to break [the fix for a smaller store](bug-x-smaller
 | H18. With a large store dead and a small one nearly full, a rollback failed with `NoSpace`. | Its pin kept every keyframe, also those before the one that it reads. | Whatever is before the pinned keyframe may go, once two machines hold that. | `test_a_rollback_makes_room_by_releasing_what_is_older_than_the_chain_that_it_reads` |
 
 **Cost.** With two stores short of room, the older versions now go before a publish has failed for it, even if the third has room to spare.
+
+**Trying to break it.** A rollback into the oldest kept chain still raises `NoSpace` there, and loses nothing. It has nothing older to release, and giving up the chain that it reads was [L6](bug-l6-rollback-without-room.md).

@@ -31,3 +31,6 @@ caught up, or a new fence in the old log could explain the attempt away.
 
 **Cost.** If two stores lose their disks between an attempt's last upload and its commit, and it never commits, the cluster waits for a `restore` though etcd is
 sound. The two cases look alike. The fault campaign runs one then, and only if it killed the trainer in mid-publish.
+
+**Trying to break it.** It is still open if two stores come back with old disks, or one does and another had lagged. They take themselves for witnesses, and need no third. To look in
+the bucket at every start would stop a restarted store during the bucket's outage, and demand a `restore` whenever a trainer had died before its commit. That was not tried.

@@ -365,7 +365,7 @@ No recorded history checks these:
 Seed 1 at 572d3da gave three refusals that the checker didn't excuse. etcd's leader was killed, both other
 members stood for election within 2 ms of each other, and the log could not be read for 3.0 s. The campaign's
 cutoff is 4 s, and counts on elections of at most 2. The workers' last reads were 4 s old for about 0.2 s, so
-they refused, as they must. The default cutoff of 15 s has room for this. Its etcd [now votes sooner](bug-f6-h16-stalls.md).
+they refused, as they must. The default cutoff of 15 s has room for this. It [now knows a split vote](bug-f6-h16-stalls.md).
 
 ## A fifth reader: stops, moves, rollback and the bucket
 
@@ -527,7 +527,7 @@ The campaign had missed the losses of [L1](bug-l1-lost-commit.md) to L6. It now 
 
 - **Passing I/O errors.** One store's reads fail with EIO, or those of all three, or one's file system is read-only. The first run found [a bug](bug-x-read-only-accounts.md).
 - **Every kept version.** The auditor exports one of the last `keyframe_every` versions beside each head, and all of them at the end. Only a keyframe from the trainer excuses
-  one, or a full store beside a second fault, or a bucket that loses objects just before every store is lost.
+  one, or a full store beside a fault of a second store, or a bucket that loses objects just before every store is lost.
 - **Readers under `--gateway`.** A pin counts for `forward`, so an engine must not answer from an older version after it. It doesn't count as the engine's being in time.
 
 It still can't show L1, L2 or L4, as it loses the log only while the trainer is dead and every store is well. The simulation's tier `amnesia` does. With each fix taken out:

@@ -387,7 +387,15 @@ def test_publish_does_not_return_until_the_bucket_has_its_mark(lab: Lab) -> None
         lab.trainer.assert_served(lab.trainer.publish().number)
 
 
-def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again(lab: Lab) -> None:
+_OLD_DISKS = pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="L7: an old disk looks like one that lagged"
+)
+
+
+@pytest.mark.parametrize("aged", [(), pytest.param(STORES[1:], marks=_OLD_DISKS)])
+def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again(
+    lab: Lab, aged: tuple[str, ...]
+) -> None:
     local, right = lab.local, lab.local.config_path.read_text()
     with Gate(local.address("bucket")) as gate:
         local.config_path.write_text(right.replace(local.address("bucket"), gate.address))
@@ -395,10 +403,10 @@ def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_agai
         lab.start(*STORES)
         lab.wait_for_stores("state", "up")
         lab.trainer.restart()
-        lab.trainer.publish()
-        for name in MEMBERS:
+        lab.wait_for_stores("version", lab.trainer.publish().number)
+        for name in (*MEMBERS, *aged):
             local.pause(name)
-        for name in MEMBERS:
+        for name in (*MEMBERS, *aged):
             shutil.copytree(local.data_dir(name), local.dir / name)
             local.resume(name)
         gate.refuses = lambda method, path: (
@@ -411,9 +419,14 @@ def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_agai
 
         lab.lose(*STORES, *MEMBERS)
         gate.refuses = lambda *_: False
-        for name in MEMBERS:
+        for name in (*MEMBERS, *aged):
             (local.dir / name).rename(local.data_dir(name))
         lab.start(*MEMBERS, *STORES)
+        if aged:
+            lab.wait_for_stores("state", "up")
+            lab.trainer.restart()
+            if lab.trainer.publish().number == 2:
+                pytest.fail("another version 2 was published")
         wait_until(lambda: "may have gone backwards" in str(local.status("store-1")["reason"]))
         with pytest.raises(BadLog, match="it lacks version 2"):
             weightrelay.Publisher(local.config_path)

@@ -15,6 +15,7 @@ import msgspec
 
 from tests.faults import checker, history
 from tests.faults.damage import Damage, excuses, older_may_go
+from tests.faults.elections import record_split_votes
 from tests.faults.history import Published, Publishing, now
 from tests.faults.injectors.disks import back_up
 from tests.faults.injectors.processes import killed
@@ -170,6 +171,7 @@ def carry_out(order: Order) -> Outcome:
             outcome.violations.append(f"{log.stem} logged a traceback, {len(crashes)} in all")
     if not (histories := list(folder.glob("*.jsonl"))):  # The cluster never started.
         return outcome
+    record_split_votes(folder, FLEET.having("worker"))
     recorded = history.read(histories)
     # A worker repairs its own wrong writes as it does rot, and then no client would see them.
     rotted = {worker for fault in recorded.of(history.Fault) for worker in fault.rotted}

@@ -95,7 +95,8 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
 
 
 def older_may_go(fleet: Fleet, own: Damage, standing: Damage) -> bool:
-    """One full store releases nothing, unless a second fault keeps another from taking a write."""
+    """One full store releases nothing, unless a second store can't take a write either."""
     damage, stores = own | standing, Names(fleet.having("store"))
-    faults = len(damage.full & stores) + (standing != Damage())
-    return (bool(damage.full & stores) and faults > 1) or stores | {BUCKET} <= damage.erased
+    harmed = damage.full.union(damage.down, damage.erased, damage.skewed, *damage.severed)
+    is_short = bool(damage.full & stores) and len(harmed & stores) > 1
+    return is_short or stores | {BUCKET} <= damage.erased

@@ -35,10 +35,5 @@ class EditedCluster(LocalCluster):
             return command
         return [*command, f"--region={host.region}", f"--address={self.address(name)}"]
 
-    def _etcd_command(self, name: str) -> list[str]:
-        """A round of an election takes up to twice the timeout, and a split vote makes two. With
-        etcd's default of a second, the campaign's short lease would not outlast them."""
-        return [*super()._etcd_command(name), "--election-timeout=500", "--heartbeat-interval=50"]
-
     def _write(self, **members: object) -> None:
         folder.write_config(self.config_path, replace(load_cluster(self.config_path), **members))

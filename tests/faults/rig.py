@@ -34,7 +34,7 @@ REGIONS, WORKERS_PER_REGION = (1, 14) if IS_CROWD else (2, 2)
 FLEET = Fleet(plan_hosts(REGIONS, WORKERS_PER_REGION))
 LINK_BITS_PER_S = 600e6
 ROUND_TRIPS_S = (0.040, 0.090)
-# The lease can't shrink much further: it must outlast an election in etcd (see `members.py`).
+# The lease can't shrink much further: it must outlast an election in etcd, which takes up to 2 s.
 SETTINGS = Settings(
     cutoff_s=4.0,
     pin_limit_s=4.0,

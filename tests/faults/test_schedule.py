@@ -3,6 +3,7 @@ from random import Random
 import pytest
 
 from tests.faults.damage import Damage, Excuses, Names, excuses, older_may_go
+from tests.faults.elections import split_votes
 from tests.faults.kinds import KINDS
 from tests.faults.rig import FLEET
 from tests.faults.schedule import plan
@@ -52,6 +53,7 @@ def test_one_full_store_alone_must_cost_no_version() -> None:
     full, well = Damage(full=Names(["store-1"])), Damage()
     assert not older_may_go(FLEET, full, well)
     assert not older_may_go(FLEET, down("store-1"), down("store-2"))
+    assert not older_may_go(FLEET, down("us-worker-1", "etcd-1"), full)
     assert older_may_go(FLEET, down("store-2"), full)
     assert older_may_go(FLEET, Damage(full=Names(["store-1", "store-2"])), well)
 
@@ -75,3 +77,14 @@ def test_a_clock_that_the_bucket_refuses_excuses_only_with_a_second_store_out() 
 
 def test_without_a_bucket_no_clock_excuses_anything() -> None:
     assert {KINDS["clock_jump"].draw(Random(seed)).damage for seed in range(50)} == {Damage()}
+
+
+def test_only_a_term_with_two_candidates_and_no_leader_is_a_split_vote() -> None:
+    said = [(2, "a", "candidate"), (2, "a", "leader"), (3, "a", "candidate"), (3, "b", "candidate")]
+    said += [(4, "a", "candidate"), (4, "b", "candidate"), (4, "b", "leader")]
+    said += [(5, "a", "candidate"), (6, "a", "pre-candidate"), (6, "b", "pre-candidate")]
+    lines = (
+        f'{{"ts":"1970-01-01T00:00:0{term}.000Z","msg":"{member} became {role} at term {term}"}}'
+        for term, member, role in said
+    )
+    assert split_votes("\n".join(lines)) == [3.0]

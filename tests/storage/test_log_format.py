@@ -18,7 +18,7 @@ from weightrelay.storage.etcd import Log, decode_state
 HEAD = Entry(Attempt(1, 1, 5), "hash", b"", 9)
 FIRST = LogState("lab", 0, 2, 1, 7, HEAD, (Keyframe(HEAD, 9, False),), HEAD, lease_s=15.0)
 STATE = msgspec.structs.replace(FIRST, pinned=1, given_up=1)
-FIELDS_OF_THE_FIRST = 11
+FIELDS_OF_THE_FIRST = 13  # or 11, before `pinned` and `given_up`
 
 
 def written(state: LogState) -> list[Any]:
@@ -36,8 +36,9 @@ def test_records_of_both_formats_are_read() -> None:
     assert decode_state(json.dumps(written(STATE)).encode()) == STATE
 
 
-def test_a_node_of_the_first_format_refuses_the_log_and_says_why() -> None:
-    fields = json.dumps(written(STATE)[:FIELDS_OF_THE_FIRST])
+@pytest.mark.parametrize("count", [11, FIELDS_OF_THE_FIRST])
+def test_a_node_of_the_first_format_refuses_the_log_and_says_why(count: int) -> None:
+    fields = json.dumps(written(STATE)[:count])
     as_it_reads = msgspec.json.decode(fields, type=LogState)
     with pytest.raises(BadLog, match="upgrade weightrelay"):
         check_follows(as_it_reads, LogState("lab"))

@@ -35,10 +35,10 @@ _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
 _FORMAT = 2
-# A node of the first format reads the first eleven fields of a record, and would act on them though
+# A node of the first format reads up to thirteen fields of a record, and would act on them though
 # it ignores the rest. So those are a log that it refuses, under a name that tells its operator why.
 _NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
-_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0]
+_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0, None, 0]
 
 
 class _Pair(msgspec.Struct):
