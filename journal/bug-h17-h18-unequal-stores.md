@@ -10,3 +10,5 @@ Found by a tester who tried to break [the fix for a smaller store](bug-x-smaller
 **Cost.** With two stores short of room, the older versions now go before a publish has failed for it, even if the third has room to spare.
 
 **Trying to break it.** A rollback into the oldest kept chain still raises `NoSpace` there, and loses nothing. It has nothing older to release, and giving up the chain that it reads was [L6](bug-l6-rollback-without-room.md).
+That refusal is what D23 promises of full disks, and `test_a_rollback_that_has_no_room_keeps_the_version_that_it_reads` demands it.
+Two random runs of about 150 versions, with unequal stores, rot, kills and wipes, failed nothing else.
