@@ -72,7 +72,7 @@ def test_a_new_layout_never_keeps_files_silently(
         assert publisher.publish(MORE).raw_bytes > len(FILES["tokenizer.json"])
         assert "keeping the files of version 3" in caplog.text
         assert files_served(local, publisher.publish(weights(1), new_layout=True).number) == {}
-        assert "leaving out the files of version 4 (config.json" in caplog.text
+        assert f"leaving out the files of version 4 ({', '.join(sorted(FILES))})" in caplog.text
 
 
 def test_files_that_the_stores_lost_come_from_memory_or_are_asked_for(launch: Launch) -> None:

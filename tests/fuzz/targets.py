@@ -445,14 +445,14 @@ class _Etcd:
     def __init__(self, cluster: Cluster, reply: bytes) -> None:
         self.cluster, self._reply = cluster, reply
 
-    async def request(self, *_: object, **__: object) -> bytearray:
-        return bytearray(self._reply)
+    async def request(self, address: str, *_: object, **__: object) -> bytearray:
+        return bytearray(self._reply.replace(b"ADDRESS", address.encode()))
 
 
 @raising(Unavailable, BadLog)  # for a reply that makes no sense, and for such a record
 def etcd_reply(fuzz: Mutator) -> None:
     value = base64.b64encode(in_json(fuzz, json.loads(msgspec.json.encode(STATE)))).decode()
-    reply = {"header": {"revision": "9"}, "kvs": [{"value": value, "mod_revision": "9"}]}
+    reply = {"header": {"member_id": "ADDRESS"}, "kvs": [{"value": value, "mod_revision": "9"}]}
     encoded = in_json(fuzz, reply) if fuzz.below(2) else json.dumps(reply).encode()
     cluster = parse_cluster(tomli_w.dumps(CONFIG), Path("cluster.toml"))
     use_state(asyncio.run(Log(cluster, cast(Client, _Etcd(cluster, encoded))).read()))
