@@ -25,7 +25,13 @@ We did not have workers vouch for each other, since an attacker's names would vo
 **Trying to break it.** More seeds showed that the wait began anew for each version that a worker came to need. One new worker had not joined after 60 s, and old ones took 26.
 The wait now lasts for as long as the stalls do, and 12 seeds gave 9 to 16 s.
 
+A tester then had the attacker pass on one true piece every 3 s, so that nobody stalled: a delta took 107 s. One name was enough against a worker that had been paused. A worker that is mostly idle
+now tells its relays every 5 s what no peer has, though it hasn't stalled. That counts only towards a rescue (`test_a_peer_that_drips_pieces_…`: 15 s, and 92 before).
+
+**Still open.** An attacker that has all the seeds, and sends each piece slowly but without a pause, keeps its victims busy. To them that looks like a slow NIC, and a delta took 62 s
+(`test_a_worker_is_in_time_though_the_only_seed_…`). Reporting every delta that is awaited for 10 s should cure it, but may cost more than 4 copies of dense ones. We haven't measured that.
+
 **Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
 
-**Cost.** `Stalled` has one more field, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:
+**Cost.** `Stalled` has two more fields, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:
 a cold one with empty relays took 247 s and not 293, and one whose loops were 600 times slower drew 6.9 copies and not 5.6.

@@ -9,4 +9,7 @@ prefers that wherever it is offered. It can't tell slow peers from its own slow 
 
 **Test.** `test_a_new_worker_is_in_time_though_all_its_peers_trickle`: 20 s, and over 120 before.
 
+**Trying to break it.** A tester found that a worker whose own NIC needed 72 s now took 116, since the keyframe and its chain are larger than snapshots. So it first tries one span,
+twice at most, and prefers the keyframe only if that alone would be quick enough (`test_a_new_worker_whose_own_nic_is_slow_…`).
+
 **Cost.** A worker that is slow for a reason of its own may take a keyframe from a relay. Many that join together and stay slow are helped as if they had stalled. Not measured.

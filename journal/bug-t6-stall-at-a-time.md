@@ -12,6 +12,7 @@ it has lost a file reads the other files through, and fetches all that are bad, 
 **The paused worker.** If both relays had lost their disks, one paused worker pulled old deltas over the link, although its peers held the head. It chose its way by size alone.
 A worker that is too far behind to serve, and is offered a snapshot of the head, now asks only for what its relays hold. After four stalls it takes the snapshots. After two more
 it has the deltas fetched after all, since its peers may lie (`protocol/detour.py`, `test_laggards.py`). That costs such a worker 20 s and a keyframe on its NIC, and `Stalled` a field.
+A tester found that a NIC that needs 75 s for the weights then missed the 90 s. So a worker whose snapshots would take over 50 s has the deltas fetched too: the 90 s come before the link's bytes.
 
 **Tests.** `test_a_region_whose_relays_were_down_stalls_once_for_the_whole_chain` (24 s before, 8 s now) and
 `test_relays_repair_all_of_a_version_s_damaged_files_after_one_stall` (over 120 s before, 15 s now), on virtual time.

@@ -171,6 +171,8 @@ class Stalled(_Message, frozen=True, tag=3):
     needs_later: bool = False  # the later versions too, which no peer of this worker seems to hold
     is_bootstrapping: bool = False
     only_if_held: bool = False  # It has another way, so nothing is to cross the link for this.
+    # Items do arrive, but it is mostly idle, and no peer has these. That counts only for a rescue.
+    is_dripping: bool = False
 
 
 class Waiting(_Message, frozen=True, tag=20):

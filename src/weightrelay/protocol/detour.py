@@ -2,7 +2,8 @@
 
 Those would have to cross the link again, although its peers hold the head. So it first asks its
 relays only for what they hold. If that brings nothing it takes its peers' snapshots, as a new
-worker does. Peers may lie, so if that brings nothing either, it has the deltas fetched after all.
+worker does. Peers may lie, and its NIC may be slow, so if that is not quick enough either, it has
+the deltas fetched after all.
 """
 
 from collections import Counter
@@ -44,6 +45,9 @@ class Detour:
         for series in list(self._stalls):
             if is_compacted(item) or attempt_of(item).version <= series.version:
                 del self._stalls[series]
+
+    def snapshots_are_slow(self) -> None:
+        self._turn(Way.ANY_DELTAS)
 
     def swapped(self) -> None:
         self._turn(Way.HELD_DELTAS)

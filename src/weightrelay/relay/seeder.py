@@ -63,6 +63,9 @@ class Seeder(Uploader):
         elif isinstance(message, Waiting):
             self._note_awaited(subscriber, message.series)
             self.on_waiting(message)
+        elif isinstance(message, Stalled) and message.is_dripping:
+            if held := unpack(message.needed) & self._held[message.series]:
+                self._rescue(subscriber, message, held)
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
             self._waiting_for[subscriber] = message
@@ -91,10 +94,13 @@ class Seeder(Uploader):
         del self._waiting_for[subscriber]
         is_owed = bool(subscriber.owed)
         peers = self._tracker.help(subscriber, series.version, now_s(), is_owed=is_owed)
-        self._tracker.rescue(
-            subscriber, series, held, now_s(), is_bootstrapping=stalled.is_bootstrapping
-        )
         subscriber.send(PeerList(peers))
+        self._rescue(subscriber, stalled, held)
+
+    def _rescue(self, subscriber: Subscriber, stalled: Stalled, held: int) -> None:
+        self._tracker.rescue(
+            subscriber, stalled.series, held, now_s(), is_bootstrapping=stalled.is_bootstrapping
+        )
         self._announce_all_to(subscriber)
 
     def _on_leave(self, subscriber: Subscriber) -> None:

@@ -8,6 +8,7 @@ version that it holds, and encodes those pieces out of its buffer when they are 
 import asyncio
 import contextlib
 import math
+from collections import deque
 from collections.abc import AsyncGenerator, Iterator, Sequence
 from dataclasses import dataclass
 from weakref import WeakValueDictionary
@@ -112,6 +113,7 @@ class Swarm:
         self._hurried = Recent[tuple[Series, bool], None](16)  # see `_ask_relays_if_urgent`
         self._waited_s: dict[Series, float] = {}  # see `_say_what_it_waits_for`
         self.late_at_s = -math.inf  # when it last said that it had waited long
+        self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
         self.detour = Detour()
@@ -356,6 +358,21 @@ class Swarm:
                 self.late_at_s = now_s()
             for relay in self._relays.addresses:
                 self._fetcher.send(relay, Waiting(series, is_late))
+        self._report_dripping()
+
+    def _report_dripping(self) -> None:
+        """Any delivery puts off a stall, so a peer could prevent one with a piece now and then.
+        In a mesh that is merely slow, a worker is busy receiving most of the time."""
+        states = map(self._scheduler.state_of, self._fetcher.sources)
+        self._was_receiving.append(State.SENDING in states)
+        for series, bits in self._fetcher.awaited_of().items():
+            waited_s = self._waited_s.get(series)
+            if waited_s and waited_s % TIMING.stall_s == 0 and sum(self._was_receiving) <= 2:
+                needed = pack(bits & ~self._scheduler.available(series))
+                is_new = not self._buffers.version
+                stalled = Stalled(series, needed, is_bootstrapping=is_new, is_dripping=True)
+                for relay in self._relays.addresses:
+                    self._fetcher.send(relay, stalled)
 
     def _has_fresh_peer(self) -> bool:
         peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]

@@ -7,7 +7,8 @@ once, and each bootstrapping worker takes them in an order of its own, so worker
 together feed each other. They follow the head by deltas.
 
 Peers may also send just enough that nothing stalls. So a worker that would be late at its present
-pace asks its relays for help, and then prefers the keyframe wherever that is offered.
+pace asks its relays for help, and tries a span of the keyframe. If that is quick it prefers the
+keyframe. If not, its own NIC may be what is slow, and a keyframe and chain would cost that more.
 """
 
 import asyncio
@@ -19,9 +20,11 @@ from operator import or_
 from weightrelay.codec.piece import PieceName
 from weightrelay.errors import Unavailable, WrongBase
 from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
+from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.scheduler import TIMING
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
@@ -32,6 +35,8 @@ from weightrelay.worker.swarm import Swarm
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
 _FILL_S = 65.0  # of the 90 in which a new worker is due
+_DETOUR_FILL_S = 50.0  # for one that has first waited for deltas
+_MOST_TRIALS = 2
 # The pace is taken over this long: just short enough for a relay to count one wait from the first.
 _PACE_S = 3 * TIMING.stall_s - 1
 
@@ -49,7 +54,8 @@ class Bootstrap:
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
-        self._is_slow = False
+        self._trials = 0  # of the keyframe, while peers were slow
+        self._is_trial_due = self._prefers_keyframe = False
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
@@ -78,15 +84,21 @@ class Bootstrap:
         return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
 
     def forget(self) -> None:
-        self._built, self._is_slow = {}, False
+        self._built, self._trials = {}, 0
+        self._is_trial_due = self._prefers_keyframe = False
 
     async def _watch_pace(self) -> None:
         while True:
             before = len(self._built)
             await asyncio.sleep(_PACE_S)
-            least = min(len(self._spans) * _PACE_S / _FILL_S, len(self._spans) - before)
-            if len(self._built) - before < least:
-                self._is_slow = True
+            is_detour = self._swarm.detour.way is Way.SNAPSHOTS
+            share = _PACE_S / (_DETOUR_FILL_S if is_detour else _FILL_S)
+            if len(self._built) >= min(before + share * len(self._spans), len(self._spans)):
+                continue
+            if is_detour:
+                self._swarm.detour.snapshots_are_slow()
+            elif self._prefers_keyframe or self._trials < _MOST_TRIALS:
+                self._is_trial_due = not self._prefers_keyframe
                 self._swarm.ask_relays_for(self._state.keyframes[-1])
 
     @property
@@ -132,7 +144,16 @@ class Bootstrap:
         if target.base and target.entry != self._has_new_layout:
             recent.append(target.base)
         number = unclaimed.claim(*self._offered(target, recent))
-        start = self._best_start(target, recent, number)
+        is_trial = self._is_trial_due and self._is_keyframe_offered(target, number)
+        if is_trial:
+            self._is_trial_due, self._trials = False, self._trials + 1
+
+        def best_start(versions: list[Entry]) -> Keyframe | None:
+            if (is_trial or self._prefers_keyframe) and self._is_keyframe_offered(target, number):
+                return None
+            return self._best_start(versions, number)
+
+        start = best_start(recent)
         start = start or newest_keyframe(self._state, target.version)
         pieces: list[PieceName] = []
 
@@ -143,7 +164,9 @@ class Bootstrap:
                 self._has_new_layout = target.entry
                 return False
             pieces.extend(pieces_under(route, Step(target, compacted=True), number))
+            began_s = now_s()
             await self._build_span(standby, route, target, number)
+            self._prefers_keyframe |= is_trial and now_s() - began_s < _FILL_S / len(target.spans)
             return True
 
         def has_better_start() -> bool:
@@ -154,7 +177,7 @@ class Bootstrap:
             offered = or_(*self._offered(target, versions))
             if not offered >> number & 1 and unclaimed.has_any(offered):
                 return True
-            best = self._best_start(target, versions, number)
+            best = best_start(versions)
             return (best or self._state.keyframes[-1]) != start
 
         async def give_up() -> bool:
@@ -177,11 +200,12 @@ class Bootstrap:
         counts = keyframe.compacted or pieces.bit_count() >= len(target.spans)
         return reduce(or_, (offered(it, compacted=True) for it in kept), 0), pieces if counts else 0
 
-    def _best_start(self, target: Manifest, versions: list[Entry], number: int) -> Keyframe | None:
+    def _is_keyframe_offered(self, target: Manifest, number: int) -> bool:
+        return bool(self._offered(target, [])[1] >> number & 1)
+
+    def _best_start(self, versions: list[Entry], number: int) -> Keyframe | None:
         """The first of these whose snapshot of the span a peer announces. A snapshot is a keyframe
         that nobody stores."""
-        if self._is_slow and self._offered(target, [])[1] >> number & 1:
-            return None
         for entry in versions:
             name = PieceName(entry.attempt, number, compacted=True)
             if entry.version >= self._state.floor and self._swarm.is_within_reach(name):
