@@ -11,6 +11,7 @@ whatever was on a slow connection. And a worker that had fallen two versions beh
 - A store owes only what it has sent in the last half second, and three more. A standing request covers only the first piece of each range.
 - A relay uses one store, unless one connection may be too little for the link.
 - A share only says who goes first. A piece that its owner leaves for a second is anyone's, except for the owner's next few, which it may be requesting just then.
+  Leaving it fewer than it has requests open cost up to 1.15 copies on real processes, since its announcements queue behind its pieces.
 - New versions cross strictly in order, and ahead of any chain that a worker has missed.
 - A store is disconnected once another source has sent what it has owed for 2.5 s. That takes its requests back.
 - A worker builds the next version alone if it has lately waited long for pieces, and the later ones are dense and have not all arrived.

@@ -357,7 +357,9 @@ def test_what_a_slow_sibling_holds_crosses_only_once_it_is_down() -> None:
 
 
 @pytest.mark.parametrize("is_parted", [False, True])
-@pytest.mark.parametrize(("crossing", "taken"), [((), [1, 2, 3]), ((1,), [3, 4, 5])])
+@pytest.mark.parametrize(
+    ("crossing", "taken"), [((), [1, 2, 3]), ((1,), [3, 4, 5]), ((1, 2), [5, 6, 7])]
+)
 def test_another_s_share_is_taken_once_it_has_lain_a_while_but_for_its_next_items(
     crossing: tuple[int, ...], taken: list[int], is_parted: bool
 ) -> None:

@@ -560,10 +560,10 @@ class Scheduler:
         return owned & untaken | others >> first << first
 
     def _next_requests_of(self, sibling: _Source) -> int:
-        """How many it may make before this relay hears of them. Its queue shows its pace."""
+        """How many it may make before this relay hears of them: one for each that is open, and
+        one for each piece that its announcements may be queued behind."""
         count = sum((sibling.crossing[it] & w.bits).bit_count() for it, w in self._wants.items())
-        is_parted = sibling is self._parted.get(sibling.name)
-        return count if is_parted else max(min(count, 1), count - _SPARE_LINK_DEPTH)
+        return count and count + sibling.owed
 
     def _most_urgent(self, offered: dict[Series, int], kind: Kind) -> Item | None:
         """Deltas come before snapshots, and versions that are still being published come last.
