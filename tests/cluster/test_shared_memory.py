@@ -27,7 +27,6 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
-from weightrelay.worker.mapping import spares_in
 
 WORKER = "us-worker-1"
 MODEL_BYTES = 10 << 20
@@ -174,7 +173,12 @@ def assert_reads_on_and_is_told(reader: subprocess.Popen[bytes]) -> None:
     assert reader.wait() == 3
 
 
-@pytest.mark.parametrize("change", ["stop", "kill", "layout"])
+H8 = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="H8: a stop gives up the file under a paused pin"
+)
+
+
+@pytest.mark.parametrize("change", [pytest.param("stop", marks=H8), "kill", "layout"])
 def test_a_worker_serves_beside_a_reader_that_is_paused_in_a_pin(start: Start, change: str) -> None:
     def is_decided() -> bool:
         status = host.local.status(WORKER)
@@ -208,14 +212,32 @@ def test_a_smaller_model_waits_for_a_reader_that_is_paused_in_a_pin(start: Start
     host.assert_serves_the_head()
 
 
-def test_a_reader_that_wakes_frees_what_a_stopped_worker_has_left_it(start: Start) -> None:
+@pytest.mark.parametrize("reader_ends", ["woken", "killed", "woken after a restart"])
+def test_a_stopped_worker_leaves_nothing_once_a_paused_reader_has_gone(
+    start: Start, reader_ends: str
+) -> None:
     host = start(stop_timeout_s=0.5)
     folder = host.local.cluster.shm_dir(WORKER)
     with paused_reader(host, in_a_pin=True) as reader:
+        if reader_ends == "woken after a restart":  # Its file is then a buffer of another name.
+            host.local.kill(WORKER)
+            host.local.start(WORKER)
+            host.assert_serves_the_head()
         host.local.stop(WORKER)
-        assert len(spares_in(folder)) == 1
+        if reader_ends != "killed":
+            assert_reads_on_and_is_told(reader)
+    assert not folder.exists()
+    wait_until(lambda: shutil.disk_usage(folder.parent).used == 0, "the memory to be freed")
+
+
+def test_a_stopped_worker_serves_again_once_a_paused_reader_wakes(start: Start) -> None:
+    host = start(stop_timeout_s=0.5)
+    with paused_reader(host, in_a_pin=True) as reader:
+        host.local.stop(WORKER)
+        host.local.start(WORKER)
+        wait_until(lambda: "a deleted buffer" in host.local.status(WORKER)["reason"])
         assert_reads_on_and_is_told(reader)
-    assert shutil.disk_usage(folder.parent).used == 0 and not folder.exists()
+    host.assert_serves_the_head()
 
 
 def test_neither_a_revoked_pin_nor_a_forked_child_keeps_a_dead_buffer(start: Start) -> None:

@@ -28,8 +28,8 @@ from weightrelay.weights.arrays import as_array
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
-from weightrelay.worker.grants import SOCKET, SOUND, Grant, socket_path
-from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, delete_unread_spare, reading
+from weightrelay.worker.grants import SOUND, Grant, socket_path
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 
@@ -134,7 +134,6 @@ class Attachment:
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
                 file = self._folder / grant.file
-                stack.callback(_clean_up_if_stopped, file)
                 stack.enter_context(reading(file))
                 tensors = stack.enter_context(
                     _mapped_buffers.tensors(file, grant.header_hash, link)
@@ -177,12 +176,6 @@ def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
     starts = layout.starts_bytes
     tensors = {t.name: as_array(t, data[starts[t.name] :][: t.size_bytes]) for t in layout.tensors}
     return _MappedBuffer(file, MappingProxyType(tensors))
-
-
-def _clean_up_if_stopped(file: Path) -> None:
-    """A worker that stops can't free the buffer under a pin whose reader is paused."""
-    if not os.access(file.with_name(SOCKET), os.F_OK):
-        delete_unread_spare(file)
 
 
 def _has_ended(link: socket.socket) -> bool:

@@ -14,7 +14,6 @@ from typing import Annotated
 
 import msgspec
 
-SOCKET = "socket"  # its name in the worker's folder
 SOUND = b"sound\n"
 REVOKED = b"revoked\n"
 
@@ -33,6 +32,6 @@ def socket_path(folder: Path) -> Iterator[str]:
     """A short name for the socket in `folder`, since a socket's may have only 107 bytes."""
     fd = os.open(folder, os.O_PATH)
     try:
-        yield f"/proc/self/fd/{fd}/{SOCKET}"
+        yield f"/proc/self/fd/{fd}/socket"
     finally:
         os.close(fd)

@@ -15,7 +15,8 @@ One is on the file, and lasts as long as a reader's mapping. The other is held b
 
 A file that such a reader may go on reading is kept under another name, as a *spare*, and the next
 buffer is made out of it. Its pin has been revoked by then, so its bytes may change, but it may
-never shrink.
+never shrink. A worker that stops unlinks its spares, since nothing might ever delete them later.
+The kernel then frees each when its last reader lets go.
 """
 
 import contextlib
@@ -82,7 +83,7 @@ class MappedFile:
         file, also after an error. `out_of` is a spare that is no larger."""
         flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
         if out_of:
-            with contextlib.suppress(FileNotFoundError):  # Its reader has woken, and deleted it.
+            with contextlib.suppress(FileNotFoundError):  # Someone has deleted it to make room.
                 _rename(out_of, path)
                 flags = os.O_RDWR
         fd = os.open(path, flags, 0o640)
@@ -179,19 +180,6 @@ def choose_spare(folder: Path, size_bytes: int) -> tuple[Path | None, int]:
             else:
                 chosen = spare, 512 * status.st_blocks
     return chosen
-
-
-def delete_unread_spare(path: Path) -> None:
-    """If this file has become one. The folder goes too, unless a worker has locked it again."""
-    with contextlib.suppress(OSError), pins_file(_as_spare(path)).open("rb") as pins:
-        if not _is_locked(pins):
-            _unlink(_as_spare(path))
-            folder = os.open(path.parent, os.O_RDONLY)
-            try:
-                fcntl.flock(folder, fcntl.LOCK_EX | fcntl.LOCK_NB)
-                path.parent.rmdir()
-            finally:
-                os.close(folder)
 
 
 def _as_spare(path: Path) -> Path:

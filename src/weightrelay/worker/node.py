@@ -26,7 +26,6 @@ from weightrelay.net.service import own_folder
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests, run_and_drain
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
@@ -82,10 +81,7 @@ def _own_shared_memory(folder: Path) -> Iterator[None]:
         finally:
             with contextlib.suppress(OSError):
                 _empty(folder)
-            if spares := spares_in(folder):
-                logger.warning("leaving %s to a reader that is paused in a pin", spares[0])
-            else:
-                shutil.rmtree(folder, ignore_errors=True)
+            shutil.rmtree(folder, ignore_errors=True)  # with any spares
 
 
 def _empty(folder: Path) -> None:
