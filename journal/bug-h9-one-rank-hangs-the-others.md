@@ -28,3 +28,5 @@ keeps the stores from taking the manifest until that rank has heard, and asserts
 
 **Trying to break it.** A tester gave rank 0 a bad `files=` under FSDP1, whose `state_dict` is itself a collective, and the other rank hung in it.
 Ranks now meet before that call. Test: `test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files`.
+Another found that the new check before FSDP1's gather refused a model for a sparse buffer that is not persistent, and so is in no version. It now
+skips such buffers. Test: the case `fsdp1-unsaved-buffer`.

@@ -73,6 +73,9 @@ def _cases() -> Iterator[tuple[str, Any]]:
         yield f"fsdp1-{is_flat}", (old := FullyShardedDataParallel(_model(), **options))
     old.set_state_dict_type(old, StateDictType.SHARDED_STATE_DICT)
     yield "fsdp1-shards", old.state_dict()
+    masked = _model()
+    masked.register_buffer("mask", torch.eye(8).to_sparse(), persistent=False)
+    yield "fsdp1-unsaved-buffer", FullyShardedDataParallel(masked, device_id=torch.device("cpu"))
     yield from _bad_on_one_rank(line)
     yield "partial", {"w": DTensor.from_local(torch.ones(3), line, [Partial()])}
 

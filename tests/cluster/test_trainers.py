@@ -37,7 +37,7 @@ def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_pat
         return {(tmp_path / f"{case}.{rank}").read_text() for rank in range(4)}
 
     cases = "ddp", "fsdp", "fsdp-state", "hsdp", "tensor-parallel", "placements"
-    for case in (*cases, "fsdp1-True", "fsdp1-False"):
+    for case in (*cases, "fsdp1-True", "fsdp1-False", "fsdp1-unsaved-buffer"):
         assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
     assert all("partial sum" in outcome for outcome in outcomes("partial"))
     assert all("ShardedTensor" in outcome for outcome in outcomes("fsdp1-shards"))

@@ -102,9 +102,19 @@ def _plan_module(module: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any
 
     if any("_fsdp_wrapped_module" in path for path in modules):
         # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
-        _check_memory(dict([*module.named_parameters(), *module.named_buffers()]))
+        _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules))
         return lambda: _as_published(_tied_again(checked_state(), layers), buffers, layers, to_fp16)
     return partial(_as_published, checked_state(), buffers, layers, to_fp16)
+
+
+def _persistent_buffers(modules: dict[str, Any]) -> dict[str, Any]:
+    """Those in the state dict. Short of making that, torch has no public way to tell."""
+    return {
+        name: buffer
+        for path, layer in modules.items()
+        for name, buffer in layer.named_buffers(path, recurse=False, remove_duplicate=False)
+        if name.rpartition(".")[2] not in layer._non_persistent_buffers_set
+    }
 
 
 def _as_published(
