@@ -171,7 +171,7 @@ def carry_out(order: Order) -> Outcome:
             outcome.violations.append(f"{log.stem} logged a traceback, {len(crashes)} in all")
     if not (histories := list(folder.glob("*.jsonl"))):  # The cluster never started.
         return outcome
-    record_split_votes(folder, FLEET.having("worker"))
+    record_split_votes(folder)
     recorded = history.read(histories)
     # A worker repairs its own wrong writes as it does rot, and then no client would see them.
     rotted = {worker for fault in recorded.of(history.Fault) for worker in fault.rotted}

@@ -97,6 +97,7 @@ def excuses(fleet: Fleet, own: Damage, standing: Damage) -> Excuses:
 def older_may_go(fleet: Fleet, own: Damage, standing: Damage) -> bool:
     """One full store releases nothing, unless a second store can't take a write either."""
     damage, stores = own | standing, Names(fleet.having("store"))
-    harmed = damage.full.union(damage.down, damage.erased, damage.skewed, *damage.severed)
+    parted = (pair for pair in damage.severed if pair.issubset(fleet.within(None)))
+    harmed = damage.full.union(damage.down, damage.erased, damage.skewed, *parted)
     is_short = bool(damage.full & stores) and len(harmed & stores) > 1
     return is_short or stores | {BUCKET} <= damage.erased

@@ -224,6 +224,10 @@ class FaultStep(Record, frozen=True):
     step: Step
 
 
+class SplitVote(Record, frozen=True):
+    """etcd's members split their votes at `at`. Workers may refuse for one lease from then."""
+
+
 AnyRecord = (
     Clock
     | Run
@@ -238,6 +242,7 @@ AnyRecord = (
     | LinkSample
     | Fault
     | FaultStep
+    | SplitVote
 )
 R = TypeVar("R", bound=Record)
 _DECODER: msgspec.json.Decoder[AnyRecord] = msgspec.json.Decoder(AnyRecord)

@@ -95,17 +95,15 @@ def _must_export(t: Timeline, audit: Audit) -> bool:
     head = t.head_at_most(audit.at)
     if head == audit.version:
         return True
-    if audit.version not in t.by_version or head - audit.version >= t.run.keyframe_every:
+    after = t.by_version.get(audit.version + 1)  # Only a restore skips numbers.
+    exists = audit.version in t.by_version or (after and after.sent.publisher != "restore")
+    if not exists or head - audit.version >= t.run.keyframe_every:
         return False
     # A store may act on a lack of room until the requests of that time have ended.
     shortages = (o for o in t.outages if o.fault.older_may_go and o.fault.at <= audit.at)
-    if any(audit.version < t.head_at_most(o.healed + t.run.publish_timeout_s) for o in shortages):
-        return False
-    # A keyframe from the trainer releases all before it. A restore's is only recorded as one.
-    later = (t.by_version.get(version) for version in range(audit.version + 1, head + 1))
-    return not any(
-        call and call.result and call.result.keyframe and call.sent.publisher != "restore"
-        for call in later
+    # A keyframe excuses nothing. No recorded trainer asks for one, and no fault may lose the head.
+    return all(
+        audit.version >= t.head_at_most(o.healed + t.run.publish_timeout_s) for o in shortages
     )
 
 
@@ -334,6 +332,11 @@ def _unanswered(t: Timeline, rollout: Rollout) -> Verdict:
     head = t.head_at_most(rollout.at)
     if rollout.outcome == "refused" and head - active > MAX_BEHIND:
         return Verdict("refused_while_perhaps_behind")
+    if rollout.outcome == "refused" and any(
+        t.overlap(rollout.start, rollout.at, vote.at, vote.at + t.run.cutoff_s)
+        for vote in t.split_votes
+    ):
+        return Verdict("refused_after_split_vote")
     wrong = (
         f"{rollout.worker}, connected and at most {head - active} behind,"
         f" gave no answer ({rollout.outcome}): {rollout.reason}"

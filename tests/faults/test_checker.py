@@ -26,6 +26,7 @@ from tests.faults.history import (
     Rollout,
     Run,
     Scored,
+    SplitVote,
     Status,
     Stopped,
     read,
@@ -145,7 +146,7 @@ def test_the_stores_keep_what_was_returned(audit: Audit, excused: bool, broken: 
     [
         (2, "nothing", set()),
         (3, "nothing", {"safe"}),
-        (3, "a keyframe", set()),
+        (3, "a keyframe", {"safe"}),
         (3, "a restore", {"safe"}),
         (3, "a shortage", set()),
         (5, "a shortage", {"safe"}),
@@ -515,6 +516,32 @@ def test_a_draining_worker_lets_rollouts_finish(cut_at: float, broken: set[str])
 def test_a_draining_worker_does_not_hang_up(start: float, broken: set[str]) -> None:
     story = stopping()
     story.add(Rollout(start, "w", "http", "silent", at=151))
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(
+    ("start", "outcome", "broken"),
+    [
+        (119.5, "refused", {"available"}),
+        (123.9, "refused", set()),
+        (124.1, "refused", {"available"}),
+        (122.0, "silent", {"available"}),
+    ],
+)
+def test_a_split_vote_excuses_only_refusals_for_one_lease(
+    start: float, outcome: Any, broken: set[str]
+) -> None:
+    story = Story(cutoff_s=4.0)
+    story.add(SplitVote(at=120), Rollout(start, "w", "http", outcome, at=start + 0.1))
+    assert story.broken() == broken
+
+
+@pytest.mark.parametrize(("by", "broken"), [("p", {"safe"}), ("restore", set())])
+def test_a_version_in_doubt_is_kept_if_the_trainer_built_on_it(by: str, broken: set[str]) -> None:
+    story = Story()
+    story.begin(150, "2")
+    story.publish(200, 3, by=by)
+    story.add(Audit(210, 2, error="gone", at=211))
     assert story.broken() == broken
 
 

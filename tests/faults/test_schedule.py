@@ -54,6 +54,9 @@ def test_one_full_store_alone_must_cost_no_version() -> None:
     assert not older_may_go(FLEET, full, well)
     assert not older_may_go(FLEET, down("store-1"), down("store-2"))
     assert not older_may_go(FLEET, down("us-worker-1", "etcd-1"), full)
+    assert not older_may_go(FLEET, KINDS["region_cut_off"].draw(Random(0)).damage, full)
+    parted = Damage(severed=frozenset([Names(["store-2", "trainer"])]))
+    assert older_may_go(FLEET, parted, full)
     assert older_may_go(FLEET, down("store-2"), full)
     assert older_may_go(FLEET, Damage(full=Names(["store-1", "store-2"])), well)
 
@@ -88,3 +91,13 @@ def test_only_a_term_with_two_candidates_and_no_leader_is_a_split_vote() -> None
         for term, member, role in said
     )
     assert split_votes("\n".join(lines)) == [3.0]
+
+
+def test_a_term_that_is_used_again_is_judged_apart() -> None:
+    said = [(10, "a", "leader", 3), (20, "a", "candidate", 3), (20, "b", "candidate", 3)]
+    said += [(30, "a", "candidate", 4), (40, "b", "candidate", 4)]
+    lines = (
+        f'{{"ts":"1970-01-01T00:00:{at}.000Z","msg":"{member} became {role} at term {term}"}}'
+        for at, member, role, term in said
+    )
+    assert split_votes("\n".join(lines)) == [20.0]

@@ -20,6 +20,7 @@ from tests.faults.history import (
     Publishing,
     Rollout,
     Run,
+    SplitVote,
 )
 
 # From docs/guarantees.md.
@@ -132,6 +133,7 @@ class Timeline:
         steps: dict[tuple[str, str], float]
         steps = {(step.fault, step.step): step.at for step in history.of(FaultStep)}
         self.outages = [_outage(fault, steps) for fault in history.of(Fault)]
+        self.split_votes = history.of(SplitVote)
         self.excuses = {worker: self._excuses_of(worker) for worker in self.run.workers}
         self._excuse_index = {
             worker: ([e.start for e in excuses], list(accumulate((e.end for e in excuses), max)))

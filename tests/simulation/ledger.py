@@ -161,10 +161,12 @@ class Ledger:
         kept = {step.manifest.attempt for step in chain}
         self._require(attempt not in kept, f"1: {store} deleted {attempt}, which is still kept")
 
-    def left_to_others(self, attempt: Attempt) -> None:
-        """A store that was full has deleted it. If the log keeps it, two others must hold it."""
+    def left_to_others(self, attempt: Attempt, full_s: float) -> None:
+        """A store has deleted it, after finding itself full at that time. If the log keeps it, two
+        others must have vouched for it since."""
         if not self.log_is_lost:
-            self._check_copies([it for it in self.chain(0) if it.manifest.attempt == attempt], 0.0)
+            steps = [it for it in self.chain(0) if it.manifest.attempt == attempt]
+            self._check_copies(steps, full_s)
 
     def _draw(self, entry: Entry) -> str:
         return self.manifest(entry.attempt).labels["draw"]

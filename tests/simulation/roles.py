@@ -88,7 +88,7 @@ class RealFleet(Fleet):
         self._disks = Disks(self.rng)
         self._workers: dict[str, Worker] = {}
         self._rotten: set[Buffer] = set()
-        self._have_been_full: set[str] = set()
+        self._full_s: dict[str, float] = {}  # when each running process first found no room
         self._written_in: dict[tuple[Loop, int], int] = {}  # the last event, by a chunk's address
         self._last_attempted: Entry | None = None
         self._clusters = {name: self._configure(name) for name in TRAINERS}
@@ -135,12 +135,12 @@ class RealFleet(Fleet):
 
         def watched_remove(blobs: DiskBlobStore, attempt: Attempt) -> None:
             name = self.world.current.name
-            is_small, was_full = name in self.limits_bytes, name in self._have_been_full
+            is_small, was_full = name in self.limits_bytes, name in self._full_s
             if name in STORES:
                 self.ledger.deleted(name, attempt, is_small=is_small or was_full)
             remove(blobs, attempt)
             if name in STORES and was_full and not is_small:
-                self.ledger.left_to_others(attempt)
+                self.ledger.left_to_others(attempt, self._full_s[name])
 
         def free_under_limit(blobs: DiskBlobStore) -> int:
             return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - blobs.used_bytes
@@ -152,7 +152,7 @@ class RealFleet(Fleet):
 
         def write_unless_full(path: Path, data: bytes, *, durable: bool) -> None:
             if self.world.current.name in self.full:
-                self._have_been_full.add(self.world.current.name)
+                self._full_s.setdefault(self.world.current.name, self.world.now_s)
                 raise OSError(errno.ENOSPC, "full")
             write_file(path, data, durable=durable)
 
@@ -240,6 +240,7 @@ class RealFleet(Fleet):
         super().kill(name)
         self._wire.hang_up(name)
         self._workers.pop(name, None)
+        self._full_s.pop(name, None)
 
     def lose_log(self, backup: dict[str, tuple[Any, int]], survivors: int | None = None) -> None:
         """A majority start again from old disks, or else all run on and the record is put back."""

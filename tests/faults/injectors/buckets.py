@@ -50,7 +50,8 @@ def stores_lost(rig: Rig) -> Iterator[None]:
         return rig.local.status(stores[0])["state"] == "up" or is_in_doubt()
 
     def is_in_doubt() -> bool:
-        return "may have gone backwards" in str(rig.local.status(stores[0])["reason"])
+        doubt = f"may have gone backwards (it lacks version {rig.publishes.head + 1},"
+        return doubt in str(rig.local.status(stores[0])["reason"])
 
     with killed(rig, ["trainer"]):
         with disks.emptied(rig, stores):
