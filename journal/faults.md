@@ -526,8 +526,8 @@ compared with the old one over all 262,144 combinations of damage to the stores.
 The campaign had missed the losses of [L1](bug-l1-lost-commit.md) to L6. It now has more:
 
 - **Passing I/O errors.** One store's reads fail with EIO, or those of all three, or one's file system is read-only. The first run found [a bug](bug-x-read-only-accounts.md).
-- **Every kept version.** The auditor exports one of the last `keyframe_every` versions beside each head, and all of them at the end. Only a keyframe from the trainer excuses
-  one, or a full store beside a fault of a second store, or a bucket that loses objects just before every store is lost.
+- **Every kept version.** The auditor exports one of the last `keyframe_every` versions beside each head, and all of them at the end. Only a full store beside a fault of a
+  second store excuses one, or a bucket that loses objects just before every store is lost.
 - **Readers under `--gateway`.** A pin counts for `forward`, so an engine must not answer from an older version after it. It doesn't count as the engine's being in time.
 
 It still can't show L1, L2 or L4, as it loses the log only while the trainer is dead and every store is well. The simulation's tier `amnesia` does. With each fix taken out:

@@ -41,6 +41,7 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
     [
         ("etcd", {"state": "unready"}, "is unready"),
         ("etcd", {"state": "unknown"}, "is unknown"),
+        ("store", {"needs_a_second": True}, "can't yet vouch"),
         ("store", {"is_rotting": True}, "has found damage"),
         ("worker", {"state": "starting", "members_tag": 6}, "goes by"),
         ("worker", {"state": "unreachable", "members_tag": 6}, "is silent"),

@@ -16,6 +16,7 @@ from weightrelay.protocol.log import LogState
 from weightrelay.storage.etcd import process_of
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
+from weightrelay.store.reader import Reader
 
 
 def _wipe(fleet: RealFleet, store: str) -> None:
@@ -304,3 +305,27 @@ def _count_fetches_of_metrics(fleet: RealFleet) -> int:
 
 def test_an_idle_store_does_not_fetch_etcd_s_metrics() -> None:
     assert play(_count_fetches_of_metrics) == 0
+
+
+def _lose_two_stores_once_the_third_says_it_can_stand_alone(fleet: RealFleet) -> list[int | None]:
+    world, readers, poll = fleet.world, dict[str, Reader](), Reader.poll
+    fleet.publishing = False
+    world.run(10)
+
+    async def watched(reader: Reader) -> None:
+        readers[world.current.name] = reader
+        await poll(reader)
+
+    fleet.kill(STORES[0])
+    with patch.object(Reader, "poll", watched):
+        fleet.start(STORES[0])
+        assert world.run_until(lambda: STORES[0] in readers, 10)
+    assert world.run_until(lambda: not readers[STORES[0]].needs_a_second, 10)
+    for store in STORES[1:]:
+        fleet.kill(store)
+    world.run(30)
+    return _admitted(fleet)
+
+
+def test_a_restarted_store_says_that_it_can_stand_alone_only_once_it_can() -> None:
+    assert all(play(_lose_two_stores_once_the_third_says_it_can_stand_alone))

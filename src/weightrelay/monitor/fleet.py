@@ -61,6 +61,7 @@ class StoreReport(DiskReport, kw_only=True):
     oldest: int = 0  # It holds every version from this to `version`.
     lacks_room_for_older: bool = False
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
+    needs_a_second: bool = False  # It can't yet vouch for the head without another store.
     compaction_shortfall_bytes: Natural = 0
     bucket_place: str | None = None  # as of its start. An older store doesn't say.
     bucket_version: int = 0  # the newest that it has found whole in the bucket, if there is one

@@ -27,6 +27,8 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{store.name} is still copying"
         elif store.oldest > oldest and len(machines_with_older) < COPIES:
             yield f"{store.name} has no room for the older versions, which one machine alone holds"
+        if store.needs_a_second:
+            yield f"{store.name} can't yet vouch for the head without another store"
         if store.bucket_trouble:
             yield f"{store.name} can't use the bucket: {store.bucket_trouble}"
         elif fleet_status.bucket and (

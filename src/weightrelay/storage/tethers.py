@@ -49,6 +49,10 @@ class Tethers:
         while members == self._client.cluster.etcd:
             await asyncio.sleep(_ASK_EVERY_S)
 
+    def are_tied_since(self, since_s: float) -> bool:
+        """Whether `read` can succeed."""
+        return sum(it.tied_at_s < since_s for it in self._tethers) > len(self._tethers) // 2
+
     async def read(self, since_s: float, timeout_s: float) -> list[LogState]:
         """Linearizable. One of them includes each commit that was confirmed after `since_s`."""
         return await from_most(retry(partial(it.read, since_s), timeout_s) for it in self._tethers)
@@ -63,7 +67,7 @@ class _Tether:
         self._asking: asyncio.Task[Sighting] | None = None
         self._last: Sighting | None = None
         self._process = b""
-        self._tied_at_s = math.inf
+        self.tied_at_s = math.inf
 
     async def keep(self) -> None:
         """A member names its process only among all its metrics, which would swamp a slow one. So
@@ -78,9 +82,9 @@ class _Tether:
             await asyncio.sleep(_ASK_EVERY_S if self._last else _TIE_EVERY_S)
 
     async def read(self, since_s: float) -> Sighting:
-        if self._tied_at_s < since_s:
+        if self.tied_at_s < since_s:
             sighting = await self._ask(linearizable=True, names_process=True)
-            if self._tied_at_s < since_s:
+            if self.tied_at_s < since_s:
                 return sighting
         raise Unavailable("a member may have started again, and no second store answers")
 
@@ -91,7 +95,7 @@ class _Tether:
             if names_process or self._last is None:
                 process = await process_of(self._post)
             if process != self._process or not _continues(sighting, self._last):
-                self._tied_at_s = now_s()
+                self.tied_at_s = now_s()
             self._last, self._process = sighting, process
             return sighting
 
@@ -102,7 +106,7 @@ class _Tether:
         return await asyncio.shield(self._asking)
 
     def _make_socket(self, address: AddrInfoType) -> socket.socket:
-        self._last, self._tied_at_s = None, math.inf
+        self._last, self.tied_at_s = None, math.inf
         return make_socket(address)
 
 

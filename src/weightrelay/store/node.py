@@ -239,6 +239,7 @@ class Store:
             "oldest": self._disk.oldest_version,
             "lacks_room_for_older": self._replicator.lacks_room_for_older,
             "is_rotting": self._is_rotting(),
+            "needs_a_second": self._reader.needs_a_second,
             "disk_bytes": self._cache.blobs.used_bytes,
             "disk_free_bytes": self._cache.blobs.free_bytes(),
             "compaction_shortfall_bytes": self._shortfall_bytes(),

@@ -83,6 +83,11 @@ class Reader:
     def has_caught_up(self) -> bool:
         return self._has_compared and self._high_water.caught_up
 
+    @property
+    def needs_a_second(self) -> bool:
+        """Whether it would refuse without the other stores, as it does just after its start."""
+        return not self._tethers.are_tied_since(self._checked_at_s)
+
     async def compare_marks(self) -> None:
         """Once with each other store, as soon as that is in reach."""
         await self._comparing.join(None, self._compare)
