@@ -176,7 +176,7 @@ BROKEN = {
         "link carried",
         [
             Patch("protocol/scheduler.py", "= owned, is_needed,", "= (lambda _: ALL), is_needed,"),
-            Patch("protocol/scheduler.py", "it.announced[series] | it.crossing[series]", "0"),
+            Patch("protocol/scheduler.py", "[it.announced[series] | it.crossing[series]", "[0"),
         ],
     ),
     "stops without draining": Broken(

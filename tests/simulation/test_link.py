@@ -283,20 +283,24 @@ def test_a_slow_store_costs_seconds(share: float, is_alone: bool, changed: float
     assert outcome.wasted_s < _LOST_S
 
 
-def _relay_sends_slowly(fleet: Linked) -> None:
-    """Its NIC takes in as much as ever, and sends at a fifth of the link's rate."""
+def _slow_down_relay(fleet: Linked, share: float) -> None:
+    """Its NIC takes in as much as ever, and sends at this share of the link's rate."""
     free_s = 0.0
 
     def queue(end: Socket, message: object) -> Iterable[object]:
         nonlocal free_s
         if end.name == fleet.relays[0] and isinstance(message, Block):
             now_s = fleet.world.now_s
-            free_s = max(free_s, now_s) + 5 * len(message.data) / fleet.bytes_per_s
+            free_s = max(free_s, now_s) + len(message.data) / (share * fleet.bytes_per_s)
             fleet.world.after(free_s - now_s, end.process, fleet._forger.deliver, end, message)
             return []
         return [message]
 
     fleet.lie = queue
+
+
+def _relay_sends_slowly(fleet: Linked) -> None:
+    _slow_down_relay(fleet, 0.2)
     fleet.publish(_DENSE)
 
 
@@ -325,6 +329,56 @@ def _relay_misses_deltas(fleet: Linked, does_sibling_die: bool) -> None:
 @pytest.mark.parametrize("does_sibling_die", [False, True])
 def test_what_a_relay_has_missed_does_not_cross_again(does_sibling_die: bool) -> None:
     assert outcome_of(_relay_misses_deltas, does_sibling_die).wasted_s < _LOST_S
+
+
+def _region_is_split(fleet: Linked) -> None:
+    halves = [fleet.relays[0], fleet.workers[0]], [fleet.relays[1], *fleet.workers[1:]]
+    fleet.cut(*halves)
+
+
+def _relay_is_cut_from_its_region(fleet: Linked) -> None:
+    fleet.cut(fleet.relays[:1], [fleet.relays[1], *fleet.workers])
+    fleet.world.run(12)
+    fleet.publish(_DENSE)
+
+
+def _relay_only_promises(fleet: Linked, is_parted: bool) -> None:
+    everything = pack((1 << 300) - 1)
+
+    def lie(end: Socket, message: object) -> Iterable[object]:
+        match message if end.name == fleet.relays[0] else None:
+            case Block():
+                return []
+            case Announcement(series) if end.other.name in fleet.relays:
+                return [Announcement(series, b"", everything)]
+            case Note(relay, [*announcements]):
+                return [Note(relay, [Announcement(it.series, everything) for it in announcements])]
+        return [message]
+
+    fleet.lie = lie
+    if is_parted:
+        fleet.cut(fleet.relays[:1], fleet.relays[1:])
+
+
+def _usual_deltas_in_a_row(fleet: Linked, fault: Callable[..., None], *arguments: object) -> None:
+    fault(fleet, *arguments)
+    fleet.world.run(8)
+    for _ in range(8):
+        fleet.publish(_USUAL)
+
+
+@pytest.mark.parametrize(
+    "fault", [(_region_is_split,), (_relay_only_promises, True), (_relay_only_promises, False)]
+)
+def test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never_come(fault: tuple[Any]) -> None:
+    """Commits are 5 s apart, so a worker refuses once it is 15 s late."""
+    assert outcome_of(_usual_deltas_in_a_row, *fault).worst_lag_s < 15
+
+
+def test_a_relay_that_reaches_nobody_in_its_region_leaves_the_link_alone() -> None:
+    outcome = outcome_of(_relay_is_cut_from_its_region)
+    assert outcome.beyond_ideal_s < 3
+    assert outcome.wasted_s < _LOST_S
 
 
 def _relay_drips(fleet: Linked, is_parted: bool) -> None:

@@ -25,7 +25,7 @@ clock: events and the time go in, and requests come out. journal/mesh.md says wh
 import math
 from bisect import bisect_left
 from collections import deque
-from collections.abc import Callable, Container, Iterable, Mapping
+from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import lru_cache, reduce
@@ -259,6 +259,7 @@ class Scheduler:
         self._sources: dict[str, _Source] = {}
         self._stores: list[_Source] = []  # those of them that are across the link
         self._parted: dict[str, _Source] = {}  # relays that are heard only through the stores
+        self.distrusted: Collection[str] = ()  # relays whose claims have proved empty
         self._wants: dict[Series, _Want] = {}
         self._region_pace, self._link_pace = _Pace(), _Pace()
         self._former_s_per_byte = math.inf  # the link's pace when no store last owed anything
@@ -301,12 +302,13 @@ class Scheduler:
         source.silent_ticks = 0
 
     def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
-        """These are now the relays that are up but out of reach, with what they have announced."""
+        """These are now the relays that are up but out of reach, with what they have announced.
+        Their manifests are of no use, as this relay needs its own."""
         self._parted = {name: _Source(name, SERVER) for name in relays}
         for name, relay in self._parted.items():
             for it in relays[name]:
-                relay.announced[it.series] |= unpack(it.held)
-                relay.crossing[it.series] |= unpack(it.crossing)
+                relay.announced[it.series] |= unpack(it.held) & ~1
+                relay.crossing[it.series] |= unpack(it.crossing) & ~1
 
     def fell_silent(self, name: str) -> None:
         """A relay has missed its heartbeats, so what it had requested must cross for another."""
@@ -435,6 +437,12 @@ class Scheduler:
         stores = self._stores
         return min((it.version for s in stores for it in s.requested.series), default=math.inf)
 
+    def claimants(self, series: Series) -> list[str]:
+        """The other relays that say that they hold, or have requested, what is wanted of it."""
+        bits = self._wants[series].bits if series in self._wants else 0
+        siblings = self._siblings()
+        return [it.name for it in siblings if bits & (it.announced[series] | it.crossing[series])]
+
     def is_wanted(self, series: Series) -> bool:
         return series in self._wants
 
@@ -543,7 +551,7 @@ class Scheduler:
         What a failed one held counts for a tick more, in which `Prefetcher` drops whole versions.
         """
         near = [it for it in self._in_region() if not it.refusals and it.silent_ticks < 2]
-        return [*near, *self._parted.values()]
+        return [it for it in (*near, *self._parted.values()) if it.name not in self.distrusted]
 
     def _taken(self, series: Series) -> int:
         """What another relay holds or has requested."""

@@ -47,6 +47,8 @@ from weightrelay.transfer.fetcher import Fetcher, Presence
 _WIRE_BITS_PER_BYTE = 8 * 1.05
 # About what one outstanding request to each store carries over a long link, at the real size.
 _BITS_PER_S_PER_REQUEST = 100e6
+# A relay whose pieces don't reach the workers is believed again after this, which may cost a stall.
+_DISTRUST_S = 120.0
 
 
 @dataclass
@@ -89,16 +91,23 @@ class Link:
         self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
         self._arrivals = deque[_Arrival]()  # of the last `stall_s`
         self._yields_until_s = -math.inf  # see `_yield_if_slow`
+        self._stalls: dict[
+            str, tuple[int, float]
+        ] = {}  # each sibling's last: the version, and when
+        self._distrusted_until_s: dict[str, float] = {}
+        self._was_unheard: set[str] = set()
         self._noted: dict[str, _Noted] = {}  # by sibling
         # For each store: the connection, and what was last said on it, and when.
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
         self.scheduler = Scheduler(self._owned, is_needed=self._is_needed, rank=self._rank)
+        self.scheduler.distrusted = self._distrusted_until_s
         silence_s = sibling_silence_s(cluster.settings.lease_s)
         self.fetcher = Fetcher(
             client, self.scheduler, self._accept, sources_show_all=True, near_silence_s=silence_s
         )
-        self.fetcher.on_stalled, self.fetcher.on_left = _log_stall, self._on_left
+        self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note = self._on_note
+        self.has_workers: Callable[[], bool] = lambda: True
         self.held = ItemSet()  # what this relay announces
         self.left_version = 0  # the newest delta that it has left to the other relays
         self.traffic = Traffic()
@@ -138,6 +147,11 @@ class Link:
         finally:
             self._unshared.discard(item)
 
+    def distrust_parted(self) -> None:
+        """A worker has waited long for a version that they were taken to have given it."""
+        for sibling in self._parted_siblings():
+            self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
+
     def knows_siblings(self) -> bool:
         """Whether each has said what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)
@@ -153,6 +167,8 @@ class Link:
         return not bits & ~reduce(or_, (self._last_held(it, series) for it in siblings))
 
     def _last_held(self, sibling: str, series: Series) -> int:
+        if sibling in self._distrusted_until_s:
+            return 0
         noted = self._noted[sibling].held(series) if sibling in self._noted else 0
         return noted | self.fetcher.last_announced(sibling, series)
 
@@ -175,6 +191,7 @@ class Link:
     def _living_relays(self) -> list[str]:
         """Sorted, since their cluster files may list them in different orders."""
         failed = set(self._unheard_siblings()) - set(self._parted_siblings())
+        failed |= self._distrusted_until_s.keys()
         return sorted({self._node.address, *self._siblings(self._client.cluster)} - failed)
 
     def _owned(self, series: Series) -> int:
@@ -183,14 +200,39 @@ class Link:
         followers = self.count_followers() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
         is_yielding = now_s() < self._yields_until_s and not self._unheard_siblings()
-        if is_yielding or not is_agreed:
+        is_isolated = bool(self._parted_siblings()) and not self.has_workers()
+        if is_yielding or is_isolated or not is_agreed:
             return self._unshared[series]
         share = owned_by(living.index(self._node.address), len(living), series)
-        return share | self._unshared[series]
+        manifest = 1 if self._parted_siblings() else 0
+        return share | manifest | self._unshared[series]
 
     def _is_needed(self, series: Series) -> bool:
         since_s = now_s() - TIMING.link_deadline_s
         return bool(self._unshared[series]) or self._waited_at_s.get(series, -math.inf) > since_s
+
+    def _on_stalled(self, series: Series, _: int) -> None:
+        """Versions may be only a stall apart, so stalls must not recur. A sibling that is parted is
+        therefore taken for dead after one, and one that is heard after two in a row."""
+        logger.warning(
+            "another relay is not passing on its share, so this one brings it over the link",
+            extra={"version": series.version},
+        )
+        for sibling in self.scheduler.claimants(series):
+            version, at_s = self._stalls.get(sibling, (0, -math.inf))
+            is_again = version != series.version and now_s() - at_s < TIMING.disconnect_s
+            self._stalls[sibling] = series.version, now_s()
+            if is_again or sibling in self._parted_siblings():
+                self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
+
+    def _review_distrust(self) -> None:
+        """It ends early for a sibling that was out of reach, and is heard again."""
+        unheard = set(self._unheard_siblings())
+        for sibling, until_s in list(self._distrusted_until_s.items()):
+            is_back = sibling in self._was_unheard - unheard
+            if is_back or until_s < now_s():
+                del self._distrusted_until_s[sibling]
+        self._was_unheard = unheard
 
     def _on_left(self, series: Series) -> None:
         if not series.compacted:
@@ -199,6 +241,7 @@ class Link:
     async def _watch_siblings(self) -> None:
         await asyncio.sleep(TIMING.tick_s)
         self._waited_at_s = {it: at for it, at in self._waited_at_s.items() if self._is_needed(it)}
+        self._review_distrust()
         self._yield_if_slow()
         self._take_notes()
         self._send_notes()
@@ -226,8 +269,9 @@ class Link:
     # Notes.
 
     def _send_notes(self) -> None:
-        """Whenever they change, and otherwise as a heartbeat."""
-        if not self._unheard_siblings():
+        """Whenever they change, and otherwise as a heartbeat. A relay that reaches no worker
+        either would download for nobody, and had better be taken for dead."""
+        if not (self._unheard_siblings() and self.has_workers()):
             return
         announcements = self._newest_announcements()
         for store in self._stores():
@@ -291,10 +335,3 @@ class Link:
             turn_s = max(self._paid_until_s, now_s())
             self._paid_until_s = turn_s + cost_s
             await asyncio.sleep(turn_s - now_s())
-
-
-def _log_stall(series: Series, _: int) -> None:
-    logger.warning(
-        "another relay is not passing on its share, so this one brings it over the link",
-        extra={"version": series.version},
-    )

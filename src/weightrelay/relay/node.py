@@ -70,6 +70,7 @@ class Relay:
         self._link.count_followers = self._for_siblings.count_settled
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._on_lacking)
+        self._link.has_workers = self._seeder.hears_anyone
         self._seeder.on_waiting = self._prefetcher.on_waiting_worker
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores

@@ -104,11 +104,15 @@ class Prefetcher:
 
     def on_waiting_worker(self, waiting: Waiting) -> None:
         """A lying relay can keep a worker from stalling. So if one has waited as long for a recent
-        delta, that is fetched although this relay had taken the region to have it."""
+        delta, that is fetched although this relay had taken the region to have it. Once another
+        relay has proved unreliable, it is fetched at once."""
         series, head = waiting.series, self._watcher.state.version
         self._link.note_waiting_worker(series)
         is_recent = not series.compacted and head - MAX_BEHIND <= series.version <= head
-        if waiting.is_late and is_recent and series not in self._fetched:
+        is_due = waiting.is_late or bool(self._link.scheduler.distrusted)
+        if is_due and is_recent and series not in self._fetched:
+            if waiting.is_late and series.version <= self._region_version:
+                self._link.distrust_parted()
             self.fetch_for_worker(series, 0)
 
     def is_for_workers(self, item: Item) -> bool:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Iterable
 from dataclasses import dataclass
@@ -40,6 +41,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.runtime.waiting import Notifier, Turns
 
@@ -115,6 +117,7 @@ class Uploader:
         self._subscribers: dict[Subscriber, None] = {}
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
         self._changes = Notifier()
+        self._heard_at_s = -math.inf
         self._pending_version: PendingVersion | None = None
         # While this raises, subscribers are turned away, and so take this node to be down.
         self.check_is_of_use: Callable[[], None] = lambda: None
@@ -128,6 +131,10 @@ class Uploader:
     def count_settled(self) -> int:
         """The subscribers that have stayed for a heartbeat, and so know that this node is up."""
         return sum(subscriber.has_pinged for subscriber in self._subscribers)
+
+    def hears_anyone(self) -> bool:
+        """A connection outlasts a cut by many seconds, but its heartbeats don't."""
+        return now_s() - self._heard_at_s < self.heartbeat_s + TIMING.link_deadline_s
 
     def pass_on(self, pending: PendingVersion) -> None:
         self._pending_version = pending
@@ -209,6 +216,7 @@ class Uploader:
             await subscriber.turns.step()
             async with asyncio.timeout(self.heartbeat_s + TIMING.disconnect_s):
                 batch: list[FromSubscriber] = await connection.receive(SubscriberFrame)
+            self._heard_at_s = now_s()
             for message in batch:
                 await subscriber.turns.step()
                 if isinstance(message, Request):
@@ -335,7 +343,7 @@ class LinkUploader(Uploader):
         elif isinstance(message, Hello) and subscriber not in self._listeners:
             self._listeners[subscriber] = _Listener(message.address, {})
             self._pass_on_notes(subscriber, set())
-        elif isinstance(message, Note) and message.relay in self._regions():
+        elif isinstance(message, Note) and self._is_own(subscriber, message):
             if message.announcements is not None:
                 self._notes[message.relay] = message.announcements
             self._heard.add(message.relay)
@@ -343,6 +351,10 @@ class LinkUploader(Uploader):
 
     def _on_leave(self, subscriber: Subscriber) -> None:
         self._listeners.pop(subscriber, None)
+
+    def _is_own(self, subscriber: Subscriber, note: Note) -> bool:
+        listener = self._listeners.get(subscriber)
+        return bool(listener and listener.address == note.relay and note.relay in self._regions())
 
     def _pass_on_notes(self, subscriber: Subscriber, heard: set[str]) -> None:
         """In batches, and only about items that exist, so that notes can't fill a connection."""
