@@ -16,4 +16,8 @@ under a few hundred changes, and passes the promise's 64 kB with some thousand s
 | 2,000 | 16,384 | 3% | 1,149 | 957 | 951 |
 | 400 | 524,288 | 0.2% | 749 | 617 | 617 |
 
-**Left to try.** Have the kernel leave the streams of such chunks plain, and code them together for each piece.
+**A second attempt** is commit d8187d0, which is in the history and not in the product. It codes the steps of such chunks together, in a new kind of piece.
+Every row above then held, and the bits were exact. An unchanged model of 16 GB still took 83 kB, in the framing of its pieces.
+
+**Trying to break it.** A tester found that a worker's cache kept those pieces opened without counting them: 1.2 GB for a model of 128 MiB. That is worse than
+the bug, so it stays out until the cache and `Rebuilder` count the opened size. Older nodes would refuse such a piece.

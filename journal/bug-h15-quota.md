@@ -9,3 +9,5 @@
 **Tests.** `test_a_keyframe_that_has_run_into_a_quota_is_not_begun_again` and `test_it_is_begun_again_once_the_quota_has_room_for_all_of_it`. Both fake the error: it was not run under a real quota.
 
 **Cost.** One allocation for each try, about once a second while the room lacks. A file system without `fallocate` writes a byte to each block instead. Not measured.
+
+**Trying to break it.** A tester read it and saw no fault. Nobody has run it under a real quota.

@@ -14,3 +14,5 @@ rot, and for the older chain from before it asks others until it has deleted tha
 **Tests.** `test_two_full_stores_do_not_each_delete_on_the_word_of_the_other` and `test_no_copy_is_deleted_on_the_word_of_a_store_that_is_known_to_rot`.
 
 **Cost.** With one store down and another rotting, nothing is compacted or released until a pass of the scrub has been clean. `/replicate` has a new last field.
+
+**Trying to break it.** Two random runs of about 150 versions, with unequal stores, rot, kills, wipes and rollbacks, lost nothing.

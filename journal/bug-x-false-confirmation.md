@@ -8,3 +8,5 @@
 **Fix.** It remembers only its own reads of etcd, and signed ones. Those already include the commit.
 
 **Test.** `test_the_unsigned_state_in_a_confirmation_does_not_stop_the_publisher`. **Cost.** None.
+
+**Trying to break it.** A tester read it and saw no fault.

@@ -6,3 +6,5 @@ It would also have gone over `disk_limit_bytes`.
 **Cause.** Each try at deleting an attempt took its size off the count, whether or not the files went.
 
 **Fix.** Only what is gone is taken off. **Test.** `test_what_could_not_be_deleted_still_counts`. **Cost.** None.
+
+**Trying to break it.** A tester read it and saw no fault.
