@@ -13,4 +13,14 @@ A third suspicion was refuted: SGLang holds back the ids with the text that may 
 
 **Tests.** `test_a_cut_leaves_a_choice_finished_that_has_met_its_stop_string` and `test_an_engine_s_own_last_chunk_reaches_the_client`.
 
-**Cost.** A connection and a template for each choice, and the prompt is shared only through SGLang's prefix cache. Not measured.
+**Cost.** A connection and a template for each choice, and the prompt is shared only through SGLang's prefix cache.
+
+**Trying to break it.** A tester of the engines sent 64 chats at once, each with `n` = 32, and about a quarter failed as if SGLang had restarted. Each choice asked for its own
+proof of the version, those queued behind 2,048 templates on SGLang's event loop, and a timeout counted as a restart. Now:
+
+- At most 64 such choices are waiting for their first token, so the loop stays free to answer the worker's watch.
+- One proof serves all the replies that had begun when it was asked for.
+- A proof has no time limit. Only the watch decides that a server hangs, and it cuts the replies.
+
+`tests/worker/test_sglang_bursts.py` checks these. The burst, of two tokens a choice, now takes 9 s on a busy machine, against 2 s straight to SGLang.
+While SGLang has a queue, these choices hold at most 64 places in it, so other requests get ahead of them.

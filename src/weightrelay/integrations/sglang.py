@@ -3,7 +3,8 @@
 A load's token becomes the server's `weight_version`, which streamed chunks don't carry. So the
 server is asked for it once a reply's first chunk has come. That is proof, and not a poll: one
 process alone was ever given the token, before the request was sent. If it still answers afterwards,
-then it is the one that took the request, and the rest comes over the same connection.
+then it is the one that took the request, and the rest comes over the same connection. One
+answer serves all the replies that had begun when it was asked for.
 """
 
 import asyncio
@@ -42,6 +43,9 @@ from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 _NAME = "SGLang"
 _ANSWER_S = 10.0
 _IDLE_WAIT_S = 30
+# Choices that are asked for on their own, and have no token yet. SGLang applies the template for
+# each on its one event loop, and thousands at once would silence it until it was taken for dead.
+_OPENING_CHOICES = 64
 _BEFORE_HASH = "+folder-"  # in a `weight_version`, after the token
 _MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte)\.weight$")
@@ -117,6 +121,10 @@ class SglangEngine:
         self._splits_reasoning = self._template_stops = False
         self._token_texts: dict[int, str] = {}
         self._caches_media = True
+        self._opening = asyncio.Semaphore(_OPENING_CHOICES)
+        self._proving = asyncio.Lock()
+        self._proofs_asked = 0
+        self._proof = 0, ""  # the last that came: its number, and the server's token
 
     async def check(self, load: Load) -> None:
         with contextlib.suppress(Unavailable):  # That is no fault of the version's.
@@ -165,15 +173,27 @@ class SglangEngine:
             async for chunk in chunks:
                 yield chunk
 
-    async def _proven(self, token: str, chunks: Chunks) -> Chunks:
+    async def _proven(self, token: str, chunks: Chunks, is_choice: bool = False) -> Chunks:
         """Of one reply of the server's."""
         async with contextlib.aclosing(chunks):
-            first = await anext(chunks, None)
-            if first is None or not await self.holds(token):
+            async with self._opening if is_choice else contextlib.nullcontext():
+                first = await anext(chunks, None)
+            if first is None or not await self._next_proof() == token == self._token:
                 raise Unavailable("SGLang has been restarted, and has lost that version")
             yield first
             async for chunk in chunks:
                 yield chunk
+
+    async def _next_proof(self) -> str:
+        """The server's token, by a question that is sent after this call. It has no time limit, as
+        the reply has none: a server that hangs fails `holds`, and then the worker cuts both."""
+        too_early = self._proofs_asked
+        async with self._proving:
+            if self._proof[0] <= too_early:
+                self._proofs_asked += 1
+                token, _ = await self._held(is_timed=False)
+                self._proof = self._proofs_asked, token
+            return self._proof[1]
 
     async def _check(self, load: Load) -> tuple[Json, Json, str]:
         """Raises unless the version fits. Returns config.json, the server's settings, and the
@@ -187,9 +207,9 @@ class SglangEngine:
             raise BadConfig("SGLang would quantize the weights: start it without --quantization")
         return config, server, folder_hash
 
-    async def _held(self) -> tuple[str, str]:
+    async def _held(self, is_timed: bool = True) -> tuple[str, str]:
         """The token of the server's last load, and the hash that its folder had then."""
-        version = str((await self._get("/model_info")).get("weight_version"))
+        version = str((await self._get("/model_info", is_timed)).get("weight_version"))
         token, _, folder_hash = version.partition(_BEFORE_HASH)
         return token, folder_hash
 
@@ -204,9 +224,10 @@ class SglangEngine:
             return "should be a single text" in str(error)
         return False
 
-    async def _get(self, route: str) -> Json:
+    async def _get(self, route: str, is_timed: bool = True) -> Json:
+        timeout_s = _ANSWER_S if is_timed else None
         with broken_as_unavailable(_NAME):
-            async with asyncio.timeout(_ANSWER_S), self._session.get(route) as reply:
+            async with asyncio.timeout(timeout_s), self._session.get(route) as reply:
                 reply.raise_for_status()
                 found: Json = await reply.json()
                 return found
@@ -243,7 +264,8 @@ class SglangEngine:
             return proven(self._whole_chat(body))
         if (count := body.get("n") or 1) == 1:
             return proven(self._stream(route, body))
-        return as_choices([proven(self._stream(route, body | {"n": 1})) for _ in range(count)])
+        one = body | {"n": 1}
+        return as_choices([proven(self._stream(route, one), is_choice=True) for _ in range(count)])
 
     async def _whole_chat(self, chat: Json) -> AsyncGenerator[Json, None]:
         body = chat | {"stream": False, "stream_options": None}
