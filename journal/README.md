@@ -224,3 +224,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-peft-names](bug-x-peft-names.md): mixed LoRA and LLaMA-Adapter under PEFT's names
 - [bug-x-slow-relay](bug-x-slow-relay.md): one slow relay made its region late
 - [bug-x-wait-before-tethers](bug-x-wait-before-tethers.md): `wait` returned before a restarted store could stand alone
+- [bug-x-busy-vllm](bug-x-busy-vllm.md): a busy vLLM was taken for dead

@@ -57,6 +57,32 @@ def save(model: Any, folder: Path) -> Path:
     return folder
 
 
+def save_seeing_model(folder: Path) -> Path:
+    """One that takes images of 64 by 64, and messages that are lists of parts."""
+    tokenizer = transformers.AutoTokenizer.from_pretrained(save(tiny_model(1, "llama"), folder))
+    special = ["<image>", "<fake_token_around_image>", "<end_of_utterance>", "<global-img>"]
+    tokenizer.add_special_tokens({"additional_special_tokens": special})
+    vision = {"hidden_size": 64, "intermediate_size": 64, "num_hidden_layers": 1}
+    config = transformers.Idefics3Config(
+        vision_config=vision | {"num_attention_heads": 1, "image_size": 64, "patch_size": 8},
+        text_config=SHAPE | {"model_type": "llama", "vocab_size": 320, "pad_token_id": None},
+        image_token_id=tokenizer.convert_tokens_to_ids("<image>"),
+        pad_token_id=None,
+    )
+    model = transformers.Idefics3ForConditionalGeneration(config)
+    generator = torch.Generator().manual_seed(1)
+    for name, parameter in model.named_parameters():
+        parameter.data.normal_(float("norm" in name), 0.08, generator=generator)
+    size = {"longest_edge": 64}
+    images = transformers.Idefics3ImageProcessorPil(size=size, max_image_size=size)
+    parts = "{% for it in m.content %}{{ it.text or '<image>' }}{% endfor %}"
+    template = _TEMPLATE.replace("{{ m.content }}", parts)
+    processor = transformers.Idefics3Processor(images, tokenizer, 16, chat_template=template)
+    processor.save_pretrained(folder)
+    model.to(torch.bfloat16).save_pretrained(folder)
+    return folder
+
+
 def edited(source: Path, folder: Path, edit: Callable[[dict[str, Any]], object]) -> Path:
     tensors = load_file(source / "model.safetensors")
     edit(tensors)

@@ -12,10 +12,13 @@ import subprocess
 import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
 from pathlib import Path
 from typing import Any, ClassVar
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 from safetensors.torch import load_file, save_file
 
 from tests.engines import models
@@ -210,27 +213,55 @@ class TestCutsWithoutTokenIds:
 
 class TestToolCalls:
     WORDS = ("Sure.", "<tool_call>", '{"name": "f", "arguments": ', "{}}", "oops}", "</tool_call>")
+    TOOLS = ({"type": "function", "function": {"name": "f"}},)
 
-    def test_a_malformed_call_is_left_as_text_as_in_vllms_whole_reply(self, tmp_path: Path) -> None:
+    @pytest.fixture(scope="class")
+    @classmethod
+    def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
+        folder = tmp_path_factory.mktemp("vllm")
         parsing = ("--enable-auto-tool-choice", "--tool-call-parser", "hermes")
-        subject = subject_in(tmp_path, kit.options("--enforce-eager", *parsing))
-        path = subject.versions[0] / "tokenizer.json"
-        for at, word in enumerate(self.WORDS):
+        options = kit.options("--enforce-eager", "--max-num-batched-tokens", "2048", *parsing)
+        path = models.save_seeing_model(folder / "seeing") / "tokenizer.json"
+        for at, word in enumerate(cls.WORDS):
             path.write_text(path.read_text().replace(f'"<{290 + at}>"', json.dumps(word)))
+        subject = replace(subject_in(folder, options), versions=(path.parent, path.parent))
+        with driving(subject, folder) as driver:
+            yield driver
+
+    def test_a_malformed_call_is_left_as_text_as_in_vllms_whole_reply(self, driver: Driver) -> None:
         asked: Json = {"messages": [{"role": "user", "content": "hi"}], "ignore_eos": False}
-        asked |= {"tools": [{"type": "function", "function": {"name": "f"}}], "logprobs": True}
+        asked |= {"tools": self.TOOLS, "logprobs": True}
         asked |= {"repetition_penalty": 100}  # Each token is the likeliest until it has been said.
-        with driving(subject, tmp_path) as driver:
-            load = driver.load(subject.versions[0])
-            for said, end in ([0, 1, 2, 4, 5], "stop"), ([0, 1, 2, 3, 5], "tool_calls"):
-                made = [*(290 + it for it in said), models.EOS]
-                asked["logit_bias"] = {str(it): 100 - 12 * at for at, it in enumerate(made)}
-                *chunks, last = driver.ask(load, "chat/completions", **asked)
-                [choice], text = last["choices"], "".join(self.WORDS[it] for it in said)
-                assert (choice["finish_reason"], choice["token_ids"]) == (end, ids(chunks))
-                assert choice["message"]["content"] == (text if end == "stop" else "Sure.")
-                assert len(choice["logprobs"]["content"]) == last["usage"]["completion_tokens"] == 6
-            assert not driver.ask(load, "chat/completions", stream=True, **asked)[-1]["choices"]
+        load = driver.load(driver.subject.versions[0])
+        for said, end in ([0, 1, 2, 4, 5], "stop"), ([0, 1, 2, 3, 5], "tool_calls"):
+            made = [*(290 + it for it in said), models.EOS]
+            asked["logit_bias"] = {str(it): 100 - 12 * at for at, it in enumerate(made)}
+            *chunks, last = driver.ask(load, "chat/completions", **asked)
+            [choice], text = last["choices"], "".join(self.WORDS[it] for it in said)
+            assert (choice["finish_reason"], choice["token_ids"]) == (end, ids(chunks))
+            assert choice["message"]["content"] == (text if end == "stop" else "Sure.")
+            spelled = [it["logprobs"]["content"] for it in choices(chunks) if it.get("logprobs")]
+            assert sum(map(len, spelled)) == last["usage"]["completion_tokens"] == 6
+            assert choice["logprobs"] is None  # All at once, they could silence the server.
+        assert not driver.ask(load, "chat/completions", stream=True, **asked)[-1]["choices"]
+
+    def test_an_image_is_fetched_once(self, driver: Driver) -> None:
+        pictures = [web.Response(body=b"P6 64 64 255\n" + bytes(3 * 64 * 64))]
+
+        async def once(_: web.BaseRequest) -> web.Response:
+            return pictures.pop() if pictures else web.Response(status=403)
+
+        async def ask(load: Load) -> list[Json]:
+            async with RawTestServer(once) as server:
+                image = {"type": "image_url", "image_url": {"url": str(server.make_url("/"))}}
+                asked = {"messages": [{"role": "user", "content": [image]}], "tools": self.TOOLS}
+                request = driver.request(load, "chat/completions", n=2, temperature=1, **asked)
+                return await driver.collect(request)
+
+        *chunks, last = driver.run(ask(driver.load(driver.subject.versions[0])))
+        assert [it["finish_reason"] for it in last["choices"]] == ["length"] * 2
+        assert last["choices"][0]["token_ids"] == ids(chunks)
+        assert not pictures
 
 
 class LikeAFreshServer:
@@ -508,6 +539,15 @@ class TestTrials:
         with pytest.raises(BadConfig, match=words):
             driver.run(engine.check(driver.offer(path.parent)))
         driver.assert_serves(held, first)
+
+    def test_a_model_that_reads_a_tensor_as_it_is_built_is_not_refused(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        engine = driver.engine
+        assert isinstance(engine, VllmEngine)
+        driver.load(driver.subject.versions[0])
+        version = models.save(models.tiny_model(2, "apertus", pad_token_id=0), tmp_path)
+        driver.run(engine.check(driver.offer(version)))
 
 
 @pytest.mark.parametrize("part", ["core", "rank"])

@@ -1,15 +1,23 @@
-"""What a load makes of a server that has died, or that keeps a cache beyond our reach."""
+"""What we make of a server that has died, is busy, or keeps a cache beyond our reach."""
 
 import asyncio
 import json
+import subprocess
+import sys
+from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from aiohttp import web
 
+from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
 from weightrelay.integrations.sglang import _check_caches
 from weightrelay.integrations.vllm import gate
+from weightrelay.integrations.vllm import server as vllm_server
+from weightrelay.worker.engine import Json, Setup
+from weightrelay.worker.serving.gateway import _Whole
 
 
 def vllm(**connectors: object) -> Any:
@@ -39,3 +47,87 @@ def test_a_server_with_a_cache_that_outlives_a_load_is_refused() -> None:
     _check_caches({"hicache_storage_backend": None})
     with pytest.raises(BadConfig, match="--hicache-storage-backend"):
         _check_caches({"hicache_storage_backend": "file"})
+
+
+def test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer() -> None:
+    async def stream(_: object, __: object, send: gate.Send) -> None:
+        for _ in range(20):
+            await send({"body": b"data: {}\n\n", "more_body": True})
+
+    async def run() -> None:
+        (server := gate.Gate(stream))._token = "a"
+        headers, send = [(gate.TOKEN_HEADER.encode(), b"a")], AsyncMock()
+        scope = {"type": "http", "path": "/v1/completions", "headers": headers, "app": Mock()}
+        streams = asyncio.gather(*(server(scope, AsyncMock(), send) for _ in range(10)))
+        await asyncio.sleep(0)
+        assert send.call_count == 10  # Each has begun.
+        while not streams.done():
+            before = send.call_count
+            await asyncio.sleep(0)
+            assert send.call_count <= before + 1
+        assert send.call_count == 200
+
+    asyncio.run(run())
+
+
+def test_a_whole_reply_replaces_all_of_its_chunks_but_their_logprobs() -> None:
+    def chunk(index: int, token: str) -> Json:
+        delta, logprobs = {"tool_calls": [{"id": "half"}]}, {"content": [{"token": token}]}
+        return {"choices": [{"index": index, "delta": delta, "logprobs": logprobs}]}
+
+    async def run() -> Json:
+        reply = _Whole(Mock(), Mock(version=1, weights_hash="", token=""), Mock())
+        reply._tag, reply.response = {}, AsyncMock()
+        for part in chunk(1, "c"), chunk(0, "a"), chunk(0, "b"):
+            await reply.add(part)
+        await reply.add({"object": "chat.completion", "choices": whole})
+        await reply.end(None)
+        return dict(json.loads(reply.response.body))
+
+    message = {"role": "assistant", "content": "text"}
+    whole = [{"index": index, "message": message, "logprobs": None} for index in (0, 1)]
+    assert asyncio.run(run())["choices"] == [
+        it | {"logprobs": {"content": [{"token": token} for token in tokens]}}
+        for it, tokens in zip(whole, ("ab", "c"), strict=True)
+    ]
+
+
+def test_a_silent_vllm_is_given_up_only_if_it_is_idle_or_takes_too_long(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """A process that spins stands for its event loop."""
+    answers, clock = asyncio.Event(), Mock(return_value=0.0)
+    monkeypatch.setattr(vllm_server.Server, "_start", AsyncMock())
+    monkeypatch.setattr(vllm_server, "now_s", clock, raising=False)
+
+    async def answer(_: web.BaseRequest) -> web.Response:
+        await answers.wait()
+        return web.Response(text="a")
+
+    async def run() -> None:
+        setup = Setup("worker", "policy", {}, tmp_path)
+        server = vllm_server.Server(setup, vllm_server.Options(), {}, "bfloat16")
+        server._process = subprocess.Popen([sys.executable, "-c", "while True: pass"])
+        await (runner := web.ServerRunner(web.Server(answer))).setup()
+        try:
+            await web.UnixSite(runner, server._socket).start()
+            answers.set()
+            assert await server.held() == "a"
+            wait_until(lambda: server._loop_ticks() > 20, "it to be seen at work")
+
+            answers.clear()
+            monkeypatch.setattr(vllm_server, "_ANSWER_S", 0.01)
+            monkeypatch.setattr(server, "_loop_ticks", ticks := Mock(side_effect=range(10**9)))
+            for clock.return_value, held, is_stalled in (0, "a", 0), (20, "a", 1), (60, None, 1):
+                assert (await server.held(), server.is_stalled) == (held, is_stalled)
+            clock.return_value, ticks.side_effect, ticks.return_value = 0, None, 7
+            assert await server.has_failed()
+            ticks.side_effect = range(10**9)
+            asyncio.get_running_loop().call_later(0.1, answers.set)
+            assert not await server.has_failed() and answers.is_set()
+        finally:
+            answers.set()
+            await server.close()
+            await runner.cleanup()
+
+    asyncio.run(run())

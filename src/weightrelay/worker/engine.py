@@ -71,7 +71,8 @@ class Engine(Protocol):
         """Yields OpenAI's streamed chunks as tokens are made, whatever the body's `stream` says, so
         that the worker always has the tokens so far. It joins them for a client that doesn't
         stream. An option that can't be streamed may be answered by one whole reply instead.
-        If the client doesn't stream, a chat's chunks may be followed by one, which replaces them.
+        If the client doesn't stream, a chat's chunks may be followed by one, which replaces all
+        of them but their logprobs.
 
         Each choice ends with a `finish_reason`. A last chunk has `usage`. Choices have `token_ids`,
         and the first chunk `prompt_token_ids`, if the body says `return_token_ids`, as in vLLM.

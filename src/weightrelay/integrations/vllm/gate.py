@@ -26,10 +26,9 @@ STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 UNFIT = 422
 # It has its load, but a step is taking long. That may be a hang, or a kernel being compiled.
 STALLED = 202
-_STALL_S = 15.0
+STALL_S = 15.0
 
 _GENERATING = ("/v1/completions", "/v1/chat/completions")
-_DONE = b"data: [DONE]\n\n"
 _POLL_S = 0.1
 
 Message = dict[str, Any]
@@ -46,6 +45,7 @@ class Gate:
         self._app = app
         self._token = ""
         self._loading = asyncio.Lock()
+        self._sending = asyncio.Lock()
         self._ping: asyncio.Task[object] | None = None
         self._pinged_at_s = 0.0
 
@@ -73,7 +73,7 @@ class Gate:
         silent_s = time.monotonic() - self._pinged_at_s
         if silent_s >= float(os.environ[STEP_TIMEOUT]):
             return 503
-        return STALLED if silent_s >= _STALL_S else 200
+        return STALLED if silent_s >= STALL_S else 200
 
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])
@@ -85,27 +85,30 @@ class Gate:
         stops = headers.get(STOPS_HEADER.encode())
         withheld = Withheld(stops, _engine(scope).renderer.tokenizer.decode) if stops else None
         changes = headers.get(REPLAY_HEADER.encode())
-        replay = Replay(changes, scope) if changes else None
+        chats = scope["app"].state.openai_serving_chat
         _withheld.set(withheld)
-        _replay.set(replay)
+        _replay.set(Replay(changes, chats) if changes else None)
         _show_outputs_of(_engine(scope))
-
-        async def receive_noting() -> Message:
-            message = await receive()
-            if replay:
-                replay.body += message.get("body", b"")
-            return message
+        if changes and chats is not None:
+            _show_streams_of(chats)
 
         async def send_while_held(message: Message) -> None:
             if withheld and message.get("more_body"):  # Each such message is one event.
                 message = message | {"body": withheld.add_to(message["body"])}
-            if replay and message.get("body") == _DONE:
-                message = message | {"body": await replay.event(self._app) + _DONE}
             # A request may still be with the tokenizer while a load comes and goes.
             if token == self._token:
                 await send(message)
+            if message.get("more_body"):
+                await self._give_way()
 
-        await self._app(scope, receive_noting, send_while_held)
+        await self._app(scope, receive, send_while_held)
+
+    async def _give_way(self) -> None:
+        """Lets one stream go on for each turn of the event loop. vLLM would make, in one turn,
+        events of all that came during the last. When the core is the quicker, the turns then grow
+        until the worker's question goes unanswered, and the server is taken for dead."""
+        async with self._sending:
+            await asyncio.sleep(0)
 
     async def _load_unless_it_dies(self, engine: Any, order: Message) -> tuple[int, str]:
         """vLLM never answers a call that was waiting for its core when that died."""
@@ -149,16 +152,27 @@ def _engine(scope: Message) -> Any:
 
 @cache
 def _show_outputs_of(engine: Any) -> None:
-    """Lets a request's `Withheld` and `Replay` see its tokens. vLLM has no hook for that."""
+    """Lets a request's `Withheld` see its tokens. vLLM has no hook for that."""
     generate = engine.generate
 
     def generate_in_sight(prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
         outputs, withheld = generate(prompt, sampling, *more, **options), _withheld.get()
-        if replay := _replay.get():
-            outputs = replay.follow(outputs)
         return withheld.follow(outputs, sampling.n) if withheld else outputs
 
     engine.generate = generate_in_sight
+
+
+@cache
+def _show_streams_of(chats: Any) -> None:
+    """Lets a request's `Replay` see what its stream is made from. Nor is there a hook for that."""
+    streamer = chats.chat_completion_stream_generator
+
+    def stream_in_sight(*given: Any, **options: Any) -> Any:
+        if replay := _replay.get():
+            return replay.stream(streamer, *given, **options)
+        return streamer(*given, **options)
+
+    chats.chat_completion_stream_generator = stream_in_sight
 
 
 async def _body(receive: Receive) -> bytes:

@@ -20,8 +20,10 @@ import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
-from weightrelay.integrations.vllm.gate import HELD, STALLED, STEP_TIMEOUT
+from weightrelay.integrations.vllm.gate import HELD, STALL_S, STALLED, STEP_TIMEOUT
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.tasks import cancel
 from weightrelay.weights.folder import write_files
 from weightrelay.worker.engine import Setup
 
@@ -67,6 +69,9 @@ class Server:
         )
         self._process: subprocess.Popen[bytes] | None = None
         self._killed = False
+        self._question: asyncio.Task[None] | None = None
+        self._asked_at_s = 0.0
+        self._answer: str | None = None  # the last
         self._starting = asyncio.create_task(self._start())
 
     @property
@@ -81,18 +86,48 @@ class Server:
         await asyncio.shield(self._starting)
 
     async def has_failed(self) -> bool:
-        return self._starting.done() and await self.held() is None
+        """It waits for a busy server's own answer: a load would wait far longer on a hung one."""
+        while self._starting.done():
+            if await self.held() is None:
+                return True
+            if self._question is not None and self._question.done():
+                break
+        return False
 
     async def held(self) -> str | None:
-        """The token of its load, or "" if it has none. None if it is dead, frozen or not up yet."""
+        """The token of its load, or "" if it has none. None if it is dead, frozen or not up yet.
+
+        Large replies keep its event loop from answering. While that loop is at work, its last
+        answer stands for as long as a step may take. The gate checks each request's token anyway.
+        """
         if not self.running:
             return None
+        if self._question is None or self._question.done():
+            self._question, self._asked_at_s = asyncio.create_task(self._ask()), now_s()
+        ticks = self._loop_ticks()
+        if (await asyncio.wait([self._question], timeout=_ANSWER_S))[0]:
+            return self._answer
+        silent_s = now_s() - self._asked_at_s
+        self.is_stalled = silent_s >= STALL_S
+        is_busy = self._loop_ticks() > ticks and silent_s < self._options.step_timeout_s
+        return self._answer if is_busy else None
+
+    async def _ask(self) -> None:
+        answer = None
         try:
-            async with asyncio.timeout(_ANSWER_S), self.session.get(HELD) as reply:
-                self.is_stalled = reply.status == STALLED
-                return await reply.text() if reply.status in (200, STALLED) else None
-        except (aiohttp.ClientError, OSError):
-            return None
+            with contextlib.suppress(aiohttp.ClientError, OSError):
+                async with self.session.get(HELD) as reply:
+                    self.is_stalled = reply.status == STALLED
+                    answer = await reply.text() if reply.status in (200, STALLED) else None
+        finally:
+            self._answer = answer
+
+    def _loop_ticks(self) -> int:
+        """The processor time of its main thread."""
+        if self._process is None or not self.running:
+            return 0
+        stat = Path(f"/proc/{self._process.pid}/task/{self._process.pid}/stat").read_bytes()
+        return sum(map(int, stat.rpartition(b")")[2].split()[11:13]))  # utime and stime
 
     def kill(self) -> None:
         if self._process is not None and not self._killed:
@@ -105,6 +140,7 @@ class Server:
         self.kill()
         self._starting.cancel()
         await asyncio.gather(self._starting, return_exceptions=True)
+        await cancel([self._question] if self._question else [])
         if self._process is not None:
             # Not `in_thread`: a process that hangs in a driver would hold up a cancellation.
             await asyncio.to_thread(self._process.communicate)

@@ -22,7 +22,14 @@ from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.worker.engine import Engine, Json, Load, Request, Route
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import Loader, Turn, describe
-from weightrelay.worker.serving.replies import Tally, as_chunk, as_reply, encode, join
+from weightrelay.worker.serving.replies import (
+    Tally,
+    as_chunk,
+    as_reply,
+    encode,
+    join,
+    only_logprobs,
+)
 from weightrelay.worker.serving.rollouts import min_version_in_header
 
 _BODY_BYTES = 32 << 20
@@ -182,7 +189,7 @@ class _Whole:
 
     async def add(self, chunk: Json) -> None:
         if chunk.get("object") == "chat.completion":  # It takes the place of the chunks so far.
-            self._joined = {}
+            self._joined = only_logprobs(self._joined)
         join(self._joined, chunk)
 
     async def end(self, _: WeightRelayError | None) -> None:

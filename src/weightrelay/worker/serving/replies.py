@@ -97,6 +97,11 @@ def join(whole: Json, part: Json) -> None:
             whole[key] = value
 
 
+def only_logprobs(whole: Json) -> Json:
+    choices = whole.get("choices", {})
+    return {"choices": {index: {"logprobs": it.get("logprobs")} for index, it in choices.items()}}
+
+
 def as_reply(whole: Json) -> Json:
     """What was joined, in the shape of a reply that was never streamed. Give it to `encode`."""
     choices = _listed(whole["choices"])
