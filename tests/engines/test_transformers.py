@@ -544,7 +544,6 @@ def test_a_new_host_serves_from_its_worker_alone(launch: Launch, model: Path) ->
         for seed in range(3):
             trained = tiny_model(seed, "llama", tie_word_embeddings=True).float()
             version = publisher.publish(trained, files=model)
-            local.wait_for_version(1, timeout_s=300)  # It imports transformers first.
             extra = {"min_weights_version": version.number, "return_token_ids": True}
             reply: Any = client.chat.completions.create(
                 model=MODEL,
