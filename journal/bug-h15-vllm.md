@@ -12,3 +12,6 @@ only at a clean exit.
 `test_a_killed_server_leaves_no_shared_memory`.
 
 **Cost.** A sound step of over 15 s makes the worker refuse for the rest of it. A kill in the moment between making the files and unlinking them still leaves them.
+
+**Trying to break it.** A tester of the engines read the change, and ran nothing against it, but saw that the 15 s ignored a raised `step_timeout_s`. It is now a
+quarter of that, if that is more (`test_a_raised_step_timeout_lets_a_long_step_go_by_without_refusals`).

@@ -22,6 +22,6 @@ file waits for the trial, which imports vLLM, and twice if it fails. The old ver
 **Trying to break it.** One worker went through a tied model, a grown one and a mixture of experts, and each gave the reference
 tokens.
 
-A tester of the engines found that the trial refused a sound Apertus or Bloom after a model of another kind. They read a tensor as they are built, and one
+A tester of the engines gave the trial 35 configurations. It passed 29 and wrongly failed 2: it refused a sound Apertus or Bloom after a model of another kind. They read a tensor as they are built, and one
 without memory has no values. Now the error of an operation on such a tensor doesn't count (`test_a_model_that_reads_a_tensor_as_it_is_built_is_not_refused`).
 So for these models the trial covers the settings, the tokenizer, and the build only up to that read.

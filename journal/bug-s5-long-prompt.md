@@ -16,3 +16,5 @@ is ever queued on the thread. So steps and loads come between them, and a reques
 another client for 0.8 s at most. But prompts that fit are served in the order they came: one request with 100 of 2,000 tokens made another client
 wait 23 s. No swap was made meanwhile. Now requests take turns, a prompt each, and the running batch makes a token after each prompt
 (`test_a_request_of_many_prompts_takes_turns_with_others`). So a batch fills more slowly, by one step for each prompt, which was not measured.
+
+A tester of the engines read the change by which requests take turns, and ran nothing against it.

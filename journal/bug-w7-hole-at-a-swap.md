@@ -26,3 +26,5 @@ The gate wraps one public method of vLLM's engine, which a new release may chang
 
 **Trying to break it.** A tester found that the first fix lost the prompt of an `echo`, and changed four other replies. vLLM now
 does its own stopping again.
+
+With the second fix, a tester of the engines found that replies which weren't cut equalled stock vLLM's.

@@ -7,7 +7,7 @@ rollouts. Found by a tester of the engines.
 the core is the quicker, as with a tiny model, the turns grow.
 
 **Fix.** The gate lets one stream go on for each turn. That was enough for this chat, but not for a longer one on a crowded machine, as a single event has no limit. So while the
-API process's main thread is using the processor, its last answer stands for up to `step_timeout_s`, and new requests are refused once it has been silent for 15 s. No tag rests on that
+API process's main thread is using the processor, its last answer stands for up to `step_timeout_s`, and new requests are refused once it has been silent for a quarter of that. No tag rests on that
 answer: the gate checks each request's token.
 
 **Tests.** `test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer` and `test_a_silent_vllm_is_given_up_only_if_it_is_idle_or_takes_too_long`.

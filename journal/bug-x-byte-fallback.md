@@ -15,3 +15,5 @@ alone decodes the same in both cases, so the choice is now made once the reply's
 (`test_true_replacement_characters_are_told_from_halves_wherever_a_prompt_ends`).
 Prompts of ids that end inside an emoji got it whole, and sixty sampled replies of bytes and letters equalled the tokenizer's own decoding. But a reply that
 `max_tokens` ends inside a character may have more U+FFFD than it has bytes left over.
+
+A tester of the engines read the change for W17, and ran nothing against it.

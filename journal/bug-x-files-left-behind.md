@@ -13,3 +13,6 @@ and it isn't, or if one of its tensors is wider than the folder's quantized one.
 `test_plain_weights_are_refused_if_sglang_s_folder_says_they_are_quantized`.
 
 **Cost.** The format allows one folder, `additional_chat_templates/`. Older nodes reject a version that uses it, so upgrade them before the trainer.
+
+**Trying to break it.** None of a tester's 20 names escaped the folder. A named template with a space in its name now fails the publish, with an error that says
+which names are allowed.

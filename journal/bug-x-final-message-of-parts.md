@@ -9,3 +9,5 @@
 **Test.** `test_a_final_message_of_parts_goes_on_in_its_last_part`.
 
 **Cost.** None.
+
+**Trying to break it.** A tester of the engines read the change, and ran nothing against it.

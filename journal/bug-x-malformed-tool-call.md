@@ -12,7 +12,7 @@ That reply replaces the chunks, but for their logprobs. One that is cut is still
 
 **Cost.** The reply to a chat with tools is parsed twice, and its text and ids are sent to the worker twice. Not measured. The gate wraps one more of vLLM's methods.
 
-**Trying to break it.** A tester of the engines broke the first fix, which put the whole request through vLLM again. That fetched its images again. If a URL had
+**Trying to break it.** A tester of the engines found 45 chats with tools equal to stock vLLM's, but broke the first fix, which put the whole request through vLLM again. That fetched its images again. If a URL had
 expired, a finished rollout became a 400. If the picture had changed, it entered the API process's cache and not the core's, and the next chat about it was aborted.
 Now only the last step runs again, with the first pass's request and rendering. `test_an_image_is_fetched_once` checks that.
 

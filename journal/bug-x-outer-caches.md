@@ -10,3 +10,6 @@ Found by a tester of clients and connectors.
 **Test.** `test_a_server_with_a_cache_that_outlives_a_load_is_refused`.
 
 **Cost.** No KV offloading, even by those connectors that do reset. We can't test them here.
+
+**Trying to break it.** A tester of the engines found that the test passed without SGLang's check being called.
+`test_an_sglang_with_a_cache_that_outlives_a_load_is_refused` now goes through the engine.

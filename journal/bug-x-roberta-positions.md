@@ -9,3 +9,5 @@
 **Test.** `test_a_rollout_gets_the_models_own_logprobs_whatever_runs_beside_it`.
 
 **Cost.** Four more tiny passes when a model is built.
+
+**Trying to break it.** A tester of the engines tried 111 architectures, and they matched.

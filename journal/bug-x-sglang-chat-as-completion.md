@@ -18,3 +18,6 @@ and `test_what_only_a_chat_gets_from_the_server_is_not_lost_with_token_ids`.
 
 **Cost.** That refusal. One more request in each load, and one for each doubtful token, neither measured. Doubtful alternatives have `bytes: null`.
 A built-in template is recognized by the words of an error, which a new release may change.
+
+**Trying to break it.** A tester of the engines found that replies which weren't cut equalled stock SGLang's. With a built-in template, `segments.chat` now gets a 400 by
+default, since it asks for token ids. The error says what to do.

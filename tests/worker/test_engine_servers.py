@@ -13,7 +13,7 @@ from aiohttp import web
 
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.sglang import _check_caches
+from weightrelay.integrations import sglang
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
 from weightrelay.worker.engine import Json, Setup
@@ -44,9 +44,38 @@ def test_a_load_fails_when_vllm_s_core_dies_without_answering() -> None:
 def test_a_server_with_a_cache_that_outlives_a_load_is_refused() -> None:
     assert status_of_a_load(vllm()) == 200
     assert status_of_a_load(vllm(kv_transfer_config=Mock(kv_connector="Any"))) == gate.UNFIT
-    _check_caches({"hicache_storage_backend": None})
+
+
+def test_an_sglang_with_a_cache_that_outlives_a_load_is_refused(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def check(backend: str | None) -> None:
+        engine = sglang.SglangEngine(Setup("worker", "policy", {"model_dir": ""}, Path()))
+        told = AsyncMock(return_value={"hicache_storage_backend": backend})
+        monkeypatch.setattr(engine, "_get", told)
+        try:
+            await engine.check(Mock())
+        finally:
+            await engine.close()
+
+    for other in ("_check_folder", "check_unchanged", "_check_precision"):
+        monkeypatch.setattr(sglang, other, lambda *_: None)
+    asyncio.run(check(None))
     with pytest.raises(BadConfig, match="--hicache-storage-backend"):
-        _check_caches({"hicache_storage_backend": "file"})
+        asyncio.run(check("file"))
+
+
+@pytest.mark.parametrize(
+    ("timeout_s", "silent_s", "status"),
+    [(60, 20, gate.STALLED), (600, 20, 200), (600, 200, gate.STALLED), (600, 600, 503)],
+)
+def test_a_raised_step_timeout_lets_a_long_step_go_by_without_refusals(
+    monkeypatch: pytest.MonkeyPatch, timeout_s: int, silent_s: int, status: int
+) -> None:
+    monkeypatch.setenv(gate.STEP_TIMEOUT, str(timeout_s))
+    monkeypatch.setattr(gate, "time", Mock(monotonic=lambda: silent_s))
+    (server := gate.Gate(Mock()))._ping = Mock(done=lambda: False)
+    assert server._health(vllm()) == status
 
 
 def test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer() -> None:

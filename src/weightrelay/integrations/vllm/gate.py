@@ -26,7 +26,7 @@ STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 UNFIT = 422
 # It has its load, but a step is taking long. That may be a hang, or a kernel being compiled.
 STALLED = 202
-STALL_S = 15.0
+_LEAST_STALL_S = 15.0
 
 _GENERATING = ("/v1/completions", "/v1/chat/completions")
 _POLL_S = 0.1
@@ -38,6 +38,12 @@ Send = Callable[[Message], Awaitable[None]]
 log = logging.getLogger(__name__)
 _withheld: ContextVar[Withheld | None] = ContextVar("withheld", default=None)  # of this request
 _replay: ContextVar[Replay | None] = ContextVar("replay", default=None)
+
+
+def stall_s(step_timeout_s: float) -> float:
+    """How long a silence may last before new requests are refused. Whoever raises the timeout
+    expects long steps."""
+    return max(_LEAST_STALL_S, step_timeout_s / 4)
 
 
 class Gate:
@@ -71,9 +77,9 @@ class Gate:
             self._ping = asyncio.create_task(engine.is_paused())
             self._pinged_at_s = time.monotonic()
         silent_s = time.monotonic() - self._pinged_at_s
-        if silent_s >= float(os.environ[STEP_TIMEOUT]):
+        if silent_s >= (timeout_s := float(os.environ[STEP_TIMEOUT])):
             return 503
-        return STALLED if silent_s >= STALL_S else 200
+        return STALLED if silent_s >= stall_s(timeout_s) else 200
 
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])

@@ -20,7 +20,7 @@ import msgspec
 
 from weightrelay.config import Seconds
 from weightrelay.errors import Unavailable
-from weightrelay.integrations.vllm.gate import HELD, STALL_S, STALLED, STEP_TIMEOUT
+from weightrelay.integrations.vllm.gate import HELD, STALLED, STEP_TIMEOUT, stall_s
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
@@ -108,7 +108,7 @@ class Server:
         if (await asyncio.wait([self._question], timeout=_ANSWER_S))[0]:
             return self._answer
         silent_s = now_s() - self._asked_at_s
-        self.is_stalled = silent_s >= STALL_S
+        self.is_stalled = silent_s >= stall_s(self._options.step_timeout_s)
         is_busy = self._loop_ticks() > ticks and silent_s < self._options.step_timeout_s
         return self._answer if is_busy else None
 
