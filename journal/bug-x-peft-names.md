@@ -10,3 +10,6 @@ knows such names. Found by a tester of the engines.
 **Tests.** `test_lora_has_the_plain_names_whichever_way_peft_has_wrapped_it` and the one after it.
 
 **Cost.** A run that has published such names must say `new_layout` once.
+
+**Trying to break it.** Of a tester's 19 ways to wrap a model, 17 were right or refused. `get_peft_model` applied twice and a bare `AdaptionPromptModel` still went out
+under PEFT's names. The first is now unwrapped all the way, and the second is refused. Both are in the same two tests.

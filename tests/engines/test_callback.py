@@ -4,6 +4,7 @@ import copy
 import json
 import subprocess
 import sys
+import warnings
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -185,12 +186,17 @@ def test_lora_has_the_plain_names_whichever_way_peft_has_wrapped_it() -> None:
     lora, plain = peft.LoraConfig(target_modules=["dense"]), published(model())
     assert published(peft.get_peft_model(model(), lora, mixed=True)) == plain
     assert published(peft.LoraModel(model(), lora, "default")) == plain
+    with warnings.catch_warnings(action="ignore"):  # PEFT warns of it, and goes on.
+        twice = peft.get_peft_model(peft.get_peft_model(model(), lora), lora)
+    assert published(twice) == plain
 
 
 def test_an_adapter_that_replaces_the_attention_is_refused() -> None:
     config = peft.AdaptionPromptConfig(adapter_len=4, adapter_layers=1, task_type="CAUSAL_LM")
     with pytest.raises(BadWeights, match="ADAPTION_PROMPT"):
         published(peft.get_peft_model(tiny_model(), config))
+    with pytest.raises(BadWeights, match="ADAPTION_PROMPT"):
+        published(peft.AdaptionPromptModel(tiny_model(), {"default": config}, "default"))
 
 
 def test_lora_is_not_merged_into_fp8_weights() -> None:

@@ -7,7 +7,7 @@ from dataclasses import replace
 from typing import Any, NoReturn
 
 import torch
-from peft import PeftMixedModel, PeftModel, PeftType
+from peft import AdaptionPromptModel, PeftMixedModel, PeftModel, PeftType
 from peft.tuners.lora import Linear
 from peft.tuners.tuners_utils import BaseTuner, BaseTunerLayer
 from peft.utils.other import AuxiliaryTrainingWrapper, ModulesToSaveWrapper
@@ -52,6 +52,8 @@ def merged(
                 _refuse("a learned prompt")
             if config.peft_type != PeftType.LORA:
                 _refuse(f"an adapter of the kind {PeftType(config.peft_type).name}")
+    if any(isinstance(it, AdaptionPromptModel) for it in layers.values()):  # even if it is bare
+        _refuse("an adapter of the kind ADAPTION_PROMPT")
     prefix = f"{path}." if (path := base_model_path(layers)) else ""
     # In the model's own order, which decides between tied names.
     order = {path: index for index, path in enumerate(layers)}
@@ -63,10 +65,11 @@ def merged(
 
 
 def base_model_path(layers: dict[str, Any]) -> str:
-    """Of the plain model, within what PEFT has wrapped it in."""
-    if isinstance(layers[""], PeftModel | PeftMixedModel):
-        return "base_model.model"
-    return "model" if isinstance(layers[""], BaseTuner) else ""
+    """Of the plain model, within what PEFT has wrapped it in, perhaps more than once."""
+    parts: list[str] = []
+    while isinstance(layer := layers[".".join(parts)], PeftModel | PeftMixedModel | BaseTuner):
+        parts.append("model" if isinstance(layer, BaseTuner) else "base_model")
+    return ".".join(parts)
 
 
 def _inner(layer: Any) -> Any:
