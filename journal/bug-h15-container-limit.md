@@ -12,3 +12,5 @@ If the limit is high enough but the memory is in use, as by an engine, the worke
 **Tests.** Three in `tests/worker/test_host_limits.py`, for both versions of cgroups. They imitate the kernel's files: no real limit was set.
 
 **Cost.** Swap is not counted, so a worker that ran partly in swap is now refused. What an engine allocates later can still pass the limit.
+
+**Trying to break it.** A tester only read the fix, and reported no way round.

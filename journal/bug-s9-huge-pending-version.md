@@ -17,3 +17,5 @@ so that was work in proportion to a claim.
 its thread's CPU time, or if they allocate 128 MB. `test_costs.py` sends each kind of message with every field at its limit, from each role, and also
 fails unless the node's memory levels off. It leaves out the trainer's own routes, the gateway's (see [S4](bug-s4-costly-body.md)), and reports to the
 monitor, which takes at most 32 MB of one.
+
+**Trying to break it.** A tester only read the fix, and reported no way round.
