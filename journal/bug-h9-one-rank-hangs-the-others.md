@@ -30,3 +30,10 @@ keeps the stores from taking the manifest until that rank has heard, and asserts
 Ranks now meet before that call. Test: `test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files`.
 Another found that the new check before FSDP1's gather refused a model for a sparse buffer that is not persistent, and so is in no version. It now
 skips such buffers. Test: the case `fsdp1-unsaved-buffer`.
+Otherwise 18 of its 19 set-ups of FSDP behaved as before. None ran on a GPU. Its review led to three more changes:
+
+- The two tests of a failed or hung rank had allowed 60 s. They now allow what the documents promise, twice `publish_timeout_s`, which is 12 s there.
+  The expected failure that the first replaced had asked for 2 s, which nothing promises.
+- A Ctrl-C just as the collectives' thread started skipped the wait for it. Test: `test_an_interrupt_as_the_collectives_begin_waits_for_them`.
+- In `torch.inference_mode`, publishing FSDP2 raised torch's own error, and a first publish of FSDP1 broke later training. The publisher now leaves that mode
+  while it gathers. Test: the cases `inference-*`.

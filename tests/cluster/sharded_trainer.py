@@ -76,8 +76,21 @@ def _cases() -> Iterator[tuple[str, Any]]:
     masked = _model()
     masked.register_buffer("mask", torch.eye(8).to_sparse(), persistent=False)
     yield "fsdp1-unsaved-buffer", FullyShardedDataParallel(masked, device_id=torch.device("cpu"))
+    yield from _in_inference_mode(line)
     yield from _bad_on_one_rank(line)
     yield "partial", {"w": DTensor.from_local(torch.ones(3), line, [Partial()])}
+
+
+def _in_inference_mode(line: Any) -> Iterator[tuple[str, Any]]:
+    """As from an evaluation's hook. Training must be able to go on."""
+    yield "inference-fsdp", (model := _sharded(line, _model()))
+    _trained(model)
+    old = FullyShardedDataParallel(_model(), device_id=torch.device("cpu"))
+    yield "inference-fsdp1", old
+    _trained(old)
+    with torch.inference_mode():
+        made = {f"{d}": distribute_tensor(torch.randn(9, 7), line, [Shard(d)]) for d in (0, 1)}
+    yield "inference-made", made
 
 
 def _bad_on_one_rank(line: Any) -> Iterator[tuple[str, Any]]:
@@ -114,7 +127,8 @@ def _main(config: str, folder: Path) -> None:
     with weightrelay.Publisher(config, ranks=ranks) as publisher:
         for case, weights in _cases():
             try:
-                outcome = publisher.publish(weights, dtype=torch.bfloat16, new_layout=True).hash
+                with torch.inference_mode(case.startswith("inference")):
+                    outcome = publisher.publish(weights, dtype=torch.bfloat16, new_layout=True).hash
             except BadWeights as error:
                 outcome = str(error)
             (folder / f"{case}.{ranks.rank}").write_text(outcome)

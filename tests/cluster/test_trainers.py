@@ -23,6 +23,8 @@ from weightrelay.publisher.tensors import Box, Lazy
 from weightrelay.weights.dtypes import DType
 
 T = TypeVar("T")
+IMPATIENT = Settings(cutoff_s=1.0, publish_timeout_s=6.0)
+PROMISED_S = 2 * IMPATIENT.publish_timeout_s  # for a rank to give up another
 
 
 def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_path: Path) -> None:
@@ -38,6 +40,8 @@ def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_pat
 
     cases = "ddp", "fsdp", "fsdp-state", "hsdp", "tensor-parallel", "placements"
     for case in (*cases, "fsdp1-True", "fsdp1-False", "fsdp1-unsaved-buffer"):
+        assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
+    for case in "inference-fsdp", "inference-fsdp1", "inference-made":
         assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
     assert all("partial sum" in outcome for outcome in outcomes("partial"))
     assert all("ShardedTensor" in outcome for outcome in outcomes("fsdp1-shards"))
@@ -167,7 +171,7 @@ def test_a_rank_whose_read_hangs_does_not_hang_the_other(launch: Launch) -> None
         return publisher.publish(weights).number
 
     both_have_raised = threading.Barrier(2)
-    local = launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=6.0))
+    local = launch(regions=0, settings=IMPATIENT)
     assert on_two_ranks(local, train) == [1, 1]
 
 
@@ -205,7 +209,7 @@ def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
     def as_if_by_a_collective(name: str, value: Any) -> object:
         if name == "of rank 1":
             raise RuntimeError("out of memory")
-        were_told.append(has_raised.wait(60))  # in the place of torch's ten minutes
+        were_told.append(has_raised.wait(PROMISED_S))  # in the place of torch's ten minutes
         return own(name, value)
 
     def train(publisher: weightrelay.Publisher, rank: int) -> None:
@@ -221,7 +225,7 @@ def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
         wait_until(has_raised.is_set, "rank 0 to raise")
 
     monkeypatch.setattr(state, "_own", as_if_by_a_collective)
-    on_two_ranks(launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=6.0)), train)
+    on_two_ranks(launch(regions=0, settings=IMPATIENT), train)
     wait_until(lambda: were_told, "the collective to end")
     assert were_told == [True]
 
@@ -232,19 +236,55 @@ def test_a_rank_that_hangs_before_it_has_its_tensors_does_not_hold_the_other(
     torch = pytest.importorskip("torch")
     from weightrelay.publisher.torch import state
 
-    own, has_raised = state._own, threading.Event()
+    own, has_raised, were_told = state._own, threading.Event(), list[bool]()
 
     def on_a_hung_device(name: str, value: Any) -> object:
-        assert name == "of rank 0" or has_raised.wait(60)
+        if name == "of rank 1":
+            were_told.append(has_raised.wait(PROMISED_S))
         return own(name, value)
 
     def train(publisher: weightrelay.Publisher, rank: int) -> None:
         with pytest.raises(WeightRelayError if rank else weightrelay.Unavailable):
             publisher.publish({f"of rank {rank}": torch.ones(8)})
-        has_raised.set()
+        if rank == 0:
+            has_raised.set()
 
     monkeypatch.setattr(state, "_own", on_a_hung_device)
-    on_two_ranks(launch(regions=0, settings=Settings(cutoff_s=1.0, publish_timeout_s=6.0)), train)
+    on_two_ranks(launch(regions=0, settings=IMPATIENT), train)
+    wait_until(lambda: were_told, "the device to work again")
+    assert were_told == [True]
+
+
+def test_an_interrupt_as_the_collectives_begin_waits_for_them(
+    launch: Launch, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    torch = pytest.importorskip("torch")
+    from weightrelay.publisher.torch import state
+
+    own, start, has_raised = state._own, threading.Thread.start, threading.Event()
+    were_late = list[bool]()
+
+    def interrupted(thread: threading.Thread) -> None:
+        start(thread)
+        if thread.name == "weightrelay-exchange":
+            raise KeyboardInterrupt
+
+    def slowly(name: str, value: Any) -> object:
+        if name == "of rank 0":
+            were_late.append(has_raised.wait(1))
+        return own(name, value)
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> None:
+        with pytest.raises(KeyboardInterrupt):
+            publisher.publish({f"of rank {rank}": torch.ones(8)})
+        if rank == 0:
+            has_raised.set()
+
+    local = launch(regions=0, settings=QUICK)
+    monkeypatch.setattr(state, "_own", slowly)
+    monkeypatch.setattr(threading.Thread, "start", interrupted)
+    on_two_ranks(local, train)
+    assert were_late == [False]
 
 
 def test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files(launch: Launch) -> None:

@@ -61,7 +61,7 @@ class Publisher:
         self._calls = itertools.count(1)
         self._calling = threading.RLock()  # held by whichever thread is giving the loop work
         self._is_closing = False
-        self._exchanger: threading.Thread | None = None
+        self._exchanged: threading.Event | None = None  # set once the last collectives are over
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(report_loop_error)
@@ -199,6 +199,8 @@ class Publisher:
         """Nothing can end a collective, so they run on a thread that can be left in one."""
         made = Future[Tensors]()
         made.set_running_or_notify_cancel()
+        exchanged = threading.Event()  # `made` can't be kept, as it would keep the tensors.
+        made.add_done_callback(lambda _: exchanged.set())
 
         def run() -> None:
             try:
@@ -206,18 +208,18 @@ class Publisher:
             except BaseException as error:
                 made.set_exception(error)
 
-        self._exchanger = threading.Thread(target=run, name="weightrelay-exchange", daemon=True)
-        self._exchanger.start()
         meet = partial(self._group.meet, after=lambda: asyncio.wrap_future(made))
         try:
+            self._exchanged = exchanged
+            threading.Thread(target=run, name="weightrelay-exchange", daemon=True).start()
             _wait_for(self._start(partial(self._group.call, number, meet)))
         finally:  # Another rank may have failed after its last collective, and before this one's.
-            self._exchanger.join(self._cluster.settings.publish_timeout_s / 2)
+            exchanged.wait(self._cluster.settings.publish_timeout_s / 2)
         return made.result()
 
     def _check_left_collectives(self) -> None:
         """It isn't left to a future, as the trainer must not go on to a collective of its own."""
-        if self._exchanger and self._exchanger.is_alive():
+        if self._exchanged and not self._exchanged.is_set():
             raise BadConfig(
                 "a rank has failed among torch's collectives, and this one is left in one: restart"
                 " the trainer, as its process group can't be used again"

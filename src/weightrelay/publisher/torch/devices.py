@@ -1,6 +1,7 @@
 """One torch tensor: a view if it is in this process's memory, and otherwise copies of its parts."""
 
-from collections.abc import Callable, Iterable
+import contextlib
+from collections.abc import Callable, Iterable, Iterator
 from typing import Any, TypeVar
 
 import numpy as np
@@ -78,20 +79,26 @@ def wait_for_devices(tensors: Iterable[Any]) -> None:
             torch.accelerator.synchronize(device)
 
 
+@contextlib.contextmanager
+def outside_autograd() -> Iterator[None]:
+    """Never in inference mode, even if the caller is. There a DTensor parameter can't be detached,
+    and what FSDP1 sets up for its first gather can't be trained with."""
+    with torch.inference_mode(False), torch.no_grad():
+        yield
+
+
 def as_on_this_thread(work: Callable[[], T]) -> Callable[[], T]:
-    """Each thread has its own current device and stream, which collectives go by, and its own
-    inference mode."""
+    """Each thread has its own current device and stream, which collectives go by."""
     device = torch.accelerator.current_accelerator()
     module = torch.get_device_module(device) if device else None
     is_in_use = module is not None and getattr(module, "is_initialized", lambda: False)()
     stream = torch.accelerator.current_stream() if is_in_use else None
-    is_inference = torch.is_inference_mode_enabled()
 
     def run() -> T:
         if stream is not None:
             torch.accelerator.set_device_index(stream.device_index)
             torch.accelerator.set_stream(stream)
-        with torch.inference_mode(is_inference), torch.no_grad():
+        with outside_autograd():
             return work()
 
     return run

@@ -15,6 +15,7 @@ from weightrelay.publisher.torch.devices import (
     as_on_this_thread,
     check_has_memory,
     check_has_values,
+    outside_autograd,
     readable,
     wait_for_devices,
 )
@@ -32,6 +33,7 @@ class State(NamedTuple):
     statistics: set[str]  # buffers such as a running mean, which differ from rank to rank
 
 
+@outside_autograd()
 def plan_state(weights: Any, to_fp16: bool) -> Callable[[], State] | None:
     """Checks all that this rank can check alone. None if these are not torch's tensors.
 
