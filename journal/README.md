@@ -225,3 +225,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-slow-relay](bug-x-slow-relay.md): one slow relay made its region late
 - [bug-x-wait-before-tethers](bug-x-wait-before-tethers.md): `wait` returned before a restarted store could stand alone
 - [bug-x-busy-vllm](bug-x-busy-vllm.md): a busy vLLM was taken for dead
+- [bug-t13-frozen-relay](bug-t13-frozen-relay.md): T13, in part: a frozen relay made a dense delta late

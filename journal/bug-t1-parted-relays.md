@@ -13,14 +13,16 @@ A note is believed no further than an announcement. A worker tells its relays ea
 
 **Tests.** `test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes` and `test_what_a_relay_has_missed_does_not_cross_again`. On real processes the delta took 25.2 s and 1.06 copies.
 
-**Trying to break it.** A tester found three regressions, which are fixed:
+**Trying to break it.** A tester found four regressions, which are fixed:
 
 - In a region that is split in two, each half with a relay, the workers can't put the halves together. Every version paid its stalls afresh, took up to 35 s, and workers refused.
   A parted sibling is now taken for dead for two minutes after one stall, and one that is heard after two in a row. Parted relays fetch their manifests at once.
 - False notes did the same, and the same cures it. A store also takes a note only in the name that its sender gave on subscribing. All relays share a certificate, so that name is not proved.
 - A relay that reached only the stores kept its share. One that hears no worker now sends no notes, and owns nothing while it is parted.
+- With half of each delta, neither relay could compact, and a region whose workers all started cold needed a keyframe over the link: 96 to 111 s. Of two parted relays, the first now owns everything.
+  The other still helps with a dense delta. Once they have been parted for 30 s, the first fetches that part again when it compacts (`test_a_region_whose_relays_are_parted_still_has_a_keyframe_for_new_workers`).
 
-The tests are `test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never_come` and `test_a_relay_that_reaches_nobody_in_its_region_leaves_the_link_alone`.
+The other tests are `test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never_come` and `test_a_relay_that_reaches_nobody_in_its_region_leaves_the_link_alone`.
 
 **Cost.** While a sibling is taken for dead, its pieces cross twice, and when that ends one version pays a stall again. Two new messages, which a node from before this change takes for corrupt. A relay whose sibling is down sends each store a heartbeat every second. Parted relays each fetch the manifests.
-Each holds only half of a delta, so neither compacts, or completes a keyframe that is sent, until they meet again. A lying relay can bring that about too. New workers then start from their peers, and the keyframe crosses if one of them waits for it.
+Only the first of two keeps a keyframe until they meet again, and of three or more perhaps none. What the other took of a dense delta crosses again at the next compaction.

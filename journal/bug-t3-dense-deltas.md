@@ -22,5 +22,12 @@ One relay that downloads everything would be simpler. But its sibling could not 
 **Tests.** `tests/simulation/test_link.py`, at the brief's ratio of link to model. On real processes the four deltas took 13.9, 17.8, 20.7 and 23.9 s, where the link needs
 13.1, 16.2, 19.4 and 22.5. The starved connection cost 1.05 copies, as its control did.
 
+**Limits in tests that were changed.** `test_a_sibling_is_waited_for_as_long_as_the_link_explains_it` let a sibling be 2.5 times slower than the link, which was T5 itself. It now holds at the link's pace, and a new test gives up at half of it.
+The first limits in `test_link.py` were one seed's results, and other seeds passed them by chance or not at all. A slow store cost 6.0 to 7.6 s over ten seeds, so 7 s became two stalls. Limits of 1.05 to 1.15 copies counted
+manifests, of which one is a third of a usual delta there, and became B13's own 3 s of the link.
+
+**Trying to break it.** On real processes, dense deltas held at 1 Mbit/s, with a round trip of 0.8 s, and with changing rates. Seven lies were served in 5 to 15 s. With three relays, after a drop in the link's rate, and under a limit of 4.5 Mbit/s,
+single runs cost 1.11 to 1.13 copies. Those have not been followed up.
+
 **Cost.** The later pieces of a range that is cut wait for an announcement and a request, up to half a second and a round trip. A connection that has been idle needs four round trips to
 reach a full queue. A round trip of over half a second limits a connection to a few pieces in each. Links of over 200 Mbit/s were not measured. A worker may swap once more among dense deltas.

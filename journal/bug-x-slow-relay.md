@@ -9,4 +9,6 @@ used the link, crosses for a waiting worker without the link first standing idle
 
 **Test.** `test_a_relay_that_cannot_pass_its_share_on_leaves_the_link_to_its_sibling`. A delta of 26 s was 18 s late there, and is now 2 s late.
 
+**Still open (T14).** At a twentieth of the link's rate, the audit's `slow_relay` is in time, but three of its usual deltas cost the link 1.4 to 1.8 times their size. The slow relay does not always yield. We have not traced why, and the simulation does not show it.
+
 **Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late. A lying sibling can make it yield, and gains only the stall that it could cause anyway.

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 import multiprocessing
 from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, NamedTuple, TypeVar
 from unittest.mock import patch
 
@@ -135,7 +135,7 @@ class Linked(Crowd):
 
 
 @contextlib.contextmanager
-def _started() -> Iterator[Linked]:
+def _started(shape: Shape = _SHAPE) -> Iterator[Linked]:
     send = Socket.send
 
     async def send_at_the_link_s_pace(end: Socket, batch: Any) -> None:
@@ -151,7 +151,7 @@ def _started() -> Iterator[Linked]:
         await send(end, batch)
 
     with (
-        Linked.running(world := World(1), _SHAPE) as fleet,
+        Linked.running(world := World(1), shape) as fleet,
         patch.object(Socket, "send", send_at_the_link_s_pace),
         patch("weightrelay.codec.piece._LEAST_RANGE_BYTES", 4 * _ELEMENTS),
     ):
@@ -251,6 +251,27 @@ def test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes(
     outcome = outcome_of(_usual_and_dense_deltas, fault)
     assert outcome.beyond_ideal_s < 3
     assert outcome.wasted_s < _LOST_S
+
+
+def _cold_start_s_between_parted_relays() -> float:
+    with _started(replace(_SHAPE, keyframe_every=6)) as fleet:
+        _relays_are_parted(fleet)
+        for _ in range(12):
+            fleet.publish(_USUAL)
+        fleet.outcome()
+        for worker in fleet.workers:
+            fleet.kill(worker)
+        for worker in fleet.workers:
+            fleet.start(worker)
+        fleet.ledger.active.clear()
+        began_s, active = fleet.world.now_s, fleet.ledger.active
+        assert fleet.world.run_until(lambda: all(map(active.get, fleet.workers)), 300)
+        return fleet.world.now_s - began_s
+
+
+def test_a_region_whose_relays_are_parted_still_has_a_keyframe_for_new_workers() -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        assert pool.apply(_cold_start_s_between_parted_relays) < 30  # The link would need 75 s.
 
 
 def _relay_freezes(fleet: Linked, after_s: float) -> None:
@@ -411,7 +432,7 @@ def _relay_drips(fleet: Linked, is_parted: bool) -> None:
     fleet.publish(_DENSE)
 
 
-@pytest.mark.parametrize(("is_parted", "most_s"), [(False, 10), (True, 20)])
+@pytest.mark.parametrize(("is_parted", "most_s"), [(False, 10), (True, 15)])
 def test_a_relay_that_claims_everything_and_drips_it_costs_seconds(
     is_parted: bool, most_s: float
 ) -> None:

@@ -6,8 +6,8 @@ other has (rule 4 of `protocol/scheduler.py`). So that they don't all begin with
 relays that are up divide each series between them.
 
 A relay that can't hear another makes its announcements through the stores, in a `Note`. If notes
-come back, the two are only *parted*. They then go on sharing the link, and the workers, who
-subscribe to both, put the halves together.
+come back, the two are only *parted*. The first then owns everything, so that one of them can still
+compact. The other takes what that leaves lying, and the workers subscribe to both.
 """
 
 import asyncio
@@ -24,6 +24,7 @@ from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import rotated
 from weightrelay.protocol.announcements import (
+    ALL,
     NOTE_SERIES,
     Announcement,
     Hello,
@@ -96,6 +97,7 @@ class Link:
         ] = {}  # each sibling's last: the version, and when
         self._distrusted_until_s: dict[str, float] = {}
         self._was_unheard: set[str] = set()
+        self._unparted_at_s = now_s()  # the last moment at which no sibling was parted
         self._noted: dict[str, _Noted] = {}  # by sibling
         # For each store: the connection, and what was last said on it, and when.
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
@@ -152,6 +154,11 @@ class Link:
         for sibling in self._parted_siblings():
             self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
 
+    def compacts_for_parted_sibling(self) -> bool:
+        """Not at once, since a relay that returns may just not have found its sibling yet."""
+        is_first = self._living_relays()[0] == self._node.address
+        return is_first and now_s() - self._unparted_at_s > 2 * TIMING.disconnect_s
+
     def knows_siblings(self) -> bool:
         """Whether each has said what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)
@@ -204,7 +211,9 @@ class Link:
         if is_yielding or is_isolated or not is_agreed:
             return self._unshared[series]
         share = owned_by(living.index(self._node.address), len(living), series)
-        manifest = 1 if self._parted_siblings() else 0
+        if self._parted_siblings() and len(living) == 2:  # One must be able to compact.
+            share = ALL if living[0] == self._node.address else 0
+        manifest = 1 if not series.compacted and self._parted_siblings() else 0
         return share | manifest | self._unshared[series]
 
     def _is_needed(self, series: Series) -> bool:
@@ -241,6 +250,8 @@ class Link:
     async def _watch_siblings(self) -> None:
         await asyncio.sleep(TIMING.tick_s)
         self._waited_at_s = {it: at for it, at in self._waited_at_s.items() if self._is_needed(it)}
+        if not self._parted_siblings():
+            self._unparted_at_s = now_s()
         self._review_distrust()
         self._yield_if_slow()
         self._take_notes()

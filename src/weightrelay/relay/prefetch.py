@@ -377,6 +377,8 @@ class Prefetcher:
         await self._from_region(item)
 
     def _lacks_what_has_crossed(self, versions: range) -> bool:
+        if self._link.compacts_for_parted_sibling():  # Or the region would lose its keyframe.
+            return False
         fetched = {series.version for series in self._fetched if not series.compacted}
         crossed = range(self._watcher.first_version + 1, self._region_version + 1)
         return any(version in crossed and version not in fetched for version in versions)

@@ -1,0 +1,18 @@
+# T13, in part: a frozen relay made a dense delta late
+
+**How it showed.** A delta of 23% of the weights took 34 to 36 s if a relay froze in mid-transfer. Found by the review of transfer, and by the audit's `frozen_relay`.
+
+**Cause.** The frozen relay's kernel went on taking all that it had requested, and that then crossed again.
+
+**Fix.** [Short queues](bug-t3-dense-deltas.md). A freeze now costs about 2.4 s: a second for bytes that cross again, and the rest while the other connection speeds up.
+
+| On real processes, from the call of `publish` | The link needs | No fault | A relay frozen |
+|---|---|---|---|
+| 22.6% of the weights | 26.9 s | 28.1 s | 29.7 s |
+| 23.9% | 28.4 s | 29.4 s | 31.7 s |
+
+**Still open.** So the limit is near 23%, and promise B8's is 24.3%. The script now uses the larger delta. Queues of a second were a little worse, and much shorter ones would not cover a round trip.
+
+**Test.** `test_a_relay_that_freezes_in_mid_transfer_wastes_little_of_the_link`.
+
+**Cost.** See T3.
