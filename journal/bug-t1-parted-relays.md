@@ -22,6 +22,8 @@ A note is believed no further than an announcement. A worker tells its relays ea
 - With half of each delta, neither relay could compact, and a region whose workers all started cold needed a keyframe over the link: 96 to 111 s. Of two parted relays, the first now owns everything.
   The other still helps with a dense delta. Once they have been parted for 30 s, the first fetches that part again when it compacts (`test_a_region_whose_relays_are_parted_still_has_a_keyframe_for_new_workers`).
 
+**Still open.** Those workers now serve after 24 s, from the first relay. But they ask the second too, which then fetches the keyframe. It can't tell that the first is supplying them, and not just dripping.
+
 The other tests are `test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never_come` and `test_a_relay_that_reaches_nobody_in_its_region_leaves_the_link_alone`.
 
 **Cost.** While a sibling is taken for dead, its pieces cross twice, and when that ends one version pays a stall again. Two new messages, which a node from before this change takes for corrupt. A relay whose sibling is down sends each store a heartbeat every second. Parted relays each fetch the manifests.
