@@ -36,6 +36,7 @@ from weightrelay.protocol.announcements import (
     FromSource,
     FromSubscriber,
     Hello,
+    Leaving,
     Note,
     PeerList,
     PendingVersion,
@@ -366,6 +367,7 @@ FROM_SOURCE: list[FromSource] = [
     PeerList(["a.lab:1", "10.0.0.1:2", "[::1]:3"]),
     PENDING,
     Note("a.lab:1", [Announcement(SERIES, b"\7", b"\10")]),
+    Leaving(),
     Ping(),
 ]
 FROM_SUBSCRIBER: list[FromSubscriber] = [
@@ -376,6 +378,7 @@ FROM_SUBSCRIBER: list[FromSubscriber] = [
     Due(SERIES, b"\1"),
     Waiting(SERIES, is_late=True),
     Note("a.lab:1", None),
+    Leaving(),
     Ping(),
 ]
 CONDITION = Condition("worker", 2, "hash", "stale", "a reason", True, 5)

@@ -95,18 +95,21 @@ def test_a_piece_that_nobody_awaits_any_more_is_not_asked_for_anew() -> None:
     assert keyframe_pieces_from_relays(_ask_for_a_keyframe_and_leave) == 0
 
 
+def _head(fleet: Crowd) -> Manifest:
+    assert fleet.ledger.state.head
+    return fleet.ledger._manifests[fleet.ledger.state.head.attempt][0]
+
+
+def _keeps_its_layout(fleet: Crowd) -> bool:
+    head = _head(fleet)
+    base = fleet.ledger._manifests[head.base.attempt][0] if head.base else None
+    return base is not None and base.layout == head.layout
+
+
 def _join_at_a_compaction(fleet: Crowd, new_workers: int = 3) -> None:
     """Long rollouts keep many peers from that version for some seconds yet. Until one has it, their
     snapshots of its base must do, which they can't if it has another layout."""
-
-    def keeps_its_layout() -> bool:
-        head = fleet.ledger.state.head
-        assert head
-        manifest, _ = fleet.ledger._manifests[head.attempt]
-        base = fleet.ledger._manifests[manifest.base.attempt][0] if manifest.base else None
-        return base is not None and base.layout == manifest.layout
-
-    _stop_trainer(fleet, past_compaction=0, when=keeps_its_layout)
+    _stop_trainer(fleet, past_compaction=0, when=lambda: _keeps_its_layout(fleet))
     _join(fleet, fleet.workers[:new_workers])
 
 
@@ -115,6 +118,19 @@ def test_new_workers_take_a_version_that_has_just_been_compacted_from_their_peer
     new_workers: int,
 ) -> None:
     assert keyframe_pieces_from_relays(partial(_join_at_a_compaction, new_workers=new_workers)) == 0
+
+
+def _join_at_a_compaction_of_a_new_layout(fleet: Crowd) -> None:
+    """No snapshot of its base will do, so the first few may turn to a relay, and so may workers
+    that are behind. Each of the two relays helps two at once, and those must feed the rest."""
+    _stop_trainer(fleet, past_compaction=0, when=lambda: not _keeps_its_layout(fleet))
+    _join(fleet, fleet.workers[:13])
+    copies = sum(fleet.keyframe_pieces[relay] for relay in fleet.relays) / len(_head(fleet).spans)
+    fleet.world.require(copies <= 4, f"the relays sent {copies} copies")
+
+
+def test_many_new_workers_feed_each_other_a_version_of_a_new_layout() -> None:
+    keyframe_pieces_from_relays(_join_at_a_compaction_of_a_new_layout)
 
 
 def _join_at_a_compaction_among_liars(fleet: Crowd) -> None:
