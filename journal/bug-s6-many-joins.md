@@ -23,10 +23,13 @@ We did not have workers vouch for each other, since an attacker's names would vo
 **What is left.** A worker can still load a relay, as the threat model says. One that fills a relay's NIC with downloads slows what the relay sends to others.
 
 **Trying to break it.** More seeds showed that the wait began anew for each version that a worker came to need. One new worker had not joined after 60 s, and old ones took 26.
-The wait now lasts for as long as the stalls do, and 12 seeds gave 9 to 16 s.
+The wait now lasts for as long as the stalls do, and 12 seeds gave 9 to 16 s. On real processes, a tester's attack from 40 addresses was served in 15 s, and an honest cold start was unchanged.
 
 A tester then had the attacker pass on one true piece every 3 s, so that nobody stalled: a delta took 107 s. One name was enough against a worker that had been paused. A worker that is mostly idle
 now tells its relays every 5 s what no peer has, though it hasn't stalled. That counts only towards a rescue (`test_a_peer_that_drips_pieces_…`: 15 s, and 92 before).
+
+The same tester's review found that a relay unpacked the bitmap of every waiting connection, of up to 64 kB, for each piece that arrived. It now does so once
+(`test_a_waiting_worker_s_bitmap_…`).
 
 **Still open.** An attacker that has all the seeds, and sends each piece slowly but without a pause, keeps its victims busy. To them that looks like a slow NIC, and a delta took 62 s
 (`test_a_worker_is_in_time_though_the_only_seed_…`). Reporting every delta that is awaited for 10 s should cure it, but may cost more than 4 copies of dense ones. We haven't measured that.

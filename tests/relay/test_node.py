@@ -9,11 +9,18 @@ from unittest.mock import AsyncMock, Mock, patch
 import pytest
 
 from weightrelay.codec import packing
-from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.codec.piece import MAX_PIECES, Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import PendingVersion, Series, Stalled
+from weightrelay.protocol.announcements import (
+    PeerList,
+    PendingVersion,
+    Series,
+    Stalled,
+    pack,
+    unpack,
+)
 from weightrelay.protocol.reports import Condition, RegistryReport, Report
 from weightrelay.protocol.signed_head import NONCE_BYTES, HeadAnswer, HeadQuery, SignedHead
 from weightrelay.relay.head_watcher import HeadWatcher
@@ -149,3 +156,17 @@ def test_a_whole_chain_is_fetched_only_once_most_workers_have_said_that_they_nee
         relay._seeder._on_message(worker, Stalled(Series(Attempt(2, 1, 1)), b"\1", True))
     asked = prefetcher.fetch_for_worker.call_args_list
     assert [call.args[2] for call in asked] == [False, False, False, True]
+
+
+def test_a_waiting_worker_s_bitmap_is_not_read_again_for_each_piece(relay: Relay) -> None:
+    """It may have 64 kB, and one worker may wait on thousands of connections."""
+    attempt, worker, last = Attempt(2, 1, 1), Subscriber(), MAX_PIECES - 1
+    relay._prefetcher = Mock()
+    with patch("weightrelay.relay.seeder.unpack", wraps=unpack) as read:
+        relay._seeder._on_message(worker, Stalled(Series(attempt), pack(1 << last + 1)))
+        for index in range(20):
+            relay._cache.held.add(PieceName(attempt, index))
+        assert not worker.outbox
+        relay._cache.held.add(PieceName(attempt, last))
+    assert PeerList in worker.outbox
+    assert read.call_count == 1

@@ -4,6 +4,8 @@ import random
 import secrets
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.protocol.announcements import (
     FromSubscriber,
@@ -34,8 +36,9 @@ class Seeder(Uploader):
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
         self.on_waiting: Callable[[Waiting], None] = lambda _: None
-        # What each stalled worker last asked for that had not arrived yet.
-        self._waiting_for: dict[Subscriber, Stalled] = {}
+        # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
+        # once: comparing it then costs no more than the length of what is really held.
+        self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
         self._stall_s = stall_s
         self._awaited: dict[Subscriber, tuple[int, float]] = {}  # the last version named, and when
         held.listeners.append(self._on_change)
@@ -48,9 +51,9 @@ class Seeder(Uploader):
     def _on_change(self, series: Series) -> None:
         if not self._held[series]:
             self._tracker.forget(series)
-        for subscriber, stalled in list(self._waiting_for.items()):
+        for subscriber, (stalled, needed) in list(self._waiting_for.items()):
             if stalled.series == series:
-                self._help_if_held(subscriber, stalled)
+                self._help_if_held(subscriber, stalled, needed)
 
     def _shown_to(self, subscriber: Subscriber, series: Series) -> int:
         return self._tracker.shown_to(subscriber, series)
@@ -68,9 +71,9 @@ class Seeder(Uploader):
                 self._rescue(subscriber, message, held)
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
-            self._waiting_for[subscriber] = message
+            self._waiting_for[subscriber] = replace(message, needed=b""), needed
             self._note_awaited(subscriber, series)
-            self._help_if_held(subscriber, message)
+            self._help_if_held(subscriber, message, needed)
             if not message.only_if_held and (lacking := needed & ~self._held[series]):
                 needs_later = message.needs_later and self._do_most_await(series.version)
                 self._on_lacking(series, lacking, needs_later)
@@ -87,9 +90,9 @@ class Seeder(Uploader):
         count = sum(it <= version and at_s > since_s for it, at_s in self._awaited.values())
         return 2 * count > len(self._subscribers)
 
-    def _help_if_held(self, subscriber: Subscriber, stalled: Stalled) -> None:
+    def _help_if_held(self, subscriber: Subscriber, stalled: Stalled, needed: int) -> None:
         series = stalled.series
-        if not (held := unpack(stalled.needed) & self._held[series]):
+        if not (held := needed & self._held[series]):
             return
         del self._waiting_for[subscriber]
         is_owed = bool(subscriber.owed)
