@@ -9,3 +9,5 @@ the log had recorded it. We didn't, since a store that is late with its own woul
 **Test.** `test_a_compaction_of_140_gb_…`, which now adds up many batches and not one.
 
 **Cost.** None under 1,600 pieces. Above that, a relay that wants a piece that has just been made hears of it a second later, when it asks.
+
+**Trying to break it.** A tester only read the change.

@@ -6,8 +6,13 @@ Found by [the work that is not in the product](unlanded.md).
 **Cause.** A relay deleted by the log's floor. That took the keyframe and the deltas from which it was still making the next one.
 
 **Fix.** A relay compacts and deletes by the log's state with its own last keyframe added (`relay/own_keyframes.py`). It lets that go when it has made a newer one,
-has failed to, or needs the room. It then goes straight to the newest. A relay that restarts meanwhile has forgotten which one that was.
+has failed to, or needs the room. It then goes straight to the newest.
 
 **Test.** `test_a_relay_that_falls_several_compactions_behind_still_has_a_keyframe`.
 
 **Cost.** A slow relay holds more deltas for a while, within `disk_limit_bytes`.
+
+**Trying to break it.** It held for 68 versions while a tester made the relays stutter.
+
+**Still open.** A relay that restarts while it is behind has forgotten its own keyframe, and deletes it. If both do, and no peer has the weights, a keyframe crosses the link
+(`test_a_relay_that_restarts_several_compactions_behind_…`). It would have to record that keyframe on its disk, and check it against the log's epoch before it first deletes. We haven't tried that.

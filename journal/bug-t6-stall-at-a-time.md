@@ -25,3 +25,4 @@ the fix, and 3 s when the workers could reach each other. On virtual time, a reg
 The repair of damaged files was only read.
 A relay now fetches a whole chain only if most of its subscribers ask for it, and none that reports to it is serving. The second condition alone left 30.6 s, and both give 6.4 s.
 That majority was a race: what was fetched for the first worker to stall kept the others from stalling, and a third of the seeds took a stall or two more. Workers that are only waiting now count too.
+Another tester tried it with frozen peers, and the fix held.

@@ -9,7 +9,7 @@ from tests.simulation.test_returning_relays import _PIECES, ManyPieces, _apart, 
 from tests.simulation.wire import Socket
 
 
-def _pieces_that_cross_twice(is_server: bool) -> int:
+def _pieces_that_cross_twice(is_server: bool, retire_after_s: float = 7) -> int:
     with _started(ManyPieces) as fleet:
         fleet.world.run(6)
         fleet.piece_s = 20 / _PIECES
@@ -19,7 +19,7 @@ def _pieces_that_cross_twice(is_server: bool) -> int:
         ends = [end for store in STORES for end in fleet._wire.sockets[store]]
         old = [end if is_server else end.other for end in ends if end.other.name in fleet.relays]
         with patch.object(Socket, "is_outdated", lambda end: end in old, create=True):
-            fleet.world.run(7)
+            fleet.world.run(retire_after_s)
         assert 0 < len(fleet.crossed) < _PIECES
         for end in old:  # as retiring the old keys would
             end.close()
@@ -30,3 +30,8 @@ def _pieces_that_cross_twice(is_server: bool) -> int:
 @pytest.mark.parametrize("is_server", [True, False], ids=["the stores'", "the relays'"])
 def test_a_busy_link_changes_certificates_and_nothing_crosses_twice(is_server: bool) -> None:
     assert _apart(_pieces_that_cross_twice, is_server) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T18: it resets the connections")
+def test_nothing_crosses_twice_though_the_old_keys_are_retired_at_once() -> None:
+    assert _apart(_pieces_that_cross_twice, True, 0) == 0

@@ -4,6 +4,8 @@ import asyncio
 from typing import Any
 from unittest.mock import patch
 
+import pytest
+
 from tests.simulation.test_copies import _join
 from tests.simulation.test_returning_relays import _apart, _started
 from weightrelay.storage.compaction import Compactor
@@ -11,7 +13,7 @@ from weightrelay.storage.compaction import Compactor
 _EVERY = 3
 
 
-def _pieces_that_cross_for_new_workers() -> int:
+def _pieces_that_cross_for_new_workers(relays_restart: bool = False) -> int:
     with (
         patch("weightrelay.relay.prefetch.is_sent", return_value=False),
         patch("weightrelay.relay.node.is_sent", return_value=False),
@@ -26,6 +28,9 @@ def _pieces_that_cross_for_new_workers() -> int:
 
         with patch.object(Compactor, "compact", compact_slowly):
             fleet.lag_s(fleet.publish(4 * _EVERY))
+            for relay in fleet.relays if relays_restart else ():
+                fleet.kill(relay)
+                fleet.start(relay)
             is_slow = False
             world.run(10)
         for relay in fleet.relays:  # They keep nothing old for longer than they need it.
@@ -38,3 +43,8 @@ def _pieces_that_cross_for_new_workers() -> int:
 
 def test_a_relay_that_falls_several_compactions_behind_still_has_a_keyframe() -> None:
     assert _apart(_pieces_that_cross_for_new_workers) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T16: it forgets its own keyframe")
+def test_a_relay_that_restarts_several_compactions_behind_still_has_a_keyframe() -> None:
+    assert _apart(_pieces_that_cross_for_new_workers, True) == 0
