@@ -32,7 +32,8 @@ The same tester's review found that a relay unpacked the bitmap of every waiting
 (`test_a_waiting_worker_s_bitmap_…`).
 
 **Still open.** An attacker that has all the seeds, and sends each piece slowly but without a pause, keeps its victims busy. To them that looks like a slow NIC, and a delta took 62 s
-(`test_a_worker_is_in_time_though_the_only_seed_…`). Reporting every delta that is awaited for 10 s should cure it, but may cost more than 4 copies of dense ones. We haven't measured that.
+(`test_a_worker_is_in_time_though_the_only_seed_…`). Reporting every delta that is awaited for 10 s should cure it, so we tried that rule on honest regions of 100, in a copy of the model in `benchmarks/fanout`, with two seeds.
+Dense deltas cost at most 0.2 copies more. But for workers whose loops were 300 times slower it took a relay from 3.3 copies to 4.0, and at 400 times from 9.3 to 11.4. We left it out.
 
 **Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
 

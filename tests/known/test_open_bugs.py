@@ -31,6 +31,7 @@ def bug(name: str, script: str, *, always_shows: bool = True, needs_root: bool =
 BUGS = [
     bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
     bug("T14", "a_crawling_relay_makes_deltas_cross_twice", always_shows=False, needs_root=True),
+    bug("T21", "a_cold_region_is_late", always_shows=False, needs_root=True),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
     bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
 ]
