@@ -28,7 +28,9 @@ The wait now lasts for as long as the stalls do, and 12 seeds gave 9 to 16 s. On
 A tester then had the attacker pass on one true piece every 3 s, so that nobody stalled: a delta took 107 s. One name was enough against a worker that had been paused. A worker that is mostly idle
 now tells its relays every 5 s what no peer has, though it hasn't stalled. That counts only towards a rescue (`test_a_peer_that_drips_pieces_…`: 15 s, and 92 before).
 
-The same tester's review found that a relay unpacked the bitmap of every waiting connection, of up to 64 kB, for each piece that arrived. It now does so once
+Honest workers with slow NICs or a slow link were not late, and drew at most 2.2 copies from a relay.
+
+A review found that a relay unpacked the bitmap of every waiting connection, of up to 64 kB, for each piece that arrived. It now does so once
 (`test_a_waiting_worker_s_bitmap_…`).
 
 **Still open.** An attacker that has all the seeds, and sends each piece slowly but without a pause, keeps its victims busy. To them that looks like a slow NIC, and a delta took 62 s

@@ -26,3 +26,6 @@ The repair of damaged files was only read.
 A relay now fetches a whole chain only if most of its subscribers ask for it, and none that reports to it is serving. The second condition alone left 30.6 s, and both give 6.4 s.
 That majority was a race: what was fetched for the first worker to stall kept the others from stalling, and a third of the seeds took a stall or two more. Workers that are only waiting now count too.
 Another tester tried it with frozen peers, and the fix held.
+Woken workers whose NICs need 42 and 50 s for the weights served after 80 and 50 s.
+
+**Still open.** For the second of those the old deltas crossed the link, though a peer held the head, and that breaks promise 7 (`test_nothing_old_crosses_the_link_for_a_woken_…`).

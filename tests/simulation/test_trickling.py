@@ -84,7 +84,7 @@ def test_a_new_worker_whose_own_nic_is_slow_keeps_to_snapshots() -> None:
     assert _apart(_joining_slowly_s) < 90
 
 
-def _catching_up_slowly_s() -> float:
+def _old_pieces_and_slow_lag_s(weights_s: float) -> tuple[int, float]:
     with _started(SomePieces) as fleet:
         laggard, peer = fleet.workers
         fleet.processes[laggard].freezes += 1
@@ -95,13 +95,20 @@ def _catching_up_slowly_s() -> float:
             fleet.replace_disk(relay, None)
             fleet.start(relay)
         fleet.world.run(10)
+        fleet.crossed.clear()
         fleet.world.thaw(fleet.processes[laggard])
-        with _slow_nic(fleet, laggard, 75, 0.025):
-            return fleet.lag_s(head)
+        with _slow_nic(fleet, laggard, weights_s, 0.025):
+            lag_s = fleet.lag_s(head)
+        return len(fleet.crossed), lag_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T6: it has the deltas fetched")
+def test_nothing_old_crosses_the_link_for_a_woken_worker_whose_nic_is_slow() -> None:
+    assert _apart(_old_pieces_and_slow_lag_s, 55)[0] == 0
 
 
 def test_a_woken_worker_has_deltas_fetched_if_its_nic_is_too_slow_for_snapshots() -> None:
-    assert _apart(_catching_up_slowly_s) < 90
+    assert _apart(_old_pieces_and_slow_lag_s, 75)[1] < 90
 
 
 def _only_seed(name: str) -> contextlib.AbstractContextManager[object]:
