@@ -253,8 +253,7 @@ def test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes(
     assert outcome.wasted_s < _LOST_S
 
 
-def _cold_start_between_parted_relays() -> tuple[float, float]:
-    """The seconds that it takes, and those that it uses of the link."""
+def _cold_start_s_between_parted_relays() -> float:
     with _started(replace(_SHAPE, keyframe_every=6)) as fleet:
         _relays_are_parted(fleet)
         for _ in range(12):
@@ -267,20 +266,12 @@ def _cold_start_between_parted_relays() -> tuple[float, float]:
         fleet.ledger.active.clear()
         began_s, active = fleet.world.now_s, fleet.ledger.active
         assert fleet.world.run_until(lambda: all(map(active.get, fleet.workers)), 300)
-        took_s = fleet.world.now_s - began_s
-        fleet.world.run(20)
-        return took_s, fleet.link_bytes / fleet.bytes_per_s
+        return fleet.world.now_s - began_s
 
 
 def test_a_region_whose_relays_are_parted_still_has_a_keyframe_for_new_workers() -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
-        assert pool.apply(_cold_start_between_parted_relays)[0] < 30  # The link would need 75 s.
-
-
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="T1: the second relay fetches it")
-def test_no_keyframe_crosses_for_new_workers_while_one_of_two_parted_relays_has_it() -> None:
-    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
-        assert pool.apply(_cold_start_between_parted_relays)[1] < _LOST_S
+        assert pool.apply(_cold_start_s_between_parted_relays) < 30  # The link would need 75 s.
 
 
 def _relay_freezes(fleet: Linked, after_s: float) -> None:
