@@ -9,4 +9,5 @@ Found by a tester of the core. With the leader's NIC at 200 or 300 kbit/s, its h
 **Cost.** Behind a proxy, a member that restarts between two questions is noticed only when it is relied on. If the other two stores are down by then,
 the last one refuses where it might have gone on.
 
-**Trying to break it.** The script passes. An idle member still sends 170 to 190 kbit/s, so a leader that is slower than that may still stop the fleet.
+**Trying to break it.** The script passes. An idle member still sends 170 to 190 kbit/s, and a leader that is slower than that still stops the fleet, as the audit's
+`ailing_leader` showed. That is open, as H19. Left to try: have a store whose reads keep timing out ask etcd to move its leader.
