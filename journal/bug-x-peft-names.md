@@ -13,3 +13,6 @@ knows such names. Found by a tester of the engines.
 
 **Trying to break it.** Of a tester's 19 ways to wrap a model, 17 were right or refused. `get_peft_model` applied twice and a bare `AdaptionPromptModel` still went out
 under PEFT's names. The first is now unwrapped all the way, and the second is refused. Both are in the same two tests.
+
+LoRA applied two or three times gave the live model's logits. But LoRA around a prompt-tuned model hid the prompt's settings, and published two stray tensors.
+That is now refused: `test_a_learned_prompt_is_refused_though_lora_is_around_it`.

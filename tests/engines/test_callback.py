@@ -199,6 +199,14 @@ def test_an_adapter_that_replaces_the_attention_is_refused() -> None:
         published(peft.AdaptionPromptModel(tiny_model(), {"default": config}, "default"))
 
 
+def test_a_learned_prompt_is_refused_though_lora_is_around_it() -> None:
+    prompt = peft.PromptTuningConfig(num_virtual_tokens=2, task_type="CAUSAL_LM")
+    with warnings.catch_warnings(action="ignore"):
+        model = with_lora(peft.get_peft_model(tiny_model(), prompt), target_modules=["q_proj"])
+    with pytest.raises(BadWeights, match="a learned prompt"):
+        published(model)
+
+
 def test_lora_is_not_merged_into_fp8_weights() -> None:
     model = with_lora(tiny_model())
     layer = next(it for it in model.modules() if hasattr(it, "base_layer"))

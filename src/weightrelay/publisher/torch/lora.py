@@ -48,7 +48,7 @@ def merged(
     # Not every kind of adapter is a layer of those classes.
     for peft in (it for it in layers.values() if isinstance(it, PeftModel | PeftMixedModel)):
         for config in map(peft.peft_config.get, peft.active_adapters):
-            if config.is_prompt_learning:
+            if config.is_prompt_learning or "prompt_encoder" in dict(peft.named_children()):
                 _refuse("a learned prompt")
             if config.peft_type != PeftType.LORA:
                 _refuse(f"an adapter of the kind {PeftType(config.peft_type).name}")
