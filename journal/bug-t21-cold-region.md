@@ -9,4 +9,7 @@ Workers stall meanwhile, the relays unchoke them, and they then share the relays
 **What we tried.** No fix. The reports of dripping peers are not the cause: side by side on two busy cores it took 293 s with them, and 278 s without.
 The model in `benchmarks/fanout` doesn't show it: it takes 106 s for a keyframe that the link needs 85 s for.
 
+**The change to [how relays share the link](bug-t3-dense-deltas.md) seems to have made it worse.** In one run of each, side by side, it took 210 s at c58c655,
+221 s just before that change, and 277 s after it.
+
 **Test.** `a_cold_region_is_late.py`.
