@@ -227,3 +227,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-busy-vllm](bug-x-busy-vllm.md): a busy vLLM was taken for dead
 - [bug-t13-frozen-relay](bug-t13-frozen-relay.md): T13, in part: a frozen relay made a dense delta late
 - [bug-t21-cold-region](bug-t21-cold-region.md): T21, open: a region that starts with nothing is late
+- [bug-x-neighbours-top-logprobs](bug-x-neighbours-top-logprobs.md): one request to vLLM falsified the others' top logprobs

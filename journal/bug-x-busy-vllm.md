@@ -14,3 +14,6 @@ answer: the gate checks each request's token.
 
 **Cost.** An API process that spins for ever is replaced after `step_timeout_s`, and not after 10 s. Each event takes a turn or two of vLLM's loop, which was not measured.
 Such a chat still slows the others: one of 4 tokens beside it took up to 19 s.
+
+**Trying to break it.** A request that kept the process busy for 25 s cut nothing, except in the first second after a swap, when the last answer was still the old load's.
+A load now counts as an answer: `test_a_vllm_that_is_busy_right_after_a_load_holds_that_load`.

@@ -19,3 +19,5 @@ Now only the last step runs again, with the first pass's request and rendering. 
 The same tester found that the replay spelled all logprobs again in one go. For 1.3 million of them vLLM was silent for over 10 s, and the worker cut everyone's rollouts.
 The replay now has none, and the gateway keeps those of the chunks (`test_a_whole_reply_replaces_all_of_its_chunks_but_their_logprobs`).
 See also [a busy vLLM](bug-x-busy-vllm.md).
+
+After those fixes, 80 of 80 chats with tools equalled stock vLLM's, logprobs included.

@@ -1,6 +1,7 @@
 """What we make of a server that has died, is busy, or keeps a cache beyond our reach."""
 
 import asyncio
+import contextlib
 import json
 import subprocess
 import sys
@@ -12,11 +13,12 @@ import pytest
 from aiohttp import web
 
 from tests.waiting import wait_until
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, Rejected
 from weightrelay.integrations import sglang
+from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
-from weightrelay.worker.engine import Json, Setup
+from weightrelay.worker.engine import Json, Request, Setup
 from weightrelay.worker.serving.gateway import _Whole
 
 
@@ -119,6 +121,38 @@ def test_a_whole_reply_replaces_all_of_its_chunks_but_their_logprobs() -> None:
         it | {"logprobs": {"content": [{"token": token} for token in tokens]}}
         for it, tokens in zip(whole, ("ab", "c"), strict=True)
     ]
+
+
+def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) -> None:
+    async def run() -> None:
+        engine = vllm_engine.VllmEngine(Setup("worker", "policy", {}, tmp_path))
+        await anext(engine.generate(Request("a", "completions", {"logprob_token_ids": [5]})))
+
+    with pytest.raises(Rejected, match="leave out logprob_token_ids"):
+        asyncio.run(run())
+
+
+def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(vllm_engine, "Model", Mock())
+    monkeypatch.setattr(vllm_server, "_ANSWER_S", 0.01)
+    monkeypatch.setattr(vllm_server.Server, "_start", AsyncMock())
+    monkeypatch.setattr(vllm_server.Server, "_ask", lambda _: asyncio.sleep(1000))
+    monkeypatch.setattr(vllm_server.Server, "_loop_ticks", Mock(side_effect=range(10)))
+    monkeypatch.setattr(vllm_server.Server, "running", True)
+
+    async def run() -> None:
+        engine = vllm_engine.VllmEngine(setup := Setup("worker", "policy", {}, tmp_path))
+        server = engine._server = vllm_server.Server(setup, vllm_server.Options(), {}, "bfloat16")
+        server.is_warm, loaded = True, contextlib.nullcontext(Mock(status=200))
+        monkeypatch.setattr(server.session, "post", Mock(return_value=loaded))
+        monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
+        await engine.load(Mock(token="new"))
+        assert await engine.holds("new")
+        await server.session.close()
+
+    asyncio.run(run())
 
 
 def test_a_silent_vllm_is_given_up_only_if_it_is_idle_or_takes_too_long(

@@ -26,7 +26,11 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 _NAME = "vLLM"
-_FOREIGN_STATE = ("kv_transfer_params", "ec_transfer_params")
+_REFUSED_OPTIONS = {
+    "kv_transfer_params": "it may bring in a cache of other weights",
+    "ec_transfer_params": "it may bring in a cache of other weights",
+    "logprob_token_ids": "vLLM then gives the other requests of its batch false top logprobs",
+}
 
 
 class VllmEngine:
@@ -73,14 +77,15 @@ class VllmEngine:
             raise
         if unfit:
             raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
-        self._loaded = model
+        self._loaded, server.last_held = model, load.token
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        if foreign := [option for option in _FOREIGN_STATE if request.body.get(option)]:
-            raise Rejected(f"leave out {foreign[0]}: it may bring in a cache of other weights")
+        for option, harm in _REFUSED_OPTIONS.items():
+            if request.body.get(option):
+                raise Rejected(f"leave out {option}: {harm}")
         check_sizes(request.body)
         if self._server is None or not self._server.running:
             raise Unavailable("vLLM is not running")

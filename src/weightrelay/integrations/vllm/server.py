@@ -71,7 +71,7 @@ class Server:
         self._killed = False
         self._question: asyncio.Task[None] | None = None
         self._asked_at_s = 0.0
-        self._answer: str | None = None  # the last
+        self.last_held: str | None = None  # the token that it last said it holds
         self._starting = asyncio.create_task(self._start())
 
     @property
@@ -106,11 +106,11 @@ class Server:
             self._question, self._asked_at_s = asyncio.create_task(self._ask()), now_s()
         ticks = self._loop_ticks()
         if (await asyncio.wait([self._question], timeout=_ANSWER_S))[0]:
-            return self._answer
+            return self.last_held
         silent_s = now_s() - self._asked_at_s
         self.is_stalled = silent_s >= stall_s(self._options.step_timeout_s)
         is_busy = self._loop_ticks() > ticks and silent_s < self._options.step_timeout_s
-        return self._answer if is_busy else None
+        return self.last_held if is_busy else None
 
     async def _ask(self) -> None:
         answer = None
@@ -120,7 +120,7 @@ class Server:
                     self.is_stalled = reply.status == STALLED
                     answer = await reply.text() if reply.status in (200, STALLED) else None
         finally:
-            self._answer = answer
+            self.last_held = answer
 
     def _loop_ticks(self) -> int:
         """The processor time of its main thread."""
