@@ -26,6 +26,7 @@ runs 1 and 2. Counts are of faults, publishes, rollouts and pins.
 | 14 | c58c655 | 848627 | `slow_store`, `lagging_relay`, `ailing_leader` | 10, 45, 5,116, 853 | B8, B13, B16, D4, D14 | |
 | 15 | c58c655, with the new check of B13 | 619564 | `lagging_relay`, `slow_relay`, `dark_region` | 11, 40, 4,176, 706 | B8, B13 | |
 | 16 | a8a75be | 318207 | 12 that fail stores, etcd and the bucket | 135, 237, 10,772, 1,790 | D14 in `ailing_leader` ([H19](bug-x-slow-etcd-leader.md)) | |
+| 17 | 795b234 | 774031 | 12 of the link, relays and workers | 65, 207, 17,724, 2,712 | none | |
 
 Runs 1 and 6 together exercise 52 of the 69 promises, and each of those checks has caught its lie. Those that are not listed held.
 Run 5's B17 is real, and now has `small_tensors` to itself. Its B12 came of that: the checker takes a failed attempt to be of B17's size.

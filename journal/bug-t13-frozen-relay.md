@@ -16,3 +16,5 @@
 **Test.** `test_a_relay_that_freezes_in_mid_transfer_wastes_little_of_the_link`.
 
 **Cost.** See T3.
+
+**Trying to break it.** The audit's `frozen_relay` held with a fresh seed, at 29.5 s.

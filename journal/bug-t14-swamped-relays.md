@@ -11,3 +11,5 @@ version to its sibling, and copies it when it can. Shares go by the sorted addre
 **Test.** `test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes`.
 
 **Cost.** A relay that announces its sibling's share and then withholds it delays that by a stall, where it was a second. See also [T1](bug-t1-parted-relays.md).
+
+**Trying to break it.** Nobody has attacked it on real processes.

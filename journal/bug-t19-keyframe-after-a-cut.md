@@ -10,3 +10,5 @@ what these needed. Half of that was the other relay's share, which was busy with
 **Test.** `test_relays_fetch_the_deltas_for_a_keyframe_…` has them begin at opposite ends: 1.6 s, and 12.4 before. Seed 26 is in `test_heal.py`.
 
 **Cost.** None known. The same pieces cross.
+
+**Trying to break it.** Nobody has attacked it on real processes.

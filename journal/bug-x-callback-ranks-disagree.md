@@ -10,3 +10,5 @@ step again, while the others went on into a collective or closed. A tester's lea
 **Test.** In `test_torchrun_ranks_give_the_hashes_of_one_process`, the second rank is now uncertain of every version.
 
 **Cost.** One small broadcast for each version, and one small all-reduce at a step that isn't published while a version is on its way. Not measured.
+
+**Trying to break it.** A tester read it and found nothing, and did not run it.

@@ -12,3 +12,5 @@ used the link, crosses for a waiting worker without the link first standing idle
 **Still open (T14).** At a twentieth of the link's rate, the audit's `slow_relay` is in time, but three of its usual deltas cost the link 1.4 to 1.8 times their size. The slow relay does not always yield. We have not traced why, and the simulation does not show it.
 
 **Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late. A lying sibling can make it yield, and gains only the stall that it could cause anyway.
+
+**Trying to break it.** A tester slowed each relay in turn. Deltas of 9.5 s took 16 to 17 s, and 1.4 to 1.6 copies, which is what is left of T14.

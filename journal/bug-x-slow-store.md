@@ -10,3 +10,5 @@ what a store six times slower has owed for 2.5 s. The slow store is then disconn
 **Test.** `test_a_slow_store_costs_seconds`.
 
 **Cost.** If the link itself becomes six times slower, a lone relay may reset one connection needlessly, and lose what was on its way. Not measured.
+
+**Trying to break it.** The audit's `slow_store` held with a fresh seed.

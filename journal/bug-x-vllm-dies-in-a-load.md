@@ -10,3 +10,5 @@ clients and connectors.
 **Test.** `test_a_load_fails_when_vllm_s_core_dies_without_answering`.
 
 **Cost.** None.
+
+**Trying to break it.** A tester checked only that its test fails without the fix.

@@ -10,3 +10,5 @@ vLLM sets only for a first load.
 **Test.** `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused`.
 
 **Cost.** A second copy of the scales, and a Python call for each operation in a quantized model's load. Not measured.
+
+**Trying to break it.** A tester checked only that its test fails without the fix.
