@@ -42,7 +42,7 @@ class Remote:
         if step.manifest.layout.span_bytes(step.piece_chunks[index]) <= MAX_SPAN_BYTES:
             return await fetch()
         piece = self._recent[name] = self._recent.get(name) or await self._flights.join(name, fetch)
-        while sum(len(each.sealed.body) for each in self._recent.values()) > _RECENT_BYTES:
+        while sum(each.memory_bytes for each in self._recent.values()) > _RECENT_BYTES:
             del self._recent[next(iter(self._recent))]
         return piece
 
