@@ -229,3 +229,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t21-cold-region](bug-t21-cold-region.md): T21, open: a region that starts with nothing is late
 - [bug-x-neighbours-top-logprobs](bug-x-neighbours-top-logprobs.md): one request to vLLM falsified the others' top logprobs
 - [bug-t22-very-slow-link](bug-t22-very-slow-link.md): T22, open: deltas cross a very slow link twice
+- [bug-x-slow-engine](bug-x-slow-engine.md): an engine that is slow to load missed the 30 s

@@ -7,7 +7,7 @@
 **Fix.** The drain ends when the oldest unserved version that can still be in time needs its load to begin, going by the last load and a margin of 2 s. It never
 ends sooner than `drain_s` after the replacement, nor within a second. If no drain could be short enough it is a whole one, or a slow engine would serve nobody.
 
-**Test.** `test_a_drain_ends_early_only_to_keep_the_30_seconds` holds the rule. The case itself takes a minute of real time, and was run by hand.
+**Test.** `tests/simulation/test_slow_engine.py`, since [the rule was replaced](bug-x-slow-engine.md).
 
 **Cost.** With an engine that needs 9 to 14 s to load, and versions that come during a load, requests that waited may be cut after as little as a second.
 

@@ -250,7 +250,7 @@ BROKEN = {
         stage.gateway_swaps,
         promises.pinned,
         "cut early",
-        [Patch("worker/serving/loader.py", "self._drain_limit_s(held)", "0")],
+        [Patch("worker/serving/loader.py", "self._drain_limit_s()", "0")],
     ),
     "loads its engine only once": Broken(
         stage.gateway_swaps,

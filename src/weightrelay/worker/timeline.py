@@ -36,7 +36,7 @@ class Timeline:
             self._of(version)["receive"], self._senders[version] = now_s(), sender
 
     def since_s(self, version: int, stage: str) -> float:
-        return now_s() - self._of(version).get(stage, now_s())
+        return now_s() - self._ended_at_s.get(version, {}).get(stage, now_s())
 
     @contextlib.contextmanager
     def reporting(self, condition: Condition) -> Iterator[Report]:

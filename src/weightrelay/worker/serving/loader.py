@@ -17,7 +17,6 @@ from dataclasses import dataclass, field
 
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Stale
-from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
@@ -34,8 +33,12 @@ _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
 _STOP_S = 5.0  # for requests that were cut to let go of the engine
 _RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
-_LEAST_CATCH_UP_S = _LEAST_DRAIN_S = 1.0
-_DUE_S = 28.0  # The promise's 30, less the time to hear of a version and for a load to vary.
+_LEAST_CATCH_UP_S = 1.0
+_DUE_S = 30.0
+_MOST_DUE = 7  # versions that can be in time at once, with commits 5 s apart
+# Of the time until a load must begin, what each wait before it may take. The rest is for the next
+# wait, for hearing of a version late, and for a load that is slower than the last.
+_DRAIN_SHARE, _CATCH_UP_SHARE = 0.3, 0.9
 
 
 class Turn:
@@ -87,6 +90,7 @@ class Loader:
         self._closed_at_s: float | None = -math.inf  # None while the door is open
         self._is_suspect = self._is_stalled = False
         self._load_s = 0.0
+        self._pinned_drain_s = 0.0  # the last drain, if the engine kept its buffer meanwhile
         self._trouble: str | None = "starting: the engine is loading its first version"
         self.last: Load | None = None  # the latest that succeeded
         self.swap_pause_s = 0.0
@@ -228,10 +232,12 @@ class Loader:
         return self._held is not None and self._buffers.version > self._held.load.version
 
     async def _pin_newest(self) -> _Held:
-        """The last pin may have kept the builder waiting. It now gets as long as a load takes to
-        reach the head, which then saves a load."""
+        """The last pin may have kept the builder waiting. Reaching the head saves a load and a
+        drain, so it now gets as long as one of those, unless a version that it has is due."""
         buffers, head = self._buffers, self._watcher.version
-        patience_s = min(max(self._load_s, _LEAST_CATCH_UP_S), self._drain_s)
+        saves_s = max(self._load_s, self._pinned_drain_s, _LEAST_CATCH_UP_S)
+        spare_s = self._time_to_spare_s(buffers.version)
+        patience_s = min(saves_s, self._drain_s, _CATCH_UP_SHARE * spare_s)
         await self._changes.until(lambda: buffers.version >= head, patience_s)
         await self._changes.until(
             lambda: buffers.manifest and not buffers.damaged and not self._preflight.is_pending
@@ -286,23 +292,29 @@ class Loader:
 
         await first_of(self._changes.until(is_over), self._watch(held.load))
         self._closed_at_s = began_s = self._closed_at_s or now_s()
-        await self._changes.until(
-            lambda: not held.turns or self._trouble, self._drain_limit_s(held)
-        )
+        await self._changes.until(lambda: not held.turns or self._trouble, self._drain_limit_s())
         _cut(held)
         if not await self._changes.until(lambda: not held.turns, _STOP_S):
             logger.warning("the engine has not let go of %d requests", len(held.turns))
         metrics.ENGINE_DRAINS.observe(now_s() - began_s)
+        self._pinned_drain_s = now_s() - began_s if self._engine.maps_buffer else 0.0
 
-    def _drain_limit_s(self, held: _Held) -> float:
+    def _drain_limit_s(self) -> float:
+        """A version that came during a load has used up some of its 30 s. The drain is shortened if
+        that lets it be in time, but lasts until `drain_s` after the old version was replaced."""
         if (approved := self._preflight.approved) is None:
             return self._drain_s
-        since_s = self._watcher.timeline.since_s
-        unserved = range(held.load.version + 1, approved.version + 1)[-MAX_BEHIND:]
-        ages_s = [since_s(version, "hear") for version in unserved]
-        return drain_limit_s(
-            self._drain_s, self._load_s, since_s(approved.version, "build"), ages_s
-        )
+        owed_s = self._drain_s - self._watcher.timeline.since_s(approved.version, "build")
+        spare_s = self._time_to_spare_s(approved.version)
+        return min(self._drain_s, max(owed_s, _DRAIN_SHARE * spare_s))
+
+    def _time_to_spare_s(self, newest: int) -> float:
+        """Until a load must begin, for the oldest version up to this one that can still be in time.
+        Hurrying for one that can't would only keep a slow engine from serving anybody."""
+        unserved = range(self.version + 1, newest + 1)[-_MOST_DUE:]
+        ages_s = (self._watcher.timeline.since_s(version, "hear") for version in unserved)
+        spares_s = (_DUE_S - age_s - self._load_s for age_s in ages_s)
+        return min((it for it in spares_s if it > 0), default=math.inf)
 
     async def _watch(self, load: Load) -> bool:
         """Ends once the engine has lost it."""
@@ -335,14 +347,6 @@ class Loader:
         metrics.ENGINE_FAILURES.inc()
         self._trouble, self._closed_at_s = trouble, self._closed_at_s or now_s()
         self._changes.announce()
-
-
-def drain_limit_s(drain_s: float, load_s: float, replaced_s: float, ages_s: list[float]) -> float:
-    """A version that came during a load has used up some of its 30 s. The drain is shortened if
-    that lets it be in time, but lasts until `drain_s` after the engine's version was replaced."""
-    spare_s = (_DUE_S - age_s - load_s for age_s in ages_s)
-    limit_s = min([drain_s, *(max(it, _LEAST_DRAIN_S) for it in spare_s if it > 0)])
-    return max(limit_s, drain_s - replaced_s)
 
 
 def _cut(held: _Held) -> None:

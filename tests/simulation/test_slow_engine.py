@@ -1,0 +1,138 @@
+"""The real loader and buffers on virtual time, with a slow engine and rollouts that never end."""
+
+import asyncio
+import math
+import random
+from itertools import accumulate
+from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
+from unittest.mock import AsyncMock, Mock, patch
+
+import pytest
+
+from tests.simulation.loop import Loop
+from tests.simulation.world import World
+from weightrelay.config import EngineSettings, Settings
+from weightrelay.errors import Stale
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.engine import Load
+from weightrelay.worker.serving.loader import Loader
+from weightrelay.worker.timeline import Timeline
+
+_LAYOUT = Layout([Tensor("w", DTYPES["U8"], (8,))])
+_SETTINGS = Settings()
+
+
+class _Worker:
+    """It is its own engine, builder and watcher of the head."""
+
+    def __init__(self, folder: Path, load_s: float, build_s: float, maps_buffer: bool) -> None:
+        self.world, self.timeline = World(seed=1), Timeline()
+        self.world.outside.rate = 1.0
+        self.load_s, self.build_s, self.maps_buffer = load_s, build_s, maps_buffer
+        self.version = 0
+        self.arrives_s: dict[int, float] = {}  # for a version whose pieces are slow to come
+        self.published_s: dict[int, float] = {}
+        self.built_s: dict[int, float] = {}
+        self.served_s: dict[int, float] = {}
+        self.cut_s: dict[int, float] = {}
+        self._buffers = Buffers(folder, _SETTINGS)
+        admission = Mock(confirm=AsyncMock(), newest_pinned=0, is_closed=False)
+        me, settings = cast(Any, self), EngineSettings("unused")
+        self._loader = Loader(me, settings, _SETTINGS.drain_s, admission, me, self._buffers)
+
+    def longest_wait_s(self, publishes_s: list[float]) -> float:
+        """For a version after the first."""
+        world, loop = self.world, Loop(self.world, self.world.outside)
+        for at_s in (0, *publishes_s):
+            loop.call_later(at_s, self._publish)
+        for work in (self._loader.run, self._build, self._ask):
+            loop.create_task(work())
+        with patch("time.clock_gettime", lambda _: loop.time()):
+            world.run(publishes_s[-1] + 60)
+            for task in asyncio.all_tasks(loop):
+                task.cancel()
+            world.run(1)
+        asyncio._set_running_loop(None)
+        loop.close()
+        assert world.violation is None
+        for version, cut_s in self.cut_s.items():
+            assert cut_s >= _first_from(self.built_s, version + 1) + _SETTINGS.drain_s - 0.01
+        later = list(self.published_s.items())[1:]
+        return max(_first_from(self.served_s, version) - at_s for version, at_s in later)
+
+    async def load(self, load: Load) -> None:
+        await asyncio.sleep(self.load_s)
+        self.served_s[load.version] = self.world.now_s
+
+    async def holds(self, token: str) -> bool:
+        return True
+
+    def _publish(self) -> None:
+        self.version += 1
+        self.published_s[self.version] = self.world.now_s
+        self.timeline.mark(self.version, "hear")
+        self._buffers.changes.announce()
+
+    async def _build(self) -> None:
+        buffers = self._buffers
+        while await buffers.changes.until(lambda: self.version > buffers.version):
+            await buffers.drain_standby()
+            await buffers.claim_standby(_LAYOUT)
+            version = self.version
+            await asyncio.sleep(
+                max(self.build_s, self.arrives_s.get(version, 0) - self.world.now_s)
+            )
+            buffers.swap(cast(Any, SimpleNamespace(version=version, hash="")), 0)
+            self.timeline.mark(version, "build")
+            self.built_s[version] = self.world.now_s
+
+    async def _ask(self) -> None:
+        while True:
+            cut = asyncio.Event()
+            try:
+                with await self._loader.admit(0) as turn:
+                    turn.on_cut = cut.set
+                    await cut.wait()
+                    self.cut_s[turn.load.version] = self.world.now_s
+            except Stale:
+                await asyncio.sleep(1)
+
+
+def _first_from(times_s: dict[int, float], version: int) -> float:
+    return min((at_s for it, at_s in times_s.items() if it >= version), default=math.inf)
+
+
+@pytest.mark.parametrize("maps_buffer", [False, True])
+@pytest.mark.parametrize(("load_s", "build_s"), [(14.8, 0.1), (13, 1), (9, 3), (7, 4), (1, 4)])
+def test_the_30_seconds_hold_while_a_load_and_two_builds_take_15(
+    tmp_path: Path, load_s: float, build_s: float, maps_buffer: bool
+) -> None:
+    rng = random.Random(1)
+    gaps_s = [60, *(5 + rng.choice((3, 12, 30)) * rng.random() for _ in range(300))]
+    worker = _Worker(tmp_path, load_s, build_s, maps_buffer)
+    assert worker.longest_wait_s(list(accumulate(gaps_s))) <= 30
+
+
+def test_a_version_that_is_due_does_not_wait_for_a_later_one_that_is_slow_to_come(
+    tmp_path: Path,
+) -> None:
+    worker = _Worker(tmp_path, load_s=12, build_s=0.1, maps_buffer=False)
+    worker.arrives_s[4] = 100
+    worker.longest_wait_s([60, 71, 83])
+    assert worker.served_s[3] <= 71 + 30
+
+
+def test_a_drain_is_whole_if_no_shorter_one_would_keep_the_30_seconds(tmp_path: Path) -> None:
+    worker = _Worker(tmp_path, load_s=20, build_s=0.1, maps_buffer=False)
+    worker.longest_wait_s([60, 71])
+    assert worker.cut_s[2] >= worker.served_s[2] + _SETTINGS.drain_s
+
+
+def test_a_drain_is_whole_if_there_is_time(tmp_path: Path) -> None:
+    worker = _Worker(tmp_path, load_s=1, build_s=0.1, maps_buffer=False)
+    worker.longest_wait_s([60, 70.5])
+    assert worker.cut_s[2] >= worker.served_s[2] + _SETTINGS.drain_s - worker.load_s
