@@ -20,17 +20,29 @@ now fixed.
 
 ## The number of a version that has no mark
 
-**How it showed.** After such an `Uncertain`, etcd went back and every store lost its disk. The next `publish` gave the served number to other weights.
+**How it showed.** After such an `Uncertain`, etcd went back, and the stores lost their disks or got old ones. The next `publish` gave the served number to other weights.
 
-**Fix.** The attempt itself is in the bucket before its commit. So an empty store that finds another empty one lists the bucket, and refuses a log that lacks
-an attempt which could still commit by the newest mark. `restore` skips that number, and commits the attempt if it is whole. A store leaves no mark until it has
-caught up, or a new fence in the old log could explain the attempt away.
+**Cause.** Between the commit and its mark, nothing in the bucket told a version that was served from an attempt whose trainer had died.
 
-**Tests.** `test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again` and
-`test_new_stores_are_not_held_up_by_an_attempt_that_is_known_to_have_failed`.
+**A first fix** had empty stores refuse any log that lacked an attempt in the bucket. Stores with old disks took themselves for witnesses, and didn't look. To look at
+every start would have demanded a `restore` whenever a trainer had died before its commit. It has been taken out.
 
-**Cost.** If two stores lose their disks between an attempt's last upload and its commit, and it never commits, the cluster waits for a `restore` though etcd is
-sound. The two cases look alike. The fault campaign runs one then, and only if it killed the trainer in mid-publish.
+**Fix.** With a bucket, a commit takes two steps. The trainer *prepares* the version in the log, a store leaves a mark of that state, and only then commits it.
+A log that goes back over a served version is then in one of two states:
 
-**Trying to break it.** It is still open if two stores come back with old disks, or one does and another had lagged. They take themselves for witnesses, and need no third. To look in
-the bucket at every start would stop a restarted store during the bucket's outage, and demand a `restore` whenever a trainer had died before its commit. That was not tried.
+- It is from before the version was prepared. The mark shows that, however many fences have made up its revisions, and the stores refuse it.
+- It has the version prepared. Nobody can take the fence then, and the stores commit the same version again. One that starts does so before it signs anything.
+
+The two histories, a dead trainer and a lost commit, still look alike in the second case. But to commit is right in both, so nobody has to tell them apart.
+
+`restore` had the same gap, since its version was served before it had a mark. The stores now leave a mark of its epoch before it commits.
+
+**Tests.** `test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again`, the four after it, and two in `tests/protocol/test_log.py`.
+
+**Cost.** With a bucket, each commit takes one more transaction, one more mark and one more fsync on the stores. On a crowded machine, with 15 versions of 1 MB and SeaweedFS, the median
+`publish` went from 0.18 to 0.36 s. Workers now swap only after one PUT.
+A version that is prepared as the bucket fails is served only when that is back, and until then no publisher opens. A store that starts waits up to 2 s for the bucket.
+The log's record, `Replicate` and `Progress` each have a new field. A store of an earlier commit can drop a prepared version from the record, after which the others ask for a `restore`.
+Losing every store's disk in mid-publish no longer needs one.
+
+**What is left** is [W3's limit](bug-w3-step-back.md): while the bucket is out of reach too, old disks sign the old head. They publish nothing on it.

@@ -76,6 +76,17 @@ class Lab:
         for name in names:
             self.local.wipe(name)
 
+    def back_up(self, *names: str) -> None:
+        for name in names:
+            self.local.pause(name)
+        for name in names:
+            shutil.copytree(self.local.data_dir(name), self.local.dir / name)
+            self.local.resume(name)
+
+    def put_back(self, *names: str) -> None:
+        for name in names:
+            (self.local.dir / name).rename(self.local.data_dir(name))
+
     def start(self, *names: str) -> None:
         for name in names:
             self.local.start(name, wait=False)
@@ -387,15 +398,9 @@ def test_publish_does_not_return_until_the_bucket_has_its_mark(lab: Lab) -> None
         lab.trainer.assert_served(lab.trainer.publish().number)
 
 
-_OLD_DISKS = pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="L7: an old disk looks like one that lagged"
-)
-
-
-@pytest.mark.parametrize("aged", [(), pytest.param(STORES[1:], marks=_OLD_DISKS)])
-def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again(
-    lab: Lab, aged: tuple[str, ...]
-) -> None:
+@pytest.fixture
+def gate(lab: Lab) -> Iterator[Gate]:
+    """Stands before the bucket of a cluster that has published one version."""
     local, right = lab.local, lab.local.config_path.read_text()
     with Gate(local.address("bucket")) as gate:
         local.config_path.write_text(right.replace(local.address("bucket"), gate.address))
@@ -404,36 +409,120 @@ def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_agai
         lab.wait_for_stores("state", "up")
         lab.trainer.restart()
         lab.wait_for_stores("version", lab.trainer.publish().number)
-        for name in (*MEMBERS, *aged):
-            local.pause(name)
-        for name in (*MEMBERS, *aged):
-            shutil.copytree(local.data_dir(name), local.dir / name)
-            local.resume(name)
-        gate.refuses = lambda method, path: (
-            method == "PUT" and "/seen/" in path and path.endswith(f"-{2:019}")
-        )
-        with pytest.raises(weightrelay.Uncertain):
-            lab.trainer.publish()
-        wait_until(lambda: rollout(local, WORKER).json.get("version") == 2, "the worker")
-        served_hash = rollout(local, WORKER).json["hash"]
+        yield gate
 
-        lab.lose(*STORES, *MEMBERS)
-        gate.refuses = lambda *_: False
-        for name in (*MEMBERS, *aged):
-            (local.dir / name).rename(local.data_dir(name))
-        lab.start(*MEMBERS, *STORES)
-        if aged:
-            lab.wait_for_stores("state", "up")
-            lab.trainer.restart()
-            if lab.trainer.publish().number == 2:
-                pytest.fail("another version 2 was published")
-        wait_until(lambda: "may have gone backwards" in str(local.status("store-1")["reason"]))
-        with pytest.raises(BadLog, match="it lacks version 2"):
-            weightrelay.Publisher(local.config_path)
-        restored = cli("restore", "--config", local.config_path)
-        assert restored.stdout.split()[-2:] == ["3", served_hash], restored.stderr
+
+def refuse_marks(gate: Gate, ending: str = "") -> None:
+    gate.refuses = lambda verb, path: verb == "PUT" and "/seen/" in path and path.endswith(ending)
+
+
+def publish_and_give_up(lab: Lab) -> None:
+    """As when no store confirms it, but without the wait."""
+    with (
+        patch.object(Stores, "confirm", side_effect=weightrelay.Unavailable("no mark")),
+        pytest.raises(weightrelay.Uncertain),
+    ):
+        lab.trainer.publish()
+
+
+def served_hash(lab: Lab, version: int) -> str:
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == version, "the worker")
+    return str(rollout(lab.local, WORKER).json["hash"])
+
+
+@pytest.mark.parametrize("aged", [(), STORES[1:]])
+def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again(
+    lab: Lab, gate: Gate, aged: tuple[str, ...]
+) -> None:
+    lab.back_up(*MEMBERS, *aged)
+    refuse_marks(gate, f"-{2:019}")
+    publish_and_give_up(lab)
+    served = served_hash(lab, 2)
+
+    lab.lose(*STORES, *MEMBERS)
+    gate.refuses = lambda *_: False
+    lab.put_back(*MEMBERS, *aged)
+    lab.start(*MEMBERS, *(aged or STORES))
+    with pytest.raises(BadLog, match="gone backwards"):
         lab.trainer.restart()
-        lab.trainer.assert_served(lab.trainer.publish().number)
+        lab.trainer.publish()
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["3", served], restored.stderr
+    lab.trainer.restart()
+    lab.trainer.assert_served(lab.trainer.publish().number)
+
+
+def test_new_fences_do_not_hide_a_commit_that_was_lost_while_the_bucket_was_down(
+    lab: Lab, gate: Gate
+) -> None:
+    lab.back_up(*MEMBERS, *STORES)
+    refuse_marks(gate, f"-{2:019}")
+    publish_and_give_up(lab)
+    served_hash(lab, 2)
+
+    lab.lose(*STORES, *MEMBERS)
+    gate.refuses = lambda *_: True
+    lab.put_back(*MEMBERS, *STORES)
+    lab.start(*MEMBERS, *STORES)
+    for _ in range(3):
+        lab.trainer.restart()
+    gate.refuses = lambda *_: False
+    with pytest.raises(BadLog, match="lost the commit of version 2"):
+        lab.trainer.publish()
+    assert cli("restore", "--config", lab.local.config_path).stdout.split()[-2] == "3"
+
+
+@pytest.mark.parametrize("aged", [(), STORES])
+def test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again(
+    lab: Lab, gate: Gate, aged: tuple[str, ...]
+) -> None:
+    refuse_marks(gate)
+    publish_and_give_up(lab)
+    lab.lose(WORKER)  # What is only prepared keeps no worker from starting.
+    lab.start(WORKER)
+    served_hash(lab, 1)
+    lab.back_up(*MEMBERS, *aged)
+    refuse_marks(gate, f"-{2:019}")
+    served = served_hash(lab, 2)
+
+    lab.lose(*STORES, *MEMBERS, "us-relay-1", WORKER)
+    lab.put_back(*MEMBERS, *aged)
+    lab.start(*MEMBERS, *STORES, "us-relay-1", WORKER)
+    wait_until(lambda: rollout(lab.local, WORKER).status == 200, "the worker")
+    first = rollout(lab.local, WORKER).json
+    assert (first["version"], first["hash"]) == (2, served)
+    gate.refuses = lambda *_: False
+    lab.trainer.restart()
+    assert lab.trainer.publish().number == 3
+
+
+def test_a_restore_s_number_is_not_used_again_though_the_bucket_took_no_mark_of_it(
+    lab: Lab, gate: Gate
+) -> None:
+    lab.back_up(*MEMBERS, *STORES)
+    refuse_marks(gate, f"-{2:019}")
+    with patch.object(Stores, "confirm"):
+        asyncio.run(restore(lab.local.cluster))
+    served_hash(lab, 2)
+
+    lab.lose(*STORES, *MEMBERS)
+    gate.refuses = lambda *_: False
+    lab.put_back(*MEMBERS, *STORES)
+    lab.start(*MEMBERS, *STORES)
+    with pytest.raises(BadLog, match="gone backwards"):
+        lab.trainer.restart()
+        lab.trainer.publish()
+    assert cli("restore", "--config", lab.local.config_path).stdout.split()[-2] == "3"
+
+
+def test_a_trainer_that_dies_before_its_commit_costs_no_restore(lab: Lab) -> None:
+    lab.trainer.publish()
+    with patch.object(Session, "finish", side_effect=Fenced("dead")), pytest.raises(Fenced):
+        lab.trainer.publish()
+    lab.lose(*STORES)
+    lab.start(*STORES)
+    lab.trainer.restart()
+    assert lab.trainer.publish().number == 2
 
 
 def test_new_stores_are_not_held_up_by_an_attempt_that_is_known_to_have_failed(lab: Lab) -> None:

@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Fenced
+from weightrelay.errors import BadLog, Fenced, Unavailable
 from weightrelay.protocol.catchup import choose_keyframe
 from weightrelay.protocol.log import (
     Keyframe,
@@ -11,7 +11,9 @@ from weightrelay.protocol.log import (
     begin_restore,
     check_follows,
     commit,
+    commit_prepared,
     finish_restore,
+    prepare,
     record_keyframe,
     release_older_chain,
     supersede_compaction,
@@ -41,6 +43,26 @@ def log_of(versions: int, compacted: tuple[int, ...] = ()) -> LogState:
 def test_a_commit_that_is_repeated_changes_nothing() -> None:
     state = log_of(2)
     assert commit(state, TOKEN, entry(2), entry(1)) == state
+
+
+def test_nobody_takes_the_fence_until_what_is_prepared_is_committed() -> None:
+    state = prepare(log_of(2), TOKEN, entry(3), entry(2))
+    assert state.prepared and state.version == 2
+    assert prepare(state, TOKEN, entry(3), entry(2)) == state
+    with pytest.raises(Unavailable, match="version 3 is being committed"):
+        take_fence(state, 8, 15.0)
+    committed = commit_prepared(state, state.prepared)
+    check_follows(committed, state)
+    assert take_fence(committed, 8, 15.0).head == entry(3)
+    assert commit_prepared(begin_restore(state, 9, 0, 0, 15.0), state.prepared).version == 2
+
+
+def test_a_log_that_has_lost_what_was_prepared_is_refused_whatever_has_made_up_for_it() -> None:
+    seen = prepare(log_of(2), TOKEN, entry(3), entry(2))
+    fenced = take_fence(take_fence(log_of(2), 8, 15.0), 9, 15.0)
+    for state in fenced, *(it(fenced, 9, entry(3, 3), entry(2)) for it in (prepare, commit)):
+        with pytest.raises(BadLog, match="lost the commit of version 3"):
+            check_follows(state, seen)
 
 
 def test_a_fenced_publisher_can_neither_commit_nor_take_the_fence_back() -> None:

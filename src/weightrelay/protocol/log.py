@@ -11,7 +11,7 @@ from typing import Annotated
 import msgspec
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Corrupt, Fenced
+from weightrelay.errors import BadLog, Corrupt, Fenced, Unavailable
 from weightrelay.protocol.manifest import Entry, Natural
 
 RESTORE_ADVICE = "run `weightrelay restore`"
@@ -28,6 +28,13 @@ class Keyframe(msgspec.Struct, frozen=True, array_like=True):
     @property
     def version(self) -> int:
         return self.entry.version
+
+
+class Prepared(msgspec.Struct, frozen=True, array_like=True):
+    """A commit that is decided, and waits only for the bucket to have a mark of that."""
+
+    entry: Entry
+    is_keyframe: bool
 
 
 class LogState(msgspec.Struct, frozen=True, array_like=True):
@@ -50,6 +57,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     # The head when a compaction was last given up. Only later versions are named for one.
     given_up: Natural = 0
     restored: Natural = 0  # the version that the last restore made. Numbers before it have gaps.
+    prepared: Prepared | None = None
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -97,6 +105,11 @@ def take_fence(
         raise BadLog(f"a restore of the log has not finished: wait for it, or {RESTORE_ADVICE}")
     if replacing is not None:
         check_fence(state, replacing)
+    if state.prepared:  # It may have been served, and the log have gone back since.
+        raise Unavailable(
+            f"version {state.prepared.entry.version} is being committed, which the stores do as"
+            " soon as the bucket takes their mark"
+        )
     former_s = max(state.former_lease_s, state.lease_s if state.lease_s > lease_s else 0.0)
     return _changed(
         state,
@@ -114,15 +127,47 @@ def check_fence(state: LogState, token: int) -> None:
 
 
 def commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> LogState:
-    if state.head == entry:
+    if has_decided(state, entry):
         return state
+    _check_may_commit(state, token, entry, base)
+    return _committed(state, entry, is_keyframe=base is None)
+
+
+def prepare(state: LogState, token: int, entry: Entry, base: Entry | None) -> LogState:
+    """With a bucket, a commit takes two steps, and the bucket gets a mark between them.
+
+    So a log that goes back over a version that was served either falls short of that mark, and is
+    refused, or still has the version prepared. Nobody can then take the fence before it is
+    committed again. Either way its number can't go to other weights, whatever disks have forgotten.
+    """
+    if has_decided(state, entry):
+        return state
+    _check_may_commit(state, token, entry, base)
+    return _changed(state, prepared=Prepared(entry, is_keyframe=base is None))
+
+
+def commit_prepared(state: LogState, marked: Prepared) -> LogState:
+    """Any store does this, once the bucket has the mark."""
+    if state.prepared != marked:
+        return state
+    return _committed(state, marked.entry, is_keyframe=marked.is_keyframe)
+
+
+def has_decided(state: LogState, entry: Entry) -> bool:
+    return state.head == entry or (state.prepared is not None and state.prepared.entry == entry)
+
+
+def _check_may_commit(state: LogState, token: int, entry: Entry, base: Entry | None) -> None:
     check_fence(state, token)
-    if entry.version != state.version + 1 or base not in (None, state.head):
+    if state.prepared or entry.version != state.version + 1 or base not in (None, state.head):
         raise BadLog(f"the head moved under this publisher's fence: {RESTORE_ADVICE}")
-    if base is None:
+
+
+def _committed(state: LogState, entry: Entry, *, is_keyframe: bool) -> LogState:
+    if is_keyframe:
         keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
         state = msgspec.structs.replace(state, keyframes=(keyframe,), compacting=None)
-    return _changed(state, head=entry, former_lease_s=0.0, pinned=None)
+    return _changed(state, head=entry, former_lease_s=0.0, pinned=None, prepared=None)
 
 
 def begin_compaction(state: LogState, every: int) -> LogState:
@@ -178,7 +223,13 @@ def begin_restore(
         return state
     fence = max(state.epoch, seen_epoch, state.fence, seen_fence) + 1
     return _changed(
-        state, epoch=fence, fence=fence, fence_holder=token, restoring=True, lease_s=lease_s
+        state,
+        epoch=fence,
+        fence=fence,
+        fence_holder=token,
+        restoring=True,
+        lease_s=lease_s,
+        prepared=None,
     )
 
 
@@ -230,6 +281,10 @@ def check_follows(state: LogState, seen: LogState) -> None:
     unfenced = (state.epoch, state.fence) < (seen.epoch, seen.fence)
     if seen.is_after(state) or state.version < seen.version or forked or unfenced:
         raise gone_backwards(state, seen.version)
+    if seen.prepared and seen.epoch == state.epoch:
+        entry = seen.prepared.entry
+        if state.version <= entry.version and not has_decided(state, entry):
+            raise lost_commit(entry)
 
 
 def gone_backwards(state: LogState, seen_version: int) -> BadLog:
@@ -242,14 +297,6 @@ def gone_backwards(state: LogState, seen_version: int) -> BadLog:
 def lost_commit(entry: Entry) -> BadLog:
     return BadLog(
         f"the log has gone backwards (it has lost the commit of version {entry.version}):"
-        f" {RESTORE_ADVICE}"
-    )
-
-
-def commit_in_doubt(version: int) -> BadLog:
-    return BadLog(
-        f"the log may have gone backwards (it lacks version {version}, which is in the bucket, and"
-        " the stores that could tell whether that was served have lost their disks):"
         f" {RESTORE_ADVICE}"
     )
 

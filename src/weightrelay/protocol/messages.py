@@ -8,6 +8,7 @@ from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Corrupt
 from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Natural
 
 T = TypeVar("T")
 
@@ -18,6 +19,7 @@ class Replicate(msgspec.Struct, frozen=True, array_like=True):
     attempt: Attempt
     keyframe: Keyframe | None = None  # where the chain begins: by default, the log's newest
     frees_others: bool = False  # Other copies will be deleted on the strength of the answer.
+    epoch: Natural = 0  # a restore's, of which any bucket must know before that commits
 
 
 class Progress(msgspec.Struct, frozen=True, array_like=True):
@@ -25,6 +27,7 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
 
     missing_pieces: int
     store: str = ""  # the name of the one that answers
+    has_bucket: bool = False
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):

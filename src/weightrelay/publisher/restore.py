@@ -163,7 +163,7 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         version = max(state.version, _highest(survey, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
         manifest = await _upload_again(stores, newest, attempt, client.keys.sign)
-        await stores.replicate(Replicate(attempt, keyframes[-1]))
+        await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch))
         entry = manifest.entry
         await retry(
             lambda: log.change(lambda state: finish_restore(state, token, entry, keyframes)),

@@ -44,6 +44,7 @@ class Session:
         self._token: int | None = None  # by which the log knows the fence's holder
         self._next_token = secrets.randbits(63)
         self._fence_is_spent = True  # on an attempt that is not known to have committed
+        self._has_bucket = False  # as the stores said of this attempt
         self._changed_at_s = 0.0  # the last commit or taking of the fence
         self._called_at_s = now_s()
         self._ended_s: dict[str, float] = {}  # each stage of this publish
@@ -79,7 +80,7 @@ class Session:
         try:
             yield attempt
             self.mark("code")
-            await self.stores.replicate(Replicate(attempt))
+            self._has_bucket = await self.stores.replicate(Replicate(attempt))
             self.mark("replicate")
         except WeightRelayError:
             with contextlib.suppress(WeightRelayError):  # Lets the stores free its space now.
@@ -94,6 +95,8 @@ class Session:
         await asyncio.sleep(earliest_commit_s(self._changed_at_s, state) - now_s())
         self.mark("interval")
         await self._commit(manifest, state.epoch)
+        if self._has_bucket:  # It is only prepared, until a store has left its mark there.
+            await self._confirm(manifest, state.epoch, in_bucket=False)
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
@@ -130,11 +133,12 @@ class Session:
     async def _commit(self, manifest: Manifest, epoch: int) -> None:
         token, entry = self._token, manifest.entry
         assert token is not None
+        decide = changes.prepare if self._has_bucket else changes.commit
 
         async def commit() -> None:
             try:
                 self._seen = await self._log.change(
-                    lambda state: changes.commit(state, token, entry, manifest.base)
+                    lambda state: decide(state, token, entry, manifest.base)
                 )
             except (Fenced, BadLog):
                 # An earlier try may have landed, and been built on since. Only a log that has not
@@ -151,10 +155,11 @@ class Session:
         except Unavailable as error:
             raise _uncertain(manifest, error) from None
 
-    async def _confirm(self, manifest: Manifest, epoch: int) -> None:
+    async def _confirm(self, manifest: Manifest, epoch: int, *, in_bucket: bool = True) -> None:
         """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
+        entry = manifest.entry
         with _uncertainty(manifest):
-            for state in await self.stores.confirm(manifest.entry, self._timeout_s):
+            for state in await self.stores.confirm(entry, self._timeout_s, in_bucket=in_bucket):
                 _check_epoch(state, epoch)  # No more is believed of it, as it is not signed.
 
 

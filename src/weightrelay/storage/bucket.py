@@ -231,6 +231,11 @@ class BucketHighWaterMarks:
     def add(self, state: LogState) -> None:
         self._bucket.put(_mark_key(state), envelope.seal([messages.encode(state)], self._sign))
 
+    def add_epoch(self, epoch: int) -> None:
+        """A restore's, which ends every earlier log. It tells of no commit, so it is not signed."""
+        state = LogState(self._bucket.cluster_name, epoch)
+        self._bucket.put(_mark_key(state), messages.seal(state))
+
     def prune(self) -> None:
         self._bucket.delete(self._keys()[_MARKS_KEPT:])
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.log import LogState, check_follows, gone_backwards
+from weightrelay.protocol.log import LogState, Prepared, check_follows, gone_backwards
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import Trouble
 from weightrelay.runtime.threads import DaemonThread, in_thread
@@ -42,6 +42,7 @@ class HighWaterMark:
             None if has_bucket and not self.seen.revision else LogState(cluster_name)
         )
         self._marked_version = 0
+        self._has_bucket_answered = False
         if self.seen.cluster != cluster_name:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
@@ -61,7 +62,17 @@ class HighWaterMark:
     def note_bucket_mark(self, mark: LogState, version: int) -> None:
         """`version` is above the mark's own if a later mark is damaged."""
         self._bucket_mark, self._marked_version = mark, version
+        self._has_bucket_answered = True
         self.changes.announce()
+
+    @property
+    def marked(self) -> Prepared | None:
+        """The commit that is prepared in the bucket's mark, as far as that is known."""
+        return self._bucket_mark.prepared if self._bucket_mark else None
+
+    async def look_for_bucket_mark(self) -> None:
+        """Unlike an empty disk, one that may be old does without a bucket that is out of reach."""
+        await self.changes.until(lambda: self._has_bucket_answered, _MARK_WAIT_S)
 
     async def until_bucket_mark_is_known(self) -> None:
         if self._bucket_mark is None and not await self.changes.until(

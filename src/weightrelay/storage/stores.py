@@ -105,10 +105,19 @@ class Stores:
             lambda at: retry(lambda: write(at), self._timeout_s), len(data)
         )
 
-    async def replicate(self, wish: Replicate) -> None:
-        """Returns once two stores have the version and its whole chain in their durable stores."""
-        on_two = self._on_two if wish.keyframe else self._on_two_making_room
-        await on_two(lambda address: self._replicate_on(address, wish))
+    async def replicate(self, wish: Replicate) -> bool:
+        """Returns once two stores have the version and its whole chain in their durable stores.
+
+        It tells whether one of those is a bucket. The asker's own configuration may be too old to.
+        """
+        answers: list[Progress] = []
+
+        async def ask(address: str) -> str:
+            answers.append(progress := await self._replicate_on(address, wish))
+            return progress.store
+
+        await (self._on_two if wish.keyframe else self._on_two_making_room)(ask)
+        return any(progress.has_bucket for progress in answers)
 
     async def replicate_on_others(self, wish: Replicate, *, but: str) -> None:
         """On two machines, without the store of that name."""
@@ -116,7 +125,7 @@ class Stores:
         async def ask(address: str) -> str:
             stores = self._client.cluster.stores
             is_own = any(it.address == address and it.name == but for it in stores)
-            if is_own or (name := await self._replicate_on(address, wish)) == but:
+            if is_own or (name := (await self._replicate_on(address, wish)).store) == but:
                 raise Unavailable(f"{but} does not count")
             return name
 
@@ -245,7 +254,7 @@ class Stores:
             await asyncio.wait([self._recording], timeout=_LAST_WORD_S)
         await cancel(task for task, _ in self._stragglers)
 
-    async def _replicate_on(self, address: str, wish: Replicate) -> str:
+    async def _replicate_on(self, address: str, wish: Replicate) -> Progress:
         """Waits as long as the store is making progress, however much it has to fetch."""
 
         async def ask() -> Progress:
@@ -260,7 +269,7 @@ class Stores:
                 fewest, deadline_s = missing, now_s() + self._timeout_s
             elif now_s() > deadline_s:
                 raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
-        return progress.store
+        return progress
 
     async def _on_two_making_room(
         self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0

@@ -10,8 +10,6 @@ from weightrelay.codec.envelope import Sign
 from weightrelay.codec.piece import MAX_SPAN_BYTES, Item
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, Unavailable
-from weightrelay.protocol.announcements import may_commit
-from weightrelay.protocol.log import LogState
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
@@ -43,19 +41,6 @@ class AsyncBucket:
             self.trouble = str(error)
             self._changes.announce()
             raise
-
-    async def version_in_doubt(self) -> int:
-        """The highest that may have been committed and served without a mark to tell of it, or 0.
-
-        Every attempt is in the bucket before its commit, and workers don't wait for the mark.
-        """
-
-        def look() -> int:
-            mark = self.marks.newest() or LogState(self._bucket.cluster_name)
-            pending = (it for it in self.blobs.attempts() if may_commit(it, mark))
-            return max((it.version for it in pending if self.blobs.holds(it)), default=0)
-
-        return await self.ask(look)
 
     async def end_trouble(self) -> None:
         """Only a probe does: a server that is starting, or full, answers reads but no upload."""

@@ -130,9 +130,12 @@ class DurableBucket(DurableStore):
         self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
         state = await self._reader.read()
         # Until it has caught up, it can't tell that this log is not one that has gone back.
-        if state.is_after(mark) and self._high_water.caught_up:
+        if self._high_water.caught_up and (state.is_after(mark) or state.prepared != mark.prepared):
             await self._bucket.ask(self._bucket.marks.add, state)
         return state
+
+    async def mark_epoch(self, epoch: int) -> None:
+        await self._bucket.ask(self._bucket.marks.add_epoch, epoch)
 
     async def missing(self, steps: Sequence[Step]) -> list[Item]:
         lacking: dict[Step, list[Item]] = {}

@@ -89,7 +89,7 @@ class Store:
             self._high_water,
             Stores(cluster, client),
             self._tethers,
-            bucket,
+            has_bucket=bucket is not None,
         )
         self._bucket_place = cluster.bucket.place if cluster.bucket else ""
         self._scheduler = Scheduler()
@@ -113,7 +113,7 @@ class Store:
             uploads = Uploads(bucket, cache, client, node.address)
             self._bucket = DurableBucket(bucket, uploads, cache, reader, self._high_water)
         durable = self._bucket or self._disk
-        witness = Witness(log, reader, self._high_water, self._bucket)
+        self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
         self._head_server = HeadServer(
             node.name,
             log,
@@ -147,6 +147,7 @@ class Store:
             forever("read the log", self._reader.poll),
             forever("compare marks", self._reader.compare_marks),
             forever("have the head confirmed", self._reader.confirm_the_head),
+            forever("commit what is prepared", self._witness.commit_when_prepared),
             self._fetcher.follow(lambda now: addresses_of(now.stores, but=self._node), SERVER),
             forever("check deadlines", self._fetcher.tick),
             forever("announce to stores", self._for_stores.send_announcements),
@@ -391,7 +392,10 @@ class Store:
 
     async def _replicate(self, request: web.Request) -> web.Response:
         wish = messages.decode(await request.read(), messages.Replicate)
-        progress = replace(await self._replicator.replicate(wish), store=self._name)
+        if self._bucket and wish.epoch:
+            await self._bucket.mark_epoch(wish.epoch)
+        progress = await self._replicator.replicate(wish)
+        progress = replace(progress, store=self._name, has_bucket=self._bucket is not None)
         return web.Response(body=messages.encode(progress))
 
 

@@ -8,11 +8,12 @@ that they have run ever since the last such check (`storage/tethers.py`).
 
 import asyncio
 import math
+from functools import partial
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.protocol.freshness import read_period_s
-from weightrelay.protocol.log import LogState, check_follows, commit_in_doubt
+from weightrelay.protocol.log import LogState, check_follows, commit_prepared
 from weightrelay.protocol.messages import Mark
 from weightrelay.protocol.reports import OPEN_VERSIONS
 from weightrelay.runtime.clock import now_s
@@ -23,7 +24,6 @@ from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
 from weightrelay.storage.tethers import Tethers
-from weightrelay.store.async_bucket import AsyncBucket
 
 _READY_S = 5.0
 _SECOND_TIMEOUT_S = 2.0
@@ -41,14 +41,14 @@ class Reader:
         high_water: HighWaterMark,
         stores: Stores,
         tethers: Tethers,
-        bucket: AsyncBucket | None = None,
+        has_bucket: bool = False,
     ) -> None:
         self._name = name
         self._log = log
         self._high_water = high_water
         self._stores = stores
         self._tethers = tethers
-        self._bucket = bucket
+        self._has_bucket = has_bucket
         self._period_s = min(1.0, read_period_s(settings.lease_s))
         self._checked_at_s = -math.inf  # Its mark includes all that was confirmed before then.
         self._asking_etcd = SingleFlight[int, list[LogState]]()
@@ -154,21 +154,26 @@ class Reader:
             if self._high_water.caught_up:
                 self._high_water.adopt(mark.seen)
             self._compared.add(mark.store)
+        if self._has_bucket and not self._has_compared:
+            await self._high_water.look_for_bucket_mark()
+            await self._read_past_the_mark()
         self._has_compared = True
+
+    async def _read_past_the_mark(self) -> LogState:
+        """A version that is prepared and marked may have been served before this store started."""
+        state = await self._read()
+        if state.prepared and state.prepared == self._high_water.marked:
+            await self._log.change(partial(commit_prepared, marked=state.prepared))
+            state = await self._read()
+        return state
 
     async def _catch_up(self) -> None:
         try:
             # A bucket's mark is checked too, but won't do alone: it may be as new as this disk.
             marks = await self._marks_of_the_others()
-            in_doubt = 0
-            if self._bucket and not all(mark.caught_up for mark in marks):
-                # Both stores that saved the last commit may have lost it.
-                in_doubt = await self._bucket.version_in_doubt()
-            state = await self._read()
+            state = await self._read_past_the_mark()
             for mark in marks:
                 check_follows(state, mark.seen)
-            if state.version < in_doubt:
-                raise commit_in_doubt(in_doubt)
         except WeightRelayError as error:
             self._lack = str(error)
             raise

@@ -3,10 +3,13 @@
 A commit is *confirmed* once two stores have given that word. One of any two stores then refuses a
 log that has lost it, so its number can't go to other weights. `publish` returns, and workers
 activate a version, only then. `publish` also waits for the bucket's mark, but workers don't, or the
-bucket's outage would be theirs.
+bucket's outage would be theirs. The bucket has a mark from just before the commit all the same: see
+`prepare` in `protocol/log.py`.
 """
 
-from weightrelay.protocol.log import LogState, check_follows, lost_commit
+from functools import partial
+
+from weightrelay.protocol.log import LogState, check_follows, commit_prepared, lost_commit
 from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.tasks import SingleFlight
 from weightrelay.storage.etcd import Log
@@ -24,6 +27,7 @@ class Witness:
         self._high_water = high_water
         self._bucket = bucket
         self._saving = SingleFlight[Entry, LogState]()
+        self._committing = SingleFlight[Entry, None]()
         self._last: LogState | None = None
 
     async def remember(self, entry: Entry, *, in_bucket: bool) -> LogState:
@@ -35,9 +39,25 @@ class Witness:
             check_follows(await self._bucket.read_log(), state)
         return state
 
+    async def commit_when_prepared(self) -> None:
+        """The publisher asks for that too, but may have died or given up."""
+        await self._high_water.changes.until(lambda: self._high_water.seen.prepared)
+        if prepared := self._high_water.seen.prepared:
+            await self._committing.join(prepared.entry, self._commit_prepared)
+
+    async def _commit_prepared(self) -> None:
+        await self._reader.catch_up()
+        state = await (self._bucket.read_log() if self._bucket else self._reader.read())
+        if state.prepared:
+            await self._log.change(partial(commit_prepared, marked=state.prepared))
+            await self._reader.read()
+
     async def _save(self, entry: Entry) -> LogState:
         await self._reader.catch_up()
         state = await self._reader.read()
+        if state.prepared and state.prepared.entry == entry:
+            await self._committing.join(entry, self._commit_prepared)
+            state = await self._reader.read()
         if state.head != entry and (
             state.version <= entry.version or await self._log.committed(entry.version) != entry
         ):

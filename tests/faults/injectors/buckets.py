@@ -39,27 +39,11 @@ def objects_spoiled(rig: Rig, is_lost: bool, share: float, seed: int) -> Iterato
 
 @contextmanager
 def stores_lost(rig: Rig) -> Iterator[None]:
-    """New ones must make the last version whole from the bucket, with no trainer to help.
-
-    Only if that was killed in mid-publish may they ask for a restore: they can't tell its attempt
-    from a commit that etcd has lost.
-    """
+    """New ones must make the last version whole from the bucket, with no trainer to help."""
     stores = FLEET.having("store")
-
-    def has_verdict() -> bool:
-        return rig.local.status(stores[0])["state"] == "up" or is_in_doubt()
-
-    def is_in_doubt() -> bool:
-        doubt = f"may have gone backwards (it lacks version {rig.publishes.head + 1},"
-        return doubt in str(rig.local.status(stores[0])["reason"])
-
     with killed(rig, ["trainer"]):
         with disks.emptied(rig, stores):
             yield
-        if rig.publishes.under_way():
-            rig.wait_for("a new store to judge the log", has_verdict)
-            if is_in_doubt():
-                disks.restore(rig)
         rig.converge(stores)
 
 
