@@ -230,3 +230,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-neighbours-top-logprobs](bug-x-neighbours-top-logprobs.md): one request to vLLM falsified the others' top logprobs
 - [bug-t22-very-slow-link](bug-t22-very-slow-link.md): T22, open: deltas cross a very slow link twice
 - [bug-x-slow-engine](bug-x-slow-engine.md): an engine that is slow to load missed the 30 s
+- [bug-t11-added-tensor](bug-t11-added-tensor.md): T11, a new layout freed and allocated both buffers

@@ -12,4 +12,4 @@ So a GB costs the loop 2.5 s, and 140 GB about 350 s, however many cores there a
 **What a fix needs.** The 90 s allow 0.64 s for each GB. One loop decrypts and frames every piece, so pieces would have to be received on at least four threads or processes.
 That is a new transport, and we haven't tried it.
 
-Nor have we tried to grow a buffer in place when a tensor is added. Readers rely on a buffer's file never changing its layout.
+[An added tensor](bug-t11-added-tensor.md) no longer makes versions late.

@@ -4,6 +4,7 @@ import asyncio
 import mmap
 import multiprocessing
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -26,6 +27,7 @@ from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker import mapping
 from weightrelay.worker.buffers import Buffers
 
 WORKER = "us-worker-1"
@@ -299,6 +301,46 @@ def test_a_change_to_the_small_files_costs_no_new_buffer(start: Start) -> None:
         assert weights.path in paths and weights.files == files
 
 
+@pytest.mark.skipif(not mapping._CAN_MOVE_PAGES, reason="needs Linux 5.13")
+@pytest.mark.parametrize("added_bytes", [4096, 0, -8192])
+def test_a_new_layout_takes_no_page_again(tmpfs: Callable[[int], Path], added_bytes: int) -> None:
+    """At 140 GB that would take over a minute."""
+    size_bytes = 300 << 20
+    folder = tmpfs(3 * size_bytes)
+    buffers, data = Buffers(folder, Settings()), np.ones(size_bytes + added_bytes, np.uint8)
+
+    def faults() -> int:
+        return resource.getrusage(resource.RUSAGE_SELF).ru_minflt
+
+    async def change() -> None:
+        await buffers.claim_standby(Layout([Tensor("a", DTYPES["U8"], (size_bytes,))]))
+        for name in "bc":
+            before = faults()
+            new = await buffers.claim_standby(Layout([Tensor(name, DTYPES["U8"], data.shape)]))
+            new.data[:] = data.data
+            assert faults() - before < size_bytes / mmap.PAGESIZE / 100
+            assert np.array_equal(np.fromfile(new.path, np.uint8, offset=len(new.header)), data)
+            assert not mapping.spares_in(folder)
+
+    asyncio.run(change())
+
+
+def test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin(start: Start) -> None:
+    host = start()
+    with paused_reader(host, in_a_pin=True) as reader:
+        host.tensors["w"] = host.tensors["w"][: MODEL_BYTES * 3 // 4]
+        for _ in range(2):
+            host.publish(new_layout=True)
+            wait_until(
+                lambda: (
+                    (status := host.local.status(WORKER))["version"] == host.head
+                    or "a deleted buffer" in str(status)
+                )
+            )
+        assert_reads_on_and_is_told(reader)
+    host.assert_serves_the_head()
+
+
 def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
     tmpfs: Callable[[int], Path],
 ) -> None:
@@ -309,15 +351,16 @@ def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
     def mapped_bytes() -> int:
         return memory_status(os.getpid())["RssShmem"]
 
-    async def claim(name: str) -> None:
-        await buffers.claim_standby(Layout([Tensor(name, DTYPES["U8"], (size_bytes,))]))
+    async def claim(size_bytes: int) -> None:
+        await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (size_bytes,))]))
 
     async def watch() -> set[str]:
         seen = set[str]()
-        await claim("first")
-        for attempt in range(50):  # A busy machine may not schedule this thread in time.
-            last_bytes = full_bytes = mapped_bytes()
-            claiming = asyncio.ensure_future(claim(str(attempt)))
+        await claim(size_bytes)
+        full_bytes = mapped_bytes()
+        for wanted_bytes in [1, size_bytes] * 50:  # A busy machine may not schedule this in time.
+            last_bytes = mapped_bytes()
+            claiming = asyncio.ensure_future(claim(wanted_bytes))
             while not claiming.done():
                 await asyncio.sleep(0)
                 now_bytes = mapped_bytes()

@@ -36,7 +36,6 @@ BUGS = [
     bug("T22", "deltas_cross_a_very_slow_link_twice", always_shows=False, needs_root=True),
     bug("T21", "a_cold_region_is_late", always_shows=False, needs_root=True),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
-    bug("T11", "one_added_tensor_makes_two_versions_late", always_shows=False),
 ]
 
 

@@ -5,7 +5,7 @@ on the event loop, which is also the only place where pins are taken, so no roll
 A chunk has one writer at a time (`Buffer.writing`), so the hash noted for it is of what it holds.
 
 A version with other tensors needs a new buffer, and there is room for only two. So the standby
-buffer is freed first, on a thread, whoever in this process still refers to it (see `mapping`).
+buffer goes first, whoever here still refers to it, and leaves its memory (see `mapping`).
 Readers in other processes notice that its file is gone and unmap it too (see `attachment`).
 """
 
@@ -51,9 +51,11 @@ class Buffer:
         layout: Layout,
         replaces: "Buffer | None" = None,
         spare: Path | None = None,
+        pages: MappedFile | None = None,
     ) -> None:
         """It takes over the weights' file of the buffer that it `replaces`, which has the same
-        tensors, and what that file is known to hold. Otherwise that is made out of any `spare`."""
+        tensors, and what that file is known to hold. Otherwise that is made out of any `spare`,
+        and its `pages`."""
         self.layout = layout
         self.folder: Path = replaces.folder if replaces else folder / secrets.token_hex(8)
         self.path = self.folder.with_suffix(".safetensors")
@@ -71,7 +73,7 @@ class Buffer:
         try:
             if replaces:
                 self._take_over(replaces)
-            self._file = self._allocate(spare)
+            self._file = self._allocate(spare, pages)
         except BaseException:
             self.remove()
             raise
@@ -85,9 +87,9 @@ class Buffer:
         self._private, old._private = old._private, None
         old._remove_folder()
 
-    def _allocate(self, spare: Path | None) -> memoryview:
+    def _allocate(self, spare: Path | None, pages: MappedFile | None) -> memoryview:
         self._weights_file = self._weights_file or MappedFile.create(
-            self.path, len(self.header) + self.layout.weights.size_bytes, spare
+            self.path, len(self.header) + self.layout.weights.size_bytes, spare, pages
         )
         pins_file(self.path).touch(0o640)
         self.folder.mkdir(0o750)
@@ -102,11 +104,15 @@ class Buffer:
         self._private = self._private or MappedFile.open_private(self.path)
         return self._private
 
-    def remove(self) -> None:
+    def remove(self, keep_bytes: int = 0) -> MappedFile | None:
+        """That much of the weights' file stays as a spare. The caller releases its pages."""
         self._remove_folder()
-        for file in filter(None, (self._weights_file, self._private)):
+        weights = self._weights_file
+        pages = weights.hand_over(self.path) if weights and keep_bytes else None
+        for file in filter(None, (weights, self._private)):
             file.release()
-        delete_mapped([self.path])
+        delete_mapped([self.path], keep_bytes)
+        return pages
 
     def _remove_folder(self) -> None:
         # First, so that whoever reads without a pin finds afterwards that what it read is void.
@@ -255,14 +261,27 @@ class Buffers:
             if self._standby.layout == layout:
                 return self._standby
             if self._standby.layout.weights != layout.weights:
-                old, self._standby = self._standby, None
-                await in_thread(None, old.remove)  # Its memory is freed before more is taken.
+                return await self._replace_standby(self._standby, layout)
         if self.active is None:  # Both at once, so that no later version waits for the second.
             await self._allocate_standby(layout)
             self.active, self._standby = self._standby, None
         return await self._allocate_standby(layout)
 
-    async def _allocate_standby(self, layout: Layout) -> Buffer:
+    async def _replace_standby(self, old: Buffer, layout: Layout) -> Buffer:
+        self._standby, pages = None, None
+
+        def remove() -> None:  # Assigned on the thread, since the caller may be cancelled.
+            nonlocal pages
+            pages = old.remove(keep_bytes=_file_bytes(layout))
+
+        try:
+            await in_thread(None, remove)
+            return await self._allocate_standby(layout, pages)
+        finally:
+            if pages:
+                await in_thread(None, pages.release)
+
+    async def _allocate_standby(self, layout: Layout, pages: MappedFile | None = None) -> Buffer:
         """A standby buffer that is still there differs only in its small files."""
         old, spare = self._standby, None
         reused_bytes = _footprint_bytes(old.layout) if old else 0
@@ -276,7 +295,7 @@ class Buffers:
 
         def allocate() -> Buffer:
             # Assigned on the thread, or a cancelled caller would leave a file that nothing owns.
-            self._standby = Buffer(self._folder, layout, old, spare)
+            self._standby = Buffer(self._folder, layout, old, spare, pages)
             return self._standby
 
         try:

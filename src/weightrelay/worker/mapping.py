@@ -17,6 +17,9 @@ A file that such a reader may go on reading is kept under another name, as a *sp
 buffer is made out of it. Its pin has been revoked by then, so its bytes may change, but it may
 never shrink. A worker that stops unlinks its spares, since nothing might ever delete them later.
 The kernel then frees each when its last reader lets go.
+
+Freeing 140 GB and taking them again would need over a minute, and even mapping them again 15 s. So
+for a new layout the old file always becomes a spare, and its page tables move to the new mapping.
 """
 
 import contextlib
@@ -25,6 +28,7 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import select
 import time
 from collections.abc import Iterable, Iterator
@@ -42,17 +46,23 @@ _SLICE_BYTES = 4 << 20
 _MAX_THREADS = 8  # More only contend for the kernel's locks on the file.
 _MAP_FIXED, _MAP_NORESERVE = 0x10, 0x4000  # Linux's values, which the mmap module lacks
 _BLANK = mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | _MAP_NORESERVE
+_MOVE_PAGES = 0x07  # MREMAP_MAYMOVE | MREMAP_FIXED | MREMAP_DONTUNMAP
+_CAN_MOVE_PAGES = [*map(int, re.findall(r"\d+", os.uname().release)[:2])] >= [5, 13]
+_MOVE_BYTES = 256 << 20  # Each move may become a mapping of its own, and a process has 65,530.
 
 _libc = ctypes.CDLL(None, use_errno=True)
 _libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
 _libc.mmap.restype = ctypes.c_void_p
+_libc.mremap.argtypes = [ctypes.c_void_p, *[ctypes.c_size_t] * 2, ctypes.c_int, ctypes.c_void_p]
+_libc.mremap.restype = ctypes.c_void_p
 _libc.madvise.argtypes = [ctypes.c_void_p, ctypes.c_size_t, ctypes.c_int]
 _libc.fallocate.argtypes = [ctypes.c_int, ctypes.c_int, ctypes.c_long, ctypes.c_long]
 
 
 class MappedFile:
     def __init__(self, fd: int, *, writable: bool, sharing: int = mmap.MAP_SHARED) -> None:
-        self._size_bytes = os.fstat(fd).st_size
+        self._status = os.fstat(fd)
+        self._size_bytes = self._status.st_size
         self._length_bytes = max(1, self._size_bytes)  # A mapping can't be empty.
         addresses = mmap.mmap(-1, self._length_bytes, _BLANK)
         self._address = ctypes.addressof(ctypes.c_char.from_buffer(addresses))
@@ -77,10 +87,17 @@ class MappedFile:
             return cls(file.fileno(), writable=True, sharing=mmap.MAP_PRIVATE | _MAP_NORESERVE)
 
     @classmethod
-    def create(cls, path: Path, size_bytes: int, out_of: Path | None = None) -> "MappedFile":
+    def create(
+        cls,
+        path: Path,
+        size_bytes: int,
+        out_of: Path | None = None,
+        pages: "MappedFile | None" = None,
+    ) -> "MappedFile":
         """Makes a file and takes all its pages now, since a page that can't be had later would
         kill the process, and no version should pay for the page faults. The caller deletes the
-        file, also after an error. `out_of` is a spare that is no larger."""
+        file, also after an error. `out_of` is a spare that is no larger, and `pages` may be
+        what `hand_over` gave for it."""
         flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
         if out_of:
             with contextlib.suppress(FileNotFoundError):  # Someone has deleted it to make room.
@@ -90,14 +107,22 @@ class MappedFile:
         try:
             os.ftruncate(fd, size_bytes)
             mapped = cls(fd, writable=True)
+            try:
+                mapped._populate(mapped._take_pages(pages, fd) if pages else 0)
+            except BaseException:
+                mapped.release()
+                raise
         finally:
             os.close(fd)
-        try:
-            mapped._populate()
-        except BaseException:
-            mapped.release()
-            raise
         return mapped
+
+    def hand_over(self, path: Path) -> "MappedFile | None":
+        """Moves its pages to a mapping of which there are no views, so that the file may shrink."""
+        with contextlib.suppress(OSError), path.open("r+b") as file:
+            heir = MappedFile(file.fileno(), writable=True)
+            if heir._take_pages(self, file.fileno()):
+                return heir
+        return None
 
     def release(self) -> None:
         """Unmaps the file. Any view that is left reads zeros from now on, and can't be written."""
@@ -115,11 +140,23 @@ class MappedFile:
         if at != self._address:
             raise OSError(code := ctypes.get_errno(), os.strerror(code))
 
-    def _populate(self) -> None:
-        starts = range(0, self._size_bytes, _SLICE_BYTES)
+    def _take_pages(self, other: "MappedFile", fd: int) -> int:
+        """From another mapping of the same file. Returns how many bytes now need no page fault."""
+        if not (_CAN_MOVE_PAGES and os.path.samestat(self._status, other._status)):
+            return 0
+        end = min(self._size_bytes, other._size_bytes)
+        for start in range(0, end, _MOVE_BYTES):
+            size_bytes, to = min(_MOVE_BYTES, end - start), self._address + start
+            if _libc.mremap(other._address + start, size_bytes, size_bytes, _MOVE_PAGES, to) != to:
+                self._map(mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED, fd)
+                return 0
+        return end
+
+    def _populate(self, from_bytes: int) -> None:
+        starts = range(from_bytes, self._size_bytes, _SLICE_BYTES)
         slices = (self.view[start : start + _SLICE_BYTES] for start in starts)
         if len(starts) <= 1:
-            _write_zeros(self.view)
+            _write_zeros(self.view[from_bytes:])
             return
         with ThreadPoolExecutor(min(_MAX_THREADS, core_count())) as pool:
             list(pool.map(_write_zeros, slices))
@@ -142,9 +179,9 @@ def reading(path: Path) -> Iterator[None]:
             fcntl.flock(pins, fcntl.LOCK_UN)  # A forked child may share the descriptor.
 
 
-def delete_mapped(paths: Iterable[Path]) -> None:
+def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
     """Readers get a moment to unmap these files. Then the memory is taken from idle ones, and a
-    file that is still being read stays as a spare."""
+    file that is still being read stays as a spare. So do the first `keep_bytes` of any other."""
     with contextlib.ExitStack() as stack:
         opened: list[tuple[Path, BinaryIO, BinaryIO]] = []
         for path in paths:
@@ -157,9 +194,14 @@ def delete_mapped(paths: Iterable[Path]) -> None:
                 _unlink(path)
         deadline_s = time.monotonic() + _UNMAP_S
         for spare, file, pins in opened:
+            if os.fstat(file.fileno()).st_size <= keep_bytes:
+                continue
             while (is_mapped := _is_locked(file)) and time.monotonic() < deadline_s:
                 select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
             if is_mapped and _is_locked(pins):
+                continue
+            if keep_bytes:
+                file.truncate(keep_bytes)
                 continue
             _unlink(spare)
             if is_mapped:
@@ -171,8 +213,10 @@ def spares_in(folder: Path) -> list[Path]:
 
 
 def choose_spare(folder: Path, size_bytes: int) -> tuple[Path | None, int]:
-    """One that can become a file of this size, and the memory that it has. Larger ones go."""
+    """One that can become a file of this size, and the memory that it has. Those that may not
+    shrink to it go."""
     chosen: tuple[Path | None, int] = None, 0
+    delete_mapped(spares_in(folder), keep_bytes=size_bytes)
     for spare in spares_in(folder):
         with contextlib.suppress(FileNotFoundError):
             if (status := spare.stat()).st_size > size_bytes:
