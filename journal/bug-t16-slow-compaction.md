@@ -14,5 +14,6 @@ has failed to, or needs the room. It then goes straight to the newest.
 
 **Trying to break it.** It held for 68 versions while a tester made the relays stutter.
 
-**Still open.** A relay that restarts while it is behind has forgotten its own keyframe, and deletes it. If both do, and no peer has the weights, a keyframe crosses the link
-(`test_a_relay_that_restarts_several_compactions_behind_…`). It would have to record that keyframe on its disk, and check it against the log's epoch before it first deletes. We haven't tried that.
+**After a restart** a relay had forgotten its own keyframe, and deleted it. It now looks for it before it deletes anything, by following the manifests on its disk back from a keyframe that the
+log names. That needs no new file, and can't find one that a restore has left behind. It costs a starting relay the reading of those manifests
+(`test_a_relay_that_restarts_while_it_is_behind_…`: 8 pieces crossed before, and none now).

@@ -13,7 +13,7 @@ from weightrelay.storage.compaction import Compactor
 _EVERY = 3
 
 
-def _pieces_that_cross_for_new_workers(relays_restart: bool = False) -> int:
+def _pieces_that_cross_for_new_workers(restart_after: int = 0) -> int:
     with (
         patch("weightrelay.relay.prefetch.is_sent", return_value=False),
         patch("weightrelay.relay.node.is_sent", return_value=False),
@@ -27,10 +27,12 @@ def _pieces_that_cross_for_new_workers(relays_restart: bool = False) -> int:
             await compact(*arguments)
 
         with patch.object(Compactor, "compact", compact_slowly):
-            fleet.lag_s(fleet.publish(4 * _EVERY))
-            for relay in fleet.relays if relays_restart else ():
-                fleet.kill(relay)
-                fleet.start(relay)
+            for count in range(1, 4 * _EVERY + 1):
+                fleet.lag_s(fleet.publish())
+                for relay in fleet.relays if count == restart_after else ():
+                    fleet.kill(relay)
+                    fleet.start(relay)
+                world.run(3)
             is_slow = False
             world.run(10)
         for relay in fleet.relays:  # They keep nothing old for longer than they need it.
@@ -45,6 +47,6 @@ def test_a_relay_that_falls_several_compactions_behind_still_has_a_keyframe() ->
     assert _apart(_pieces_that_cross_for_new_workers) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T16: it forgets its own keyframe")
-def test_a_relay_that_restarts_several_compactions_behind_still_has_a_keyframe() -> None:
-    assert _apart(_pieces_that_cross_for_new_workers, True) == 0
+@pytest.mark.parametrize("restart_after", [_EVERY + 1, 4 * _EVERY])
+def test_a_relay_that_restarts_while_it_is_behind_still_has_a_keyframe(restart_after: int) -> None:
+    assert _apart(_pieces_that_cross_for_new_workers, restart_after) == 0

@@ -3,6 +3,7 @@
 A relay makes each keyframe out of its last one and the deltas since. One that is slower at this
 than the stores would lose those when the log releases them, and new workers would then need a
 keyframe over the link. So it keeps them until it has made a newer one, has failed to, or is full.
+After a restart it finds them again on its disk.
 """
 
 import contextlib
@@ -10,16 +11,32 @@ from collections.abc import Iterator
 
 from msgspec.structs import replace
 
-from weightrelay.protocol.announcements import ItemSet, Series
+from weightrelay.protocol.announcements import Series
+from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.retention import compaction_bytes
+from weightrelay.storage.cache import PieceCache
 
 
 class OwnKeyframes:
-    def __init__(self, held: ItemSet) -> None:
-        self._held = held
+    def __init__(self, cache: PieceCache) -> None:
+        self._cache, self._held = cache, cache.held
         self._epoch = 0
         self._last: Keyframe | None = None  # that it has had whole
         self._next: Keyframe | None = None
+
+    async def find_last(self, state: LogState) -> None:
+        """It follows the manifests back from a keyframe that the log names. So it finds none that
+        was never committed, or that a restore has left behind."""
+        named = [keyframe.entry for keyframe in state.keyframes]
+        entry = next((it for it in reversed(named) if it.attempt in self._held), None)
+        while entry and (manifest := await self._cache.manifest_on_disk(entry)):
+            for compacted in (True,) if manifest.base else (False, True):
+                if all(piece in self._held for piece in Step(manifest, compacted).pieces()):
+                    self._last = Keyframe(entry, compaction_bytes(state, manifest), compacted)
+                    self._epoch = state.epoch
+                    return
+            entry = manifest.base
 
     def added_to(self, state: LogState) -> LogState:
         """The state by which this relay compacts and deletes."""

@@ -59,7 +59,7 @@ class Prefetcher:
         self._watcher = watcher
         self._link = link
         self._cache = cache
-        self._keyframes = OwnKeyframes(cache.held)
+        self._keyframes = OwnKeyframes(cache)
         # Each is fetched only once, or a full disk would send it over the link for ever.
         self._fetched: set[Series] = set()
         self._pending_versions: list[Attempt] = []  # fetched as the stores announce them
@@ -74,8 +74,7 @@ class Prefetcher:
         await gather_or_cancel(
             forever("fetch deltas", lambda: self._on_change(self._fetch_deltas, _LOOK_AGAIN_S)),
             forever("drop old pending versions", self._drop_old_pending_versions),
-            forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
-            forever("collect garbage", lambda: self._on_change(self._collect)),
+            forever("keep a keyframe", self._keep_a_keyframe),
         )
 
     def kept_state(self) -> LogState:
@@ -240,6 +239,14 @@ class Prefetcher:
                 self._link.fetcher.prefetch(Series(attempt), 0)
 
     # Keyframes.
+
+    async def _keep_a_keyframe(self) -> None:
+        await self._watcher.changes.until(lambda: self._watcher.state.head)
+        await self._keyframes.find_last(self._watcher.state)  # before anything is deleted
+        await gather_or_cancel(
+            forever("get a keyframe", lambda: self._on_change(self._fetch_keyframe, _LOOK_AGAIN_S)),
+            forever("collect garbage", lambda: self._on_change(self._collect)),
+        )
 
     async def _collect(self, _: LogState) -> None:
         await self._cache.collect(self.kept_state())

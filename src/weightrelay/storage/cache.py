@@ -23,7 +23,7 @@ from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.announcements import ItemSet
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe, trace
 from weightrelay.protocol.log import LogState
-from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
@@ -125,6 +125,17 @@ class PieceCache:
                 if attempt not in self._manifests:
                     raise
         return self._manifests[attempt]
+
+    async def manifest_on_disk(self, entry: Entry) -> Manifest | None:
+        """Also one that the log has released. Nothing is fetched for it."""
+        attempt = entry.attempt
+        try:
+            manifest = await in_thread(
+                None, lambda: self._open_manifest(attempt, self.blobs.read(attempt))
+            )
+        except (Corrupt, Missing, Unreadable):
+            return None
+        return manifest if manifest.entry == entry else None
 
     async def piece(self, step: Step, index: int) -> Piece:
         return await self._load(step.piece(index), partial(open_piece, step, index))
