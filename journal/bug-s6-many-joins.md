@@ -33,11 +33,21 @@ Honest workers with slow NICs or a slow link were not late, and drew at most 2.2
 A review found that a relay unpacked the bitmap of every waiting connection, of up to 64 kB, for each piece that arrived. It now does so once
 (`test_a_waiting_worker_s_bitmap_…`).
 
-**Still open.** An attacker that has all the seeds, and sends each piece slowly but without a pause, keeps its victims busy. To them that looks like a slow NIC, and a delta took 62 s
-(`test_a_worker_is_in_time_though_the_only_seed_…`). Reporting every delta that is awaited for 10 s should cure it, so we tried that rule on honest regions of 100, in a copy of the model in `benchmarks/fanout`, with two seeds.
-Dense deltas cost at most 0.2 copies more. But for workers whose loops were 300 times slower it took a relay from 3.3 copies to 4.0, and at 400 times from 9.3 to 11.4. We left it out.
+**Slow pieces with no pause.** An attacker that had all the seeds could also keep its victims busy, which to them looked like a slow NIC. Every rule so far asked whether anything was arriving.
+A worker now asks whether it will be in time (`protocol/lateness.py`), which no peer can dress up. For deltas that replaces the reports of dripping.
 
-**Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
+| Seconds for a delta | Before | Now |
+|---|---|---|
+| On virtual time, 2 s for each of 32 pieces | 62 | 19 |
+| The first 16 are quicker, to stay within the allowance | 38 | 23 |
+| 8 real workers that all send at 8 kB/s | 61 to 64 | 22 |
 
-**Cost.** `Stalled` has two more fields, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:
+The first version had the relay serve what had been lacking for 2.5 s, while the link was still bringing the rest. In the model of `benchmarks/fanout`, that took an honest delta of 50 s to 67, as it held up the seeding.
+So the relay waits until it has all that the worker lacks. The worker's clock stands still while it is short of CPU, so [such workers](bug-t10-starved-workers.md) draw little more.
+
+A worker whose peers are all the attacker's needs a copy from a relay, like one that reaches no peer. The relays' NICs bound how many of those can be served in time.
+
+**Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, `test_a_worker_is_in_time_though_the_only_seed_…`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
+
+**Cost.** `Stalled` has three more fields, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:
 a cold one with empty relays took 247 s and not 293, and one whose loops were 600 times slower drew 6.9 copies and not 5.6.

@@ -13,6 +13,7 @@ from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_com
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.catchup import Unclaimed
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.lateness import Lateness
 from weightrelay.protocol.scheduler import ACROSS_LINK, PEER, SERVER, TIMING, Scheduler, State
 from weightrelay.protocol.tracker import PICKED_PEERS, Tracker, owned_by
 
@@ -113,6 +114,10 @@ class Relay(Node):
             self.prefetched[series] = ItemSet(whole(series.version))[series] & ~self.held[series]
             self.wake()
 
+    def on_late_report(self, subscription: Subscription, series: Series, needed: int) -> None:
+        self._tracker.make_up(subscription, series, needed, self.held[series], self.clock.now_s)
+        self.announce_to(subscription, [series])
+
     def on_left(self, subscription: Subscription) -> None:
         super().on_left(subscription)
         self._tracker.leave(subscription)
@@ -157,7 +162,7 @@ class Worker(Node):
 
     def run(self, head: int) -> None:
         self.head = head
-        self.start(self._build(), self._keep_enough_peers())
+        self.start(self._build(), self._keep_enough_peers(), self._report_lateness())
         for relay in self.world.random.sample(self._relays, len(self._relays)):
             subscription = self.subscribe(relay, SERVER)
             subscription.tell(partial(relay.on_hello, subscription))
@@ -212,11 +217,29 @@ class Worker(Node):
 
     def _keep_enough_peers(self) -> Task:
         while True:
-            due_s = self.clock.now_s + TIMING.deadline_s
-            while self.clock.now_s < due_s:
-                yield
+            yield from self._sleep(TIMING.deadline_s)
             if any(map(self._has_place_for, self._relays)):
                 self._tell_relays(Relay.on_hello)
+
+    def _sleep(self, duration_s: float) -> Task:
+        due_s = self.clock.now_s + duration_s
+        while self.clock.now_s < due_s:
+            yield
+
+    def _report_lateness(self) -> Task:
+        lateness, size_of = Lateness(), self.versions.size_bytes
+        while True:
+            yield from self._sleep(TIMING.deadline_s)
+            if any(series.compacted for series in self.awaited.series):
+                lateness.start_again()
+            allowed = lateness.allowed_share(self.version, self.head, self.clock_s())
+            for series, bits in self.scheduler.wanted().items():
+                if allowed < 1 and not series.compacted and 1 < series.version <= self.head:
+                    items = self.versions.delta(series.version)
+                    needed = bits & ItemSet(items)[series]
+                    if sum(map(size_of, series.items(needed))) > allowed * sum(map(size_of, items)):
+                        self.scheduler.hurry(series)
+                        self._tell_relays(Relay.on_late_report, series, needed)
 
     def on_stalled(self, series: Series) -> None:
         self.stalls += 1

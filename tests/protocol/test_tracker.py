@@ -218,3 +218,12 @@ def test_a_few_are_rescued_first_and_one_that_the_relay_is_too_slow_for_is_choke
         stall(tracker, worker, 3)
     assert counts[0] == 0 < counts[1] < 15 and counts[2] == 100
     assert len(unchoked(tracker)) <= 2
+
+
+def test_a_late_worker_is_shown_only_what_has_had_time_to_spread_once_the_link_is_done() -> None:
+    tracker, shown = region(10), []
+    for now_s, needed, held in [(0, 15, 3), (5, 15, 7), (6, 14, 15), (10, 14, 15), (15, 8, 15)]:
+        tracker.make_up(0, V1, needed, held, now_s)
+        shown.append(tracker.shown_to(0, V1))
+    assert shown == [0, 0, 0, 6, 14]
+    assert not tracker.shown_to(0, V2) and not tracker.shown_to(1, V1)

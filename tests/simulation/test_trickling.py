@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Iterable, Iterator
+from itertools import count
 from typing import Any
 from unittest.mock import patch
 
@@ -135,11 +136,11 @@ def _lag_beside_a_dripping_peer_s() -> float:
             if isinstance(it, Announcement) and (end.name, end.other.name) == (dripper, victim):
                 if it.series.version == version and unpack(it.held).bit_count() > _SPANS:
                     shown = 0
-                    for count, position in enumerate(positions(unpack(it.held))):
+                    for number, position in enumerate(positions(unpack(it.held))):
                         shown |= 1 << position
                         later = Announcement(it.series, pack(shown))
                         if not it.series.compacted and not shown & dripped[0]:
-                            fleet.world.after(3 * count, end.process, announce, end, later)
+                            fleet.world.after(3 * number, end.process, announce, end, later)
                     dripped[0] |= 0 if it.series.compacted else shown
                 return []
             return tamper(end, it)
@@ -153,24 +154,25 @@ def test_a_peer_that_drips_pieces_does_not_keep_a_worker_from_its_relays() -> No
     assert _apart(_lag_beside_a_dripping_peer_s) < 25
 
 
-def _lag_beside_a_trickling_seed_s() -> float:
+def _lag_beside_a_trickling_seed_s(quick_pieces: int) -> float:
+    """It takes half a second over each of these, and then two over each of the rest."""
     with _started(SomePieces) as fleet:
-        (victim, trickler), tamper = fleet.workers, fleet._tamper
+        (victim, trickler), tamper, sent = fleet.workers, fleet._tamper, count()
 
         def trickle(end: Socket, message: object) -> Iterable[object]:
             if isinstance(message, Block) and (end.name, end.other.name) == (trickler, victim):
-                fleet._forger.trickle(end, message)
+                blocks = 1 if next(sent) < quick_pieces else 4
+                with patch("tests.simulation.forger._TRICKLED_BLOCKS", blocks):
+                    fleet._forger.trickle(end, message)
                 return []
             return tamper(end, message)
 
-        with (
-            patch.object(fleet, "_tamper", trickle),
-            patch("tests.simulation.forger._TRICKLED_BLOCKS", 4),
-            _only_seed(trickler),
-        ):
+        with patch.object(fleet, "_tamper", trickle), _only_seed(trickler):
             return fleet.lag_s(fleet.publish())
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="S6: about three seeds in four")
-def test_a_worker_is_in_time_though_the_only_seed_sends_each_piece_slowly() -> None:
-    assert _apart(_lag_beside_a_trickling_seed_s) < 30
+@pytest.mark.parametrize("quick_pieces", [0, 8])
+def test_a_worker_is_in_time_though_the_only_seed_sends_each_piece_slowly(
+    quick_pieces: int,
+) -> None:
+    assert _apart(_lag_beside_a_trickling_seed_s, quick_pieces) < 30

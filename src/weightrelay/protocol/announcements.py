@@ -173,6 +173,8 @@ class Stalled(_Message, frozen=True, tag=3):
     only_if_held: bool = False  # It has another way, so nothing is to cross the link for this.
     # Items do arrive, but it is mostly idle, and no peer has these. That counts only for a rescue.
     is_dripping: bool = False
+    # With that, for a delta: these are all that it lacks, and they come too slowly for the 30 s.
+    is_late: bool = False
 
 
 class Waiting(_Message, frozen=True, tag=20):

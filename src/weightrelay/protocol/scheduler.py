@@ -232,6 +232,7 @@ class _Want:
     awaited_since_s: float = math.inf
     largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
     was_pending: bool = False
+    is_hurried: bool = False  # A worker is late with it, so a relay may send what a peer owes.
     withheld_ticks: int = 0  # see `_check_withheld`
     # What a store had and no other relay had taken, at each tick of the last `deadline_s`.
     untaken: deque[int] = field(default_factory=deque)
@@ -281,6 +282,9 @@ class Scheduler:
         """An item that is wanted of this series is about this large."""
         if want := self._wants.get(series):
             want.largest_bytes = max(want.largest_bytes, size_bytes)
+
+    def hurry(self, series: Series) -> None:
+        self._wants[series].is_hurried = True
 
     def connected(self, name: str, kind: Kind) -> None:
         self._sources[name] = _Source(name, kind)
@@ -446,6 +450,9 @@ class Scheduler:
     def is_wanted(self, series: Series) -> bool:
         return series in self._wants
 
+    def wanted(self) -> dict[Series, int]:
+        return {series: want.bits for series, want in self._wants.items() if want.bits}
+
     def state_of(self, name: str) -> State:
         return self._sources[name].state if name in self._sources else State.IDLE
 
@@ -493,7 +500,8 @@ class Scheduler:
 
     def _is_held_up(self, series: Series) -> bool:
         """Whether what has been requested of it may be requested from another source too."""
-        return any(self._wants[series].stalled or it.late[series] for it in self._stores)
+        want = self._wants[series]
+        return want.is_hurried or any(want.stalled or it.late[series] for it in self._stores)
 
     def _unrequested(self, series: Series, of: Iterable[_Source] | None = None) -> int:
         """What an overdue source owes counts as unrequested, so that another is asked too."""
@@ -508,6 +516,9 @@ class Scheduler:
         if not source.kind.is_across_link:
             if stores and (late := _union([store.late[series] for store in stores])):
                 unrequested |= late & self._unrequested(series, self._in_region())
+            if self._wants[series].is_hurried and source.kind is SERVER and not source.owed:
+                relays = (it for it in self._sources.values() if it.kind is SERVER)
+                unrequested |= self._unrequested(series, relays)
             return unrequested & source.announced[series]
         offered, stalled = self._offered_by(source, series), self._wants[series].stalled
         free = offered & unrequested & (self._free_to_take(series) | stalled)

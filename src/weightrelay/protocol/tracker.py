@@ -46,6 +46,8 @@ _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 # and costs far more. Until then its chance grows from one in `_RESCUE_ODDS`, so that the first few
 # can feed the rest.
 RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
+# A piece that the relay holds has usually reached every worker in this time.
+_SPREAD_S = 4.5
 
 
 def owned_by(rank: int, relay_count: int, series: Series) -> int:
@@ -92,6 +94,7 @@ class _Worker:
     unchoked_version: int = 0
     wait: _Wait = field(default_factory=_Wait)
     rescued_version: int = 0
+    lacked: dict[Series, tuple[int, float]] = field(default_factory=dict)  # while late, and when
 
 
 @dataclass
@@ -171,6 +174,7 @@ class Tracker(Generic[W]):
         for worker in self._workers.values():
             worker.seeded[series] = 0
             worker.wait.asked.pop(series, None)
+            worker.lacked.pop(series, None)
 
     def shown_to(self, worker: W, series: Series) -> int:
         """The items of a series that may be announced to this worker."""
@@ -227,6 +231,20 @@ class Tracker(Generic[W]):
         if self._rng.random() < _RESCUE_ODDS ** (stalls / most - 1):
             known.rescued_version = max(known.rescued_version, series.version, self._newest_version)
             wait.began_s = -math.inf
+
+    def make_up(self, worker: W, series: Series, needed: int, held: int, now_s: float) -> None:
+        """For a worker that is late with a delta. Nothing that another worker says counts here.
+
+        It may be the link that is late, and then the mesh is doing well. So the worker is shown
+        only what has had time to spread, and only once that can't hold up the seeding of the rest.
+        """
+        if (known := self._workers.get(worker)) is None or not needed & held:
+            return
+        before, at_s = known.lacked.get(series, (0, -math.inf))
+        if now_s - at_s >= _SPREAD_S or not before & needed:
+            known.lacked[series] = needed & held, now_s
+            if needed & held == needed:
+                known.seeded[series] |= before & needed
 
     def _host_of(self, worker: W) -> Hashable:
         """If all come from one address, as behind a proxy, only connections tell them apart."""

@@ -66,6 +66,10 @@ class Seeder(Uploader):
         elif isinstance(message, Waiting):
             self._note_awaited(subscriber, message.series)
             self.on_waiting(message)
+        elif isinstance(message, Stalled) and message.is_late:
+            series, needed = message.series, unpack(message.needed)
+            self._tracker.make_up(subscriber, series, needed, self._held[series], now_s())
+            self._announce_to(subscriber, series)
         elif isinstance(message, Stalled) and message.is_dripping:
             if held := unpack(message.needed) & self._held[message.series]:
                 self._rescue(subscriber, message, held)

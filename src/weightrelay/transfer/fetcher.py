@@ -158,7 +158,7 @@ class Fetcher(Generic[T]):
     async def fetch(self, item: Item, size_bytes: int = 0) -> T:
         """Returns what `accept` made of it. However many await it, it is fetched once."""
         future: asyncio.Future[T] = asyncio.get_running_loop().create_future()
-        waiters = self._waiters.setdefault(item, _Waiters(self._clock_s()))
+        waiters = self._waiters.setdefault(item, _Waiters(self.clock_s()))
         waiters.futures.append(future)
         self._awaited.add(item)
         self._scheduler.sized(locate(item)[0], size_bytes)
@@ -220,7 +220,7 @@ class Fetcher(Generic[T]):
                 raise Unavailable(f"{address}: it is a source already")
             silence_s = TIMING.link_deadline_s if kind.is_across_link else self._near_silence_s
             subscription = _Subscription(
-                channel, heartbeat_s, silence_s, self._clock_s(), list(greeting)
+                channel, heartbeat_s, silence_s, self.clock_s(), list(greeting)
             )
             subscription.may_ask_to_leave = kind.is_across_link
             self._subscriptions[address] = subscription
@@ -233,7 +233,7 @@ class Fetcher(Generic[T]):
                 raise type(error)(f"{address}: {error}") from None
             finally:
                 del self._subscriptions[address]
-                announced = self._scheduler.disconnected(address, self._clock_s())
+                announced = self._scheduler.disconnected(address, self.clock_s())
                 if address in self._presence:
                     self._last_announced[address] = announced
                 self._changed()
@@ -276,7 +276,7 @@ class Fetcher(Generic[T]):
     def redial(self, addresses: list[str]) -> None:
         """After an outage of the network, TCP may wait many seconds before it tries a connection
         again. So those that are silent, or still opening, are replaced at once."""
-        since_s = self._clock_s() - TIMING.deadline_s
+        since_s = self.clock_s() - TIMING.deadline_s
         for address in addresses:
             subscription = self._subscriptions.get(address)
             if subscription is None or subscription.heard_at_s < since_s:
@@ -323,7 +323,7 @@ class Fetcher(Generic[T]):
             if subscription.may_ask_to_leave and subscription.channel.is_outdated():
                 subscription.may_ask_to_leave = False
                 subscription.send(Leaving())
-        overdue = self._scheduler.tick(self._clock_s())
+        overdue = self._scheduler.tick(self.clock_s())
         for address in overdue.to_disconnect:
             _give_up(self._subscriptions[address], "it has not sent what it announced")
         for series in overdue.stalled:
@@ -337,7 +337,7 @@ class Fetcher(Generic[T]):
             self._fail_unannounced()
         self._changed()
 
-    def _clock_s(self) -> float:
+    def clock_s(self) -> float:
         """It stands still while this node is paused or starved, which is no source's fault."""
         return self._ticks * TIMING.tick_s + min(now_s() - self._ticked_at_s, TIMING.tick_s)
 
@@ -349,19 +349,19 @@ class Fetcher(Generic[T]):
         the frame that is still arriving, which may be one. Or chatter would put off a deadline."""
         arrived_bytes = max(subscription.channel.arrived_bytes(), subscription.arrived_bytes)
         if arrived_bytes > subscription.arrived_bytes or subscription.is_checking:
-            subscription.arrived_bytes, subscription.heard_at_s = arrived_bytes, self._clock_s()
+            subscription.arrived_bytes, subscription.heard_at_s = arrived_bytes, self.clock_s()
         reply_bytes = len(subscription.reply) + max(0, arrived_bytes - subscription.framed_bytes)
         if (new_bytes := reply_bytes - subscription.credited_bytes) > 0:
             subscription.credited_bytes = reply_bytes
-            self._scheduler.received(address, new_bytes, self._clock_s())
+            self._scheduler.received(address, new_bytes, self.clock_s())
         if subscription.is_checking:
-            self._scheduler.checking(address, self._clock_s())
+            self._scheduler.checking(address, self.clock_s())
 
     def _check_heartbeat(self, address: str, subscription: _Subscription) -> None:
         if now_s() - subscription.pinged_at_s >= subscription.heartbeat_s:
             subscription.pinged_at_s = now_s()
             subscription.send(Ping())
-        late_s = self._clock_s() - subscription.heard_at_s - subscription.heartbeat_s
+        late_s = self.clock_s() - subscription.heard_at_s - subscription.heartbeat_s
         if late_s > TIMING.disconnect_s:
             _give_up(subscription, "it has fallen silent")
         if late_s > subscription.silence_s and address in self._presence:
@@ -375,7 +375,7 @@ class Fetcher(Generic[T]):
         for series in self._awaited.series:
             unannounced = self._awaited[series] & ~self._scheduler.announced_by_any(series)
             for item in series.items(unannounced):
-                waited_s = self._clock_s() - self._waiters[item].since_s
+                waited_s = self.clock_s() - self._waiters[item].since_s
                 if waited_s > TIMING.link_deadline_s:
                     unsure = Unavailable(f"no node that can be reached holds {item}")
                     self._fail(item, Missing(f"{item} is not held") if is_sure else unsure)
@@ -389,7 +389,7 @@ class Fetcher(Generic[T]):
     def _update_want(self, series: Series) -> None:
         awaited = self._awaited[series]
         bits = awaited | (self._prefetched[series] if self._is_prefetching else 0)
-        self._scheduler.want(series, bits, self._clock_s(), is_awaited=bool(awaited))
+        self._scheduler.want(series, bits, self.clock_s(), is_awaited=bool(awaited))
         self._dispatch_soon()
 
     def _changed(self) -> None:
@@ -406,9 +406,9 @@ class Fetcher(Generic[T]):
         self._is_dispatch_due = False
         if self._was_paused():
             return
-        for address, series, bits in self._scheduler.fall_due(self._clock_s()):
+        for address, series, bits in self._scheduler.fall_due(self.clock_s()):
             self.send(address, Due(series, pack(bits)))
-        for address, item in self._scheduler.requests(self._clock_s()):
+        for address, item in self._scheduler.requests(self.clock_s()):
             logger.debug("requesting %s from %s", item, address)
             self.send(address, Request(*locate(item)))
 
@@ -420,7 +420,7 @@ class Fetcher(Generic[T]):
             await turns.step()
             batch: list[FromSource] = await subscription.channel.receive(SourceFrame)
             subscription.framed_bytes = subscription.channel.arrived_bytes()
-            subscription.heard_at_s = self._clock_s()
+            subscription.heard_at_s = self.clock_s()
             for message in batch:
                 match message:
                     case Announcement():
@@ -444,11 +444,11 @@ class Fetcher(Generic[T]):
         self, address: str, subscription: _Subscription, message: Block | Refusal
     ) -> None:
         item = message.series.item_at(message.position)
-        if not self._scheduler.is_reply(address, item, self._clock_s()):
+        if not self._scheduler.is_reply(address, item, self.clock_s()):
             raise Corrupt(f"it has sent {item}, which was not requested")
         if isinstance(message, Refusal):
             subscription.take_reply()
-            self._scheduler.refused(address, item, self._clock_s())
+            self._scheduler.refused(address, item, self.clock_s())
             return
         subscription.reply += message.data
         if len(subscription.reply) > limit_of(item):
@@ -460,7 +460,7 @@ class Fetcher(Generic[T]):
             subscription.is_checking = True
             await self._hand_over(address, item, data)
             subscription.is_checking = False
-            self._scheduler.delivered(address, item, len(data), self._clock_s())
+            self._scheduler.delivered(address, item, len(data), self.clock_s())
             self._prefetched.discard(item)
 
     async def _hand_over(self, address: str, item: Item, data: bytearray) -> None:

@@ -43,6 +43,7 @@ from weightrelay.protocol.announcements import (
 from weightrelay.protocol.catchup import Step, choose_keyframe
 from weightrelay.protocol.detour import Detour, Way
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.lateness import Lateness
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.protocol.scheduler import PEER, SERVER, TIMING, Scheduler, State, worker_timing
@@ -114,6 +115,7 @@ class Swarm:
         self._waited_s: dict[Series, float] = {}  # see `_say_what_it_waits_for`
         self.late_at_s = -math.inf  # when it last said that it had waited long
         self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
+        self._lateness = Lateness()
         self._pending_versions: dict[str, list[PendingVersion]] = {}  # by relay: one may lie
         self.changes = self._fetcher.changes
         self.detour = Detour()
@@ -356,23 +358,56 @@ class Swarm:
         for series, waited_s in self._waited_s.items():
             if is_late := waited_s > TIMING.stall_s:
                 self.late_at_s = now_s()
-            for relay in self._relays.addresses:
-                self._fetcher.send(relay, Waiting(series, is_late))
-        self._report_dripping()
+            self._tell_relays(Waiting(series, is_late))
+        states = map(self._scheduler.state_of, self._fetcher.sources)
+        self._was_receiving.append(State.SENDING in states)
+        if any(map(self._is_keyframe, self._fetcher.awaited_of())):
+            self._lateness.start_again()  # `Bootstrap` watches its own pace.
+            self._report_dripping()
+        else:
+            self._report_late_deltas()
+
+    def _is_keyframe(self, series: Series) -> bool:
+        keyframes = self._watcher.state.keyframes if self._watcher.state else ()
+        whole = (keyframe.entry.attempt for keyframe in keyframes if not keyframe.compacted)
+        return series.compacted or series.attempt in whole
+
+    def _report_late_deltas(self) -> None:
+        """On the fetcher's clock, since no relay can help a worker that is short of CPU."""
+        own, head = self._buffers.version, self._watcher.version
+        allowed = self._lateness.allowed_share(own, head, self._fetcher.clock_s())
+        for series, bits in self._scheduler.wanted().items():
+            if allowed < 1 and series.version <= head and not series.compacted:
+                needed, share = self._lacking(series, bits)
+                if needed and share > allowed:
+                    self._scheduler.hurry(series)
+                    self._tell_relays(Stalled(series, pack(needed), is_dripping=True, is_late=True))
+
+    def _lacking(self, series: Series, wanted: int) -> tuple[int, float]:
+        """Those of the wanted items that exist, and their share of the delta's bytes."""
+        cached = self._cached(series.attempt)
+        manifest = cached.opened if cached else self._building.get(series.attempt)
+        if not isinstance(manifest, Manifest):
+            return wanted & 1, 1.0
+        pieces = [piece for piece in manifest.pieces.values() if wanted >> piece.index + 1 & 1]
+        share = sum(piece.size_bytes for piece in pieces) / max(manifest.size_bytes, 1)
+        return sum(2 << piece.index for piece in pieces), share
 
     def _report_dripping(self) -> None:
         """Any delivery puts off a stall, so a peer could prevent one with a piece now and then.
         In a mesh that is merely slow, a worker is busy receiving most of the time."""
-        states = map(self._scheduler.state_of, self._fetcher.sources)
-        self._was_receiving.append(State.SENDING in states)
         for series, bits in self._fetcher.awaited_of().items():
             waited_s = self._waited_s.get(series)
             if waited_s and waited_s % TIMING.stall_s == 0 and sum(self._was_receiving) <= 2:
                 needed = pack(bits & ~self._scheduler.available(series))
                 is_new = not self._buffers.version
-                stalled = Stalled(series, needed, is_bootstrapping=is_new, is_dripping=True)
-                for relay in self._relays.addresses:
-                    self._fetcher.send(relay, stalled)
+                self._tell_relays(
+                    Stalled(series, needed, is_bootstrapping=is_new, is_dripping=True)
+                )
+
+    def _tell_relays(self, message: Stalled | Waiting) -> None:
+        for relay in self._relays.addresses:
+            self._fetcher.send(relay, message)
 
     def _has_fresh_peer(self) -> bool:
         peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]
