@@ -128,6 +128,21 @@ class TestSglang(Contract):
                 own_entry["top_logprobs"][0]["bytes"],
             )
 
+    @pytest.mark.parametrize("max_tokens", [5, None], ids=["by ids", "whole"])
+    def test_a_chat_gets_what_sglang_would_not_stream(
+        self, driver: Driver, server: Server, max_tokens: int | None
+    ) -> None:
+        load = driver.load(driver.subject.versions[0])
+        asked = {"messages": HELLO, "max_tokens": max_tokens, "logit_bias": {str(EOS): 100}}
+        asked |= {"ignore_eos": False, "return_token_ids": False}
+        for field in ("prompt_token_ids", "meta_info"):
+            wanted = asked | {f"return_{field}": True}
+            [own] = server.post("/v1/chat/completions", wanted)["choices"]
+            ours = choices(driver.ask(load, "chat/completions", **wanted))[0]
+            assert list(ours[field]) == list(own[field])
+        with pytest.raises(Rejected, match="return_meta_info"):
+            driver.ask(load, "chat/completions", messages=HELLO, return_meta_info=True)
+
     def test_a_chat_with_logprobs_can_go_on_by_text(self, driver: Driver) -> None:
         asked = {"messages": [*HELLO, {"role": "assistant", "content": "a"}], "logprobs": True}
         asked |= {"continue_final_message": True, "add_generation_prompt": False}

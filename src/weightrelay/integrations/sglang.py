@@ -60,7 +60,9 @@ _OUTER_CACHES = (
 # A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
 _HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
-_CHAT_ONLY = ("tools", "response_format", "input_ids")
+_CHAT_ONLY = ("tools", "response_format", "input_ids", "return_meta_info")
+# A chat's stream refuses these, or serves them badly.
+_NOT_STREAMED = ("return_token_ids", "return_prompt_token_ids", "return_meta_info", "logprobs")
 # A chat ignores these, and a completion or the tokenizing route doesn't.
 _NOT_FOR_CHATS = ("prompt", "echo", "suffix", "best_of", "json_schema", "add_generation_prompt")
 # What a chat takes from generation_config.json, and a completion doesn't.
@@ -257,7 +259,7 @@ class SglangEngine:
         route, body, proven = request.route, request.body, partial(self._proven, request.token)
         if route == "completions":
             return proven(self._stream(route, body))
-        if body.get("return_token_ids") or body.get("logprobs"):
+        if any(map(body.get, _NOT_STREAMED)):
             is_same = _is_plain(body) and not (self._splits_reasoning or self._template_stops)
             if body.get("return_token_ids") or is_same:
                 return proven(self._chat_by_ids(body))
@@ -302,7 +304,7 @@ class SglangEngine:
                     if found := choice.get("logprobs"):
                         entries = await self._chat_logprobs(found, choice["token_ids"])
                         choice["logprobs"] = {"content": entries}
-                yield _as_chat(chunk, bool(chat.get("return_token_ids")), self._chat_defaults)
+                yield _as_chat(chunk, chat, self._chat_defaults)
 
     async def _chat_logprobs(self, found: Json, ids: list[int]) -> list[Json]:
         """A completion shows part of a character as Latin-1, so only a token's id tells it from a
@@ -361,11 +363,14 @@ def _caches_media(server: Json) -> bool:
     return set(sizes) != {"0"}
 
 
-def _as_chat(chunk: Json, with_ids: bool, defaults: Json) -> Json:
+def _as_chat(chunk: Json, chat: Json, defaults: Json) -> Json:
+    with_ids = chat.get("return_token_ids")
     for choice in chunk["choices"]:
         choice["delta"] = {"content": choice.pop("text")}
         if prompt_ids := choice.pop("prompt_token_ids", None):  # in each choice's first chunk
             chunk["prompt_token_ids"], choice["delta"]["role"] = prompt_ids, "assistant"
+            if chat.get("return_prompt_token_ids"):
+                choice["prompt_token_ids"] = prompt_ids
             if with_ids and defaults:  # for a client that goes on by a completion
                 chunk["sampling_defaults"] = defaults
         if not with_ids:
