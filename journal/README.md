@@ -231,3 +231,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t22-very-slow-link](bug-t22-very-slow-link.md): T22, open: deltas cross a very slow link twice
 - [bug-x-slow-engine](bug-x-slow-engine.md): an engine that is slow to load missed the 30 s
 - [bug-t11-added-tensor](bug-t11-added-tensor.md): T11, a new layout freed and allocated both buffers
+- [bug-x-vllm-frozen-load](bug-x-vllm-frozen-load.md): a vLLM that froze in a load was waited for 600 s
+- [bug-x-vllm-echo](bug-x-vllm-echo.md): an echo lacked `prompt_logprobs`, and a cut one counted no tokens
+- [bug-x-sglang-meta-info](bug-x-sglang-meta-info.md): two options of SGLang's chats were refused or ignored

@@ -26,6 +26,7 @@ from tests.engines import vllm_kit as kit
 from tests.engines.contract import MODEL, Contract, Driver, Subject, choices, ids
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm.engine import VllmEngine
 from weightrelay.worker.engine import Json, Load, Route, Setup
 from weightrelay.worker.serving.replies import Tally, as_reply, encode, join
@@ -143,6 +144,24 @@ class TestContract(Contract):
             cases.append({"stop": "never", "prompt": "hi", "echo": True, "return_token_ids": False})
         for case in cases:
             assert reply(**case) == reply(**case, prompt_logprobs=0), case
+
+    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
+    def test_an_echo_has_the_prompt_logprobs_of_vllms_own(
+        self, driver: Driver, route: Route
+    ) -> None:
+        def rows(**options: object) -> list[Any]:
+            whole: Json = {}
+            for chunk in driver.ask(load, route, echo=True, n=2, temperature=1, **asked | options):
+                join(whole, chunk)
+            reply = json.loads(encode(as_reply(whole)), parse_float=lambda it: round(float(it)))
+            return [it.get("prompt_logprobs") for it in (reply, *reply["choices"])]
+
+        load = driver.load(driver.subject.versions[0])
+        asked: Json = {"prompt": ["hi there", "ho"], "logprobs": 0, "stop": "never"}
+        if route != "completions":
+            asked = {"messages": [{"role": "user", "content": "hi"}], "logprobs": True}
+        assert any(own := rows(prompt_logprobs=0))
+        assert rows() == own
 
 
 class TestCutsWithoutTokenIds:
@@ -560,6 +579,24 @@ def test_a_server_that_hangs_behind_its_api_is_replaced(tmp_path: Path, part: st
         with pytest.raises(TimeoutError):
             driver.run(asyncio.wait_for(driver.collect(driver.request(load)), 3))
         wait_until(lambda: not driver.run(driver.engine.holds(load.token)), "it to be given up")
+        driver.assert_serves(driver.load(version), version)
+
+
+def test_a_server_that_freezes_in_a_load_is_replaced(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    options = kit.options("--dtype", "float32", "--enforce-eager") | {"step_timeout_s": 3}
+    subject = subject_in(tmp_path, options)
+    with driving(subject, tmp_path) as driver:
+        driver.load(version := subject.versions[0])
+        load = driver.offer(version)
+        before_ns = load.path.parent.stat().st_mtime_ns
+        driver.run(driver.engine.load(load))
+        assert load.path.parent.stat().st_mtime_ns != before_ns  # as a slow load shows progress
+        kit.processes_under(os.getpid())["core"].suspend()
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="no progress"):
+            patch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
+            driver.run(asyncio.wait_for(driver.engine.load(load), 60))
         driver.assert_serves(driver.load(version), version)
 
 

@@ -13,7 +13,7 @@ import pytest
 from aiohttp import web
 
 from tests.waiting import wait_until
-from weightrelay.errors import BadConfig, Rejected
+from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.integrations import sglang
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import gate
@@ -148,11 +148,35 @@ def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
         server.is_warm, loaded = True, contextlib.nullcontext(Mock(status=200))
         monkeypatch.setattr(server.session, "post", Mock(return_value=loaded))
         monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
-        await engine.load(Mock(token="new"))
+        await engine.load(Mock(token="new", path=tmp_path / "weights"))
         assert await engine.holds("new")
         await server.session.close()
 
     asyncio.run(run())
+
+
+@pytest.mark.parametrize("tensor_count", [0, 20])
+def test_a_load_is_waited_for_only_while_vllm_takes_tensors(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, tensor_count: int
+) -> None:
+    """Each is taken between two of the worker's looks, and then the server freezes."""
+    monkeypatch.setattr(vllm_engine, "Model", Mock())
+    monkeypatch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
+    monkeypatch.setattr(vllm_engine, "_LOOK_S", 0.001, raising=False)
+    times_ns = [*range(tensor_count), *[tensor_count] * 1000]
+    load, server = Mock(), Mock()
+    load.path.parent.stat.side_effect = (Mock(st_mtime_ns=it) for it in times_ns)
+    server.session.post.return_value = AsyncMock(__aenter__=lambda _: asyncio.Event().wait())
+
+    async def run() -> None:
+        setup = Setup("worker", "policy", {"step_timeout_s": 0.005}, tmp_path)
+        engine = vllm_engine.VllmEngine(setup)
+        monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
+        await asyncio.wait_for(engine.load(load), 20)
+
+    with pytest.raises(Unavailable, match="no progress"):
+        asyncio.run(run())
+    assert server.kill.called and load.path.parent.stat.call_count > tensor_count
 
 
 def test_a_silent_vllm_is_given_up_only_if_it_is_idle_or_takes_too_long(

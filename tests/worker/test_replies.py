@@ -50,6 +50,17 @@ def test_a_whole_reply_passes_as_it_is() -> None:
     assert joined(reply) == reply
 
 
+def test_a_cut_reply_has_usage_only_if_its_tokens_can_be_counted() -> None:
+    """An echo has the ids of its prompt, even if nobody asked for ids."""
+
+    def usage(token_ids: list[int] | None) -> object:
+        choice = {"index": 0, "text": "hi!", "prompt_token_ids": [1, 2], "token_ids": token_ids}
+        return joined({"object": "text_completion", "choices": [choice]}).get("usage")
+
+    assert usage([3]) == {"prompt_tokens": 2, "completion_tokens": 1, "total_tokens": 3}
+    assert usage(None) is None
+
+
 def test_only_open_choices_are_marked_unfinished() -> None:
     tally = Tally(Request("", "chat/completions", {"model": "m"}), choice_count=3)
     assert [c["message"]["content"] for c in joined(tally.ending())["choices"]] == [""] * 3

@@ -4,7 +4,10 @@ A server is only trusted while its state is known. One whose load broke off, for
 is killed at once: so no load finishes late, or reads a buffer that the worker has moved on from.
 """
 
+import asyncio
 from collections.abc import AsyncGenerator
+from pathlib import Path
+from typing import NoReturn
 
 import msgspec
 
@@ -17,15 +20,19 @@ from weightrelay.integrations.streams import (
     read_chunks,
     streamed,
 )
+from weightrelay.integrations.vllm.echo import announce_echo
 from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.replay import announce_replay
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.stops import announce_stops
+from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
 
 _NAME = "vLLM"
+_LOOK_S = 1.0  # for a load's progress
+_LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
 _REFUSED_OPTIONS = {
     "kv_transfer_params": "it may bring in a cache of other weights",
     "ec_transfer_params": "it may bring in a cache of other weights",
@@ -65,13 +72,8 @@ class VllmEngine:
     async def load(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
         server = await self._server_for(model)
-        order = {"token": load.token, "path": str(load.path.absolute())}
         try:
-            with broken_as_unavailable(_NAME):
-                async with server.session.post(LOAD, json=order) as reply:
-                    if reply.status not in (200, UNFIT):
-                        raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
-                    unfit = await complaint(reply) if reply.status == UNFIT else None
+            unfit = await first_of(_order(server, load), self._fail_if_frozen(load.path.parent))
         except BaseException:
             server.kill()
             raise
@@ -92,6 +94,8 @@ class VllmEngine:
         body, headers = announce_stops(
             _streamed_if_possible(request.body), self._first_field(request)
         )
+        if body["stream"]:
+            headers |= announce_echo(request.body)
         if body["stream"] and request.route == "chat/completions":
             headers |= announce_replay(request.body)
         route, headers = f"/v1/{request.route}", headers | {TOKEN_HEADER: request.token}
@@ -111,6 +115,20 @@ class VllmEngine:
     async def close(self) -> None:
         if self._server is not None:
             await self._server.close()
+
+    async def _fail_if_frozen(self, folder: Path) -> NoReturn:
+        """A rank touches the folder for each tensor that it takes. Looks are counted, and not
+        seconds, since a pause of this process's is no fault of the server's."""
+        limit_s = max(self._options.step_timeout_s, _LEAST_LOAD_STEP_S)
+        touched_ns, still_s = 0, 0.0
+        while still_s < limit_s:
+            await asyncio.sleep(_LOOK_S)
+            last_ns, touched_ns = touched_ns, folder.stat().st_mtime_ns
+            still_s = still_s + _LOOK_S if touched_ns == last_ns else 0.0
+        raise Unavailable(
+            f"vLLM's load made no progress for {limit_s:g} s: if it was only slow, raise"
+            " step_timeout_s"
+        )
 
     def _first_field(self, request: Request) -> str:
         if request.route == "completions":
@@ -133,6 +151,16 @@ class VllmEngine:
             server = self._server = Server(self._setup, self._options, *wanted)
         await server.started()
         return server
+
+
+async def _order(server: Server, load: Load) -> str | None:
+    """Returns why the weights don't fit, if they don't."""
+    order = {"token": load.token, "path": str(load.path.absolute())}
+    with broken_as_unavailable(_NAME):
+        async with server.session.post(LOAD, json=order) as reply:
+            if reply.status not in (200, UNFIT):
+                raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
+            return await complaint(reply) if reply.status == UNFIT else None
 
 
 def _streamed_if_possible(body: Json) -> Json:

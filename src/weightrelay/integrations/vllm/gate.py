@@ -10,11 +10,12 @@ import json
 import logging
 import os
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from contextvars import ContextVar
 from functools import cache
 from typing import Any
 
+from weightrelay.integrations.vllm.echo import ECHO_HEADER, Echo
 from weightrelay.integrations.vllm.replay import REPLAY_HEADER, Replay
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
 
@@ -36,7 +37,8 @@ Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
 
 log = logging.getLogger(__name__)
-_withheld: ContextVar[Withheld | None] = ContextVar("withheld", default=None)  # of this request
+# Of this request: what adds to its events, going by the outputs that those are made from.
+_followers: ContextVar[Sequence[Withheld | Echo]] = ContextVar("followers", default=())
 _replay: ContextVar[Replay | None] = ContextVar("replay", default=None)
 
 
@@ -88,19 +90,21 @@ class Gate:
             await _reply(send, 409, "it does not hold the weights that were asked for")
             return
 
-        stops = headers.get(STOPS_HEADER.encode())
-        withheld = Withheld(stops, _engine(scope).renderer.tokenizer.decode) if stops else None
+        followers: list[Withheld | Echo] = [Echo()] if ECHO_HEADER.encode() in headers else []
+        if stops := headers.get(STOPS_HEADER.encode()):
+            followers.append(Withheld(stops, _engine(scope).renderer.tokenizer.decode))
         changes = headers.get(REPLAY_HEADER.encode())
         chats = scope["app"].state.openai_serving_chat
-        _withheld.set(withheld)
+        _followers.set(followers)
         _replay.set(Replay(changes, chats) if changes else None)
         _show_outputs_of(_engine(scope))
         if changes and chats is not None:
             _show_streams_of(chats)
 
         async def send_while_held(message: Message) -> None:
-            if withheld and message.get("more_body"):  # Each such message is one event.
-                message = message | {"body": withheld.add_to(message["body"])}
+            if message.get("more_body"):  # Each such message is one event.
+                for follower in followers:
+                    message = message | {"body": follower.add_to(message["body"])}
             # A request may still be with the tokenizer while a load comes and goes.
             if token == self._token:
                 await send(message)
@@ -158,12 +162,14 @@ def _engine(scope: Message) -> Any:
 
 @cache
 def _show_outputs_of(engine: Any) -> None:
-    """Lets a request's `Withheld` see its tokens. vLLM has no hook for that."""
+    """Lets a request's followers see its tokens. vLLM has no hook for that."""
     generate = engine.generate
 
     def generate_in_sight(prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
-        outputs, withheld = generate(prompt, sampling, *more, **options), _withheld.get()
-        return withheld.follow(outputs, sampling.n) if withheld else outputs
+        outputs = generate(prompt, sampling, *more, **options)
+        for follower in _followers.get():
+            outputs = follower.follow(outputs, sampling.n)
+        return outputs
 
     engine.generate = generate_in_sight
 

@@ -6,7 +6,9 @@ steps, and looks at what each layer has been given before the last.
 
 import contextlib
 import math
+import os
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any
 
 import torch
@@ -54,7 +56,7 @@ class Rank:
         with safe_open(path, "pt") as file, set_current_vllm_config(self.vllm_config):
             # Views of the mapping, which goes with the last of them.
             tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
-            faults = self.weightrelay_reloader.load(tensors)
+            faults = self.weightrelay_reloader.load(tensors, Path(path).parent)
         self.synchronize_device()
         more = f", and {len(faults) - _SHOWN} more" if len(faults) > _SHOWN else ""
         return ", ".join(faults[:_SHOWN]) + more
@@ -68,7 +70,7 @@ class _Reloader:
         # and gives the others no memory to be written to. A first try shows which they are.
         self._direct: set[str] = set()
 
-    def load(self, tensors: dict[str, Any]) -> list[str]:
+    def load(self, tensors: dict[str, Any], folder: Path) -> list[str]:
         """Returns what is wrong, if anything."""
         _add_head_bias(self._model, tensors)
         ties, rounding = _ties(self._model), _Rounding(tensors, self._config.dtype)
@@ -82,9 +84,9 @@ class _Reloader:
             else contextlib.nullcontext(),
         ):
             known = len(self._direct)
-            missing = self._fill(tensors, ties)
+            missing = self._fill(tensors, ties, folder)
             if len(self._direct) > known:
-                missing = self._fill(tensors, ties)
+                missing = self._fill(tensors, ties, folder)
         faults = [f"{name} is missing, or a part of it" for name in missing]
         faults += [
             f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
@@ -100,7 +102,7 @@ class _Reloader:
             for name in self._leftovers.find(self._model)
         ]
 
-    def _fill(self, tensors: dict[str, Any], ties: dict[str, str]) -> list[str]:
+    def _fill(self, tensors: dict[str, Any], ties: dict[str, str], folder: Path) -> list[str]:
         """Returns the parameters that it couldn't."""
         model = self._model
         _forget_expert_kernels(model)
@@ -108,7 +110,7 @@ class _Reloader:
         for name in self._direct:
             materialize_layer(layer := _layer_of(model, name), layerwise.get_layerwise_info(layer))
             model.get_parameter(name).fill_(math.nan)  # to show what is not written
-        loaded = model.load_weights(iter(tensors.items()))
+        loaded = model.load_weights(_showing_progress(tensors, folder))
         unfilled = [
             name for name in _unfilled(model, loaded) if not _needs_no_tensor(model, name, ties)
         ]
@@ -124,6 +126,14 @@ class _Reloader:
             _repack(_layer_of(model, name))
         _renew_convolutions(model)
         return [name for name in unfilled if name not in written]
+
+
+def _showing_progress(tensors: dict[str, Any], folder: Path) -> Iterator[tuple[str, Any]]:
+    """The core answers nothing during a load, so the worker watches this folder's time instead."""
+    for item in tensors.items():
+        with contextlib.suppress(OSError):
+            os.utime(folder)
+        yield item
 
 
 class _KernelScales(TorchFunctionMode):  # type: ignore[misc]

@@ -135,7 +135,8 @@ def _listed(items: dict[int, Json]) -> list[Json]:
 def _count_usage(reply: Json) -> Json | None:
     """An engine that is stopped never says it."""
     prompts = {tuple(part.get("prompt_token_ids") or ()) for part in (reply, *reply["choices"])}
-    if not (given := sum(map(len, prompts))):
+    has_ids = any(choice.get("token_ids") is not None for choice in reply["choices"])
+    if not (has_ids and (given := sum(map(len, prompts)))):
         return None
     made = sum(len(choice.get("token_ids") or ()) for choice in reply["choices"])
     return {"prompt_tokens": given, "completion_tokens": made, "total_tokens": given + made}
