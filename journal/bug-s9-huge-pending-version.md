@@ -18,4 +18,7 @@ its thread's CPU time, or if they allocate 128 MB. `test_costs.py` sends each ki
 fails unless the node's memory levels off. It leaves out the trainer's own routes, the gateway's (see [S4](bug-s4-costly-body.md)), and reports to the
 monitor, which takes at most 32 MB of one.
 
+At first it would also have passed if a node had hung up on every message unread, or if a route had been renamed or closed to its role. Now each kind must be taken once, and each
+request must reach a handler. It still misses a leak of under 300 kB for each batch, and memory that Python doesn't trace.
+
 **Trying to break it.** A tester only read the fix, and reported no way round.

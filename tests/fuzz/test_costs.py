@@ -7,6 +7,7 @@ node's loop must keep turning, and its memory must level off while more of the s
 import asyncio
 import contextlib
 import random
+import re
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from functools import partial
@@ -23,7 +24,7 @@ from tests.fuzz.values import largest
 from tests.ports import reserved_port
 from weightrelay.codec.piece import MAX_PIECES, Attempt
 from weightrelay.config import Settings, split_address
-from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.errors import Forbidden, Unavailable, WeightRelayError
 from weightrelay.net.channel import MAX_FRAME_BYTES, Channel
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
@@ -93,14 +94,22 @@ class Fleet:
             count = min(limit_bytes // (len(messages.encode(message)) + 16), MAX_FRAME_MESSAGES)
             return send(messages.encode([naming(attempt(), message) for _ in range(count)]))
 
+        # The others end a connection.
+        mixed = [it for it in samples if not isinstance(it, Block | Refusal | Leaving)]
+        for message in mixed:  # A node that hung up on it unread would pass all the rest.
+            frame = messages.encode([naming(following(), message)])
+            # The first tries may meet connections that had ended already.
+            is_taken = await send(frame) or await send(frame) or await send(frame)
+            assert is_taken, f"{name} hangs up on one {type(message).__name__}"
         for message in samples:
             await self.assert_levels_off(name, partial(send_many, message, following))
             await send_many(message, lambda: head)
-        # The others end a connection.
-        mixed = [it for it in samples if not isinstance(it, Block | Refusal | Leaving)]
         for order in (mixed, mixed[::-1]):
             for attempt in (following(), head):
-                await send(messages.encode([naming(attempt, message) for message in order]))
+                batch = [naming(attempt, message) for message in order]
+                if not await send(messages.encode(batch)):  # It has not read the rest.
+                    for message in batch:
+                        await send(messages.encode([message]))
 
 
 @pytest.fixture(scope="module")
@@ -259,8 +268,11 @@ def test_a_request_costs_little(fleet: Fleet, name: str, role: Role) -> None:
     async def ask(client: Client, route: str, kind: Any) -> None:
         method, path = route.split()
         body = messages.encode(largest(kind, fleet.rng)) if kind else None
-        with contextlib.suppress(WeightRelayError):  # It refuses, or rightly waits.
+        try:
             await client.request(fleet.local.address(name), method, path, body, timeout_s=1.0)
+        except WeightRelayError as error:  # Its handler refuses, or rightly waits.
+            is_unhandled = isinstance(error, Forbidden) or re.search("HTTP 40[45]", str(error))
+            assert not is_unhandled, f"{route} reaches no handler: {error}"
 
     async def helping() -> bool:
         async with fleet.client(role) as client:
