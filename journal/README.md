@@ -234,3 +234,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-frozen-load](bug-x-vllm-frozen-load.md): a vLLM that froze in a load was waited for 600 s
 - [bug-x-vllm-echo](bug-x-vllm-echo.md): an echo lacked `prompt_logprobs`, and a cut one counted no tokens
 - [bug-x-sglang-meta-info](bug-x-sglang-meta-info.md): two options of SGLang's chats were refused or ignored
+- [bug-x-empty-frames](bug-x-empty-frames.md): empty frames froze relays and stores
+- [bug-x-unasked-replies](bug-x-unasked-replies.md): a relay's replies to nothing filled its workers' memory

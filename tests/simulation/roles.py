@@ -167,7 +167,7 @@ class RealFleet(Fleet):
             f"{aiohttp.__name__}.ClientSession": lambda connector, **_: Pool(
                 self._wire, self, connector
             ),
-            f"{aiohttp.__name__}.TCPConnector": lambda socket_factory, **_: socket_factory,
+            "weightrelay.net.framing.connector": lambda sockets: sockets,
             f"{web.__name__}.StreamResponse": Reply,
             "weightrelay.net.client.Client.connect": self._wire.connect,
             "weightrelay.net.channel.new_response": Reply,

@@ -13,6 +13,7 @@ from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.net import framing
 from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, reset_on_close
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.liveness import Liveness
@@ -332,7 +333,7 @@ def _new_session(
 ) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         middlewares=middlewares,
-        connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=sockets),
+        connector=framing.connector(sockets),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
         auto_decompress=False,

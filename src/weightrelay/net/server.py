@@ -5,6 +5,7 @@ import contextlib
 import logging
 import traceback
 from collections.abc import AsyncIterator
+from functools import partial
 from typing import Protocol, cast
 
 import prometheus_client
@@ -14,6 +15,7 @@ from aiohttp.http import HttpProcessingError
 from weightrelay.config import Cluster, Node, is_loopback, split_address
 from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
 from weightrelay.net.access import ANYONE, WATCHERS, Handler, Routes, guarded
+from weightrelay.net.framing import Caller
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.refusals import STATUS_OF, refusal
 from weightrelay.net.transport import listening
@@ -54,18 +56,20 @@ async def serving(
         FORMAT.version = lambda: service.status(ready=True).get("version")
     http_logger = logging.getLogger("aiohttp.server.weightrelay")
     http_logger.addFilter(_is_our_fault)
-    runner = web.AppRunner(
-        make_app(node, keys, service),
-        logger=http_logger,
-        access_log=None,
-        auto_decompress=False,
-        handler_cancellation=True,
-        shutdown_timeout=0.2,
-    )
+    app = make_app(node, keys, service)
+    runner = web.AppRunner(app, handler_cancellation=True, shutdown_timeout=0.2)
     await runner.setup()
     assert runner.server is not None
+    make_protocol = partial(
+        Caller,
+        runner.server,
+        loop=asyncio.get_running_loop(),
+        logger=http_logger,
+        access_log=None,  # type: ignore[arg-type]
+        auto_decompress=False,
+    )
     try:
-        async with listening(address, keys, runner.server) as port:
+        async with listening(address, keys, make_protocol) as port:
             logger.info("listening on %s", address)
             yield port
     finally:
