@@ -42,7 +42,8 @@ from weightrelay.storage.stores import Stores
 
 _FEW_WORKERS = 12  # So few are all asked, since their own word is newer than their relay's.
 _WORKER_GOOD_FOR_S = 3.0
-_ADDRESS = re.compile(r"(?<![\w.-])[\w.:\[\]-]+:\d+")
+# It starts only where a word does, or a hostile text could make it take quadratic time.
+_ADDRESS = re.compile(r"(?<![\w.:\[\]-])[\w.:\[\]-]+:\d+")
 _LATEST = (1 << 63) - 1
 
 
