@@ -236,3 +236,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-meta-info](bug-x-sglang-meta-info.md): two options of SGLang's chats were refused or ignored
 - [bug-x-empty-frames](bug-x-empty-frames.md): empty frames froze relays and stores
 - [bug-x-unasked-replies](bug-x-unasked-replies.md): a relay's replies to nothing filled its workers' memory
+- [bug-x-interrupted-accept-loss](bug-x-interrupted-accept-loss.md): after an interrupted `--accept-loss`, a plain `restore` dropped versions
+- [bug-x-quadratic-address](bug-x-quadratic-address.md): one relay's report froze the monitor

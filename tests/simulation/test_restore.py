@@ -19,7 +19,7 @@ from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster
-from weightrelay.errors import NoSpace, WeightRelayError
+from weightrelay.errors import NoSpace, Unavailable, WeightRelayError
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.restore import restore
@@ -78,7 +78,7 @@ def _restore(
                 lambda: fleet.state_in(fleet.log_history[-1]).restoring, 60
             )
             midway()
-        assert fleet.world.run_until(lambda: bool(said), 200)
+        assert fleet.world.run_until(lambda: bool(said), 200), fleet.world.violation
     return said[0]
 
 
@@ -206,6 +206,34 @@ def _lose_the_head_while_a_worker_makes_room_for_it(fleet: RealFleet) -> None:
 
 def test_a_head_is_dropped_only_on_request_and_no_worker_then_waits_for_it() -> None:
     play(_lose_the_head_while_a_worker_makes_room_for_it)
+
+
+def _give_up_a_restore_that_accepts_a_loss(fleet: RealFleet) -> None:
+    async def fail(*_: object) -> None:
+        raise Unavailable("interrupted")
+
+    _stop_training(fleet)
+    _train_until(fleet, lambda: True)
+    head = fleet.ledger.head
+    fleet.lose_log({})
+    disks = {name: fleet.copy_disk(name) for name in (FIRST, SECOND)}
+    for name in STORES:
+        _drop_pieces(fleet, name, head)
+    fleet.world.run(2)
+    with patch.object(Stores, "replicate", fail):
+        assert _restore(fleet, accept_loss=True) == "interrupted"
+    assert "say --accept-loss" in _restore(fleet)
+    for name, disk in disks.items():
+        fleet.kill(name)
+        fleet.replace_disk(name, disk)
+        fleet.start(name)
+    fleet.world.run(2)
+    assert _restore(fleet) == str(head)
+    assert _all_come_back(fleet)
+
+
+def test_what_an_interrupted_restore_leaves_does_not_accept_a_loss_for_the_next() -> None:
+    play(_give_up_a_restore_that_accepts_a_loss)
 
 
 def _spread_the_head(fleet: RealFleet) -> None:

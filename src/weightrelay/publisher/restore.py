@@ -287,6 +287,8 @@ async def _keyframes_to_keep(
         base = manifest.base if manifest.attempt in whole else None
         if base is None or not (base.attempt in whole or base.attempt in keyframes):
             return oldest
+        if base.version <= last.version < manifest.version and base != last.head:
+            return oldest  # It goes round the head, as an unfinished `--accept-loss` does.
         manifest = await named_manifest(supply, base)
 
 
