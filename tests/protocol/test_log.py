@@ -173,6 +173,7 @@ def test_the_last_versions_are_kept_however_often_they_are_compacted(apart: int)
             keyframe = Keyframe(entry(version), KEYFRAME_BYTES, compacted=True)
             state = record_keyframe(begin_compaction(state, every=1), keyframe, every)
         assert version - every - 2 * apart < state.floor <= max(version - every + 1, 1)
+        assert apart < every or len(state.keyframes) <= 2
         # Nobody would stop waiting for a keyframe that went while the floor stayed.
         assert [it.version for it in state.keyframes] == [*range(state.floor, version + 1, apart)]
 

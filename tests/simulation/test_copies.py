@@ -122,11 +122,11 @@ def test_new_workers_take_a_version_that_has_just_been_compacted_from_their_peer
 
 def _join_at_a_compaction_of_a_new_layout(fleet: Crowd) -> None:
     """No snapshot of its base will do, so the first few may turn to a relay, and so may workers
-    that are behind. Each of the two relays helps two at once, and those must feed the rest."""
+    that are behind. Each of the two relays may send one copy, and those must feed the rest."""
     _stop_trainer(fleet, past_compaction=0, when=lambda: not _keeps_its_layout(fleet))
     _join(fleet, fleet.workers[:13])
     copies = sum(fleet.keyframe_pieces[relay] for relay in fleet.relays) / len(_head(fleet).spans)
-    fleet.world.require(copies <= 4, f"the relays sent {copies} copies")
+    fleet.world.require(copies <= 2, f"the relays sent {copies} copies")
 
 
 def test_many_new_workers_feed_each_other_a_version_of_a_new_layout() -> None:
