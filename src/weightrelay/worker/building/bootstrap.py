@@ -9,6 +9,9 @@ together feed each other. They follow the head by deltas.
 Peers may also send just enough that nothing stalls. So a worker that would be late at its present
 pace asks its relays for help, and tries a span of the keyframe. If that is quick it prefers the
 keyframe. If not, its own NIC may be what is slow, and a keyframe and chain would cost that more.
+
+Versions cross the link in order, so a keyframe from the trainer holds up all that come after it.
+Until the head is within reach, spans are built at that keyframe's version as its pieces arrive.
 """
 
 import asyncio
@@ -54,12 +57,13 @@ class Bootstrap:
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
+        self._target: Manifest | None = None  # that spans were last taken at
         self._trials = 0  # of the keyframe, while peers were slow
         self._is_trial_due = self._prefers_keyframe = False
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
-        target = await self._head()
+        target = self._target = await first_of(self._head(), self._keyframe_before_head())
         standby = await self._buffers.claim_standby(target.layout)
         self._keep_usable_spans(standby, target)
         lacking = [number for number in range(len(target.spans)) if number not in self._built]
@@ -84,7 +88,7 @@ class Bootstrap:
         return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
 
     def forget(self) -> None:
-        self._built, self._trials = {}, 0
+        self._built, self._target, self._trials = {}, None, 0
         self._is_trial_due = self._prefers_keyframe = False
 
     async def _watch_pace(self) -> None:
@@ -113,6 +117,23 @@ class Bootstrap:
             raise Unavailable("the layout has changed, so the filling goes on in a new buffer")
         return head
 
+    async def _keyframe_before_head(self) -> Manifest:
+        await asyncio.sleep(TIMING.stall_s)
+        await self._watcher.changes.until(self._lacks_trainers_keyframe)
+        return await named_manifest(self._swarm, self._state.keyframes[-1].entry)
+
+    def _lacks_trainers_keyframe(self) -> bool:
+        keyframe = self._state.keyframes[-1]
+        return not keyframe.compacted and self._buffers.version < keyframe.version
+
+    async def _next_target(self, standby: Buffer) -> Manifest:
+        head, keyframe, target = self._state.head, self._state.keyframes[-1], self._target
+        assert head and target
+        is_keyframe = target.entry == keyframe.entry and self._lacks_trainers_keyframe()
+        if not is_keyframe or self._swarm.is_within_reach(head.attempt):
+            target = self._target = await self._head(standby)
+        return target
+
     def _keep_usable_spans(self, standby: Buffer, target: Manifest) -> None:
         """A small file of another size makes a new layout, whose spans may be cut elsewhere. Its
         buffer still has the weights, and losing them at each step would keep the worker out."""
@@ -134,7 +155,7 @@ class Bootstrap:
     # Taking a span.
 
     async def _take_one(self, standby: Buffer, unclaimed: Unclaimed) -> None:
-        while not await self._try_to_take(standby, await self._head(standby), unclaimed):
+        while not await self._try_to_take(standby, await self._next_target(standby), unclaimed):
             pass
 
     async def _try_to_take(self, standby: Buffer, target: Manifest, unclaimed: Unclaimed) -> bool:

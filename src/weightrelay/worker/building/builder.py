@@ -116,7 +116,8 @@ class Builder:
         assert state and state.head
         if self._buffers.standby_pins:  # Their time to drain starts now.
             return None
-        if self._due_before(state):
+        held = self._buffers.manifest
+        if self._due_before(state) or choose_keyframe(state, held.entry if held else None):
             return None
         await self._swarm.manifest(state.head.attempt)
         return state
