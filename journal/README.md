@@ -226,9 +226,9 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-wait-before-tethers](bug-x-wait-before-tethers.md): `wait` returned before a restarted store could stand alone
 - [bug-x-busy-vllm](bug-x-busy-vllm.md): a busy vLLM was taken for dead
 - [bug-t13-frozen-relay](bug-t13-frozen-relay.md): T13, in part: a frozen relay made a dense delta late
-- [bug-t21-cold-region](bug-t21-cold-region.md): T21, open: a region that starts with nothing is late
+- [bug-t21-cold-region](bug-t21-cold-region.md): T21, a region that started with nothing was late
 - [bug-x-neighbours-top-logprobs](bug-x-neighbours-top-logprobs.md): one request to vLLM falsified the others' top logprobs
-- [bug-t22-very-slow-link](bug-t22-very-slow-link.md): T22, open: deltas cross a very slow link twice
+- [bug-t22-very-slow-link](bug-t22-very-slow-link.md): T22, deltas crossed a very slow link twice
 - [bug-x-slow-engine](bug-x-slow-engine.md): an engine that is slow to load missed the 30 s
 - [bug-t11-added-tensor](bug-t11-added-tensor.md): T11, a new layout freed and allocated both buffers
 - [bug-x-vllm-frozen-load](bug-x-vllm-frozen-load.md): a vLLM that froze in a load was waited for 600 s

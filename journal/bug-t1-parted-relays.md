@@ -29,4 +29,4 @@ The other tests are `test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never
 **Cost.** While a sibling is taken for dead, its pieces cross twice, and when that ends one version pays a stall again. Two new messages, which a node from before this change takes for corrupt. A relay whose sibling is down sends each store a heartbeat every second. Parted relays each fetch the manifests.
 Only the first of two keeps a keyframe until they meet again, and of three or more perhaps none. What the other took of a dense delta crosses again at the next compaction.
 
-After those fixes, a second tester struck 13 brief faults. Deltas were back to 1.05 to 1.08 copies after each, but for 1.12 after 25 s apart. [T22](bug-t22-very-slow-link.md) is open.
+After those fixes, a second tester struck 13 brief faults. Deltas were back to 1.05 to 1.08 copies after each, but for 1.12 after 25 s apart.

@@ -1,15 +1,23 @@
-# T21, open: a region that starts with nothing is late
+# T21: a region that started with nothing was late
 
-**How it shows.** 16 workers wait for a first version of 48 MiB at the brief's ratios, and three usual deltas follow. The link needs 123 s for them all, so they are due after 157 s.
-A tester saw the last worker serve after 168 to 199 s. On four quiet cores we saw 296 s, and each relay sent about 5 copies. Nothing had failed.
+**How it showed.** 16 workers wait for a first version of 48 MiB at the brief's ratios, and three usual deltas follow. The link needs 123 s for them all, so they are due after 157 s.
+They took 168 to 296 s, and each relay sent about 5 copies. Nothing had failed. Found by a tester of the transfer.
 
-**Cause.** We have not proved one. A keyframe's piece holds up to 16 MiB and is passed on only when it is whole, so at this size each takes 37 s on the link and 15 s for each hop.
-Workers stall meanwhile, the relays unchoke them, and they then share the relays' NICs. With larger models a piece would be quicker, but we haven't run one.
+**Cause.** There were three. A piece is 1 MiB here, and a pair of them takes 4.7 s on the link.
 
-**What we tried.** No fix. The reports of dripping peers are not the cause: side by side on two busy cores it took 293 s with them, and 278 s without.
-The model in `benchmarks/fanout` doesn't show it: it takes 106 s for a keyframe that the link needs 85 s for.
+- Once version 2 was committed, workers took no more of the keyframe until they had its manifest. Since [versions cross in order](bug-t3-dense-deltas.md), that came after the whole keyframe. They stood idle for over a minute.
+- Workers stalled while they waited for the first pieces, and were unchoked. They then took each new piece from a relay, whose NIC is 80% full without that. So pieces took 15 s, and all stalled again.
+- The keyframe's own manifest came 15 s late, behind three of its pieces.
 
-**The change to [how relays share the link](bug-t3-dense-deltas.md) seems to have made it worse.** In one run of each, side by side, it took 210 s at c58c655,
-221 s just before that change, and 277 s after it.
+**Fix.** A worker builds spans at the keyframe's version until the head is within reach. A slow piece of a new keyframe is shown only to its seeds until it has had time to spread.
+And an awaited manifest may come from a second store.
 
-**Test.** `a_cold_region_is_late.py`.
+| On real processes, one run each | The last worker served after | Copies over the link |
+|---|---|---|
+| Before | 226 s | 1.28 |
+| With only the first fix | 206 s | 1.63 |
+| With all three | 142 s | 1.07 |
+
+**Test.** `test_a_slow_keyframe_spreads_through_the_mesh_while_it_crosses`.
+
+**Cost.** If a keyframe's piece takes over a second on the link, a worker that reaches no peer gets it up to 60 s later, and the last one up to 20 s later. At 140 GB a piece takes 30 ms, and is not held back.

@@ -1,13 +1,32 @@
-# T22, open: deltas cross a very slow link twice
+# T22: deltas crossed a very slow link twice
 
-Found by a tester of [the change to how relays share the link](bug-t3-dense-deltas.md), which caused it. With a model of 4 MiB, a link of 300 kbit/s and no fault, deltas
-of 5% and 8% crossed 1.7 to 2.7 times, and took up to 26 s. At c58c655 it was 1.1 times and 13 s, though it had the same bug at 225 kbit/s. At 900 kbit/s neither has it.
+**How it showed.** With a model of 4 MiB, a link of 300 kbit/s and no fault, deltas of 5% and 8% crossed up to 2.7 times. Found by a tester of
+[the change to how relays share the link](bug-t3-dense-deltas.md), which had made it worse.
 
-**Cause, in part.** The relays take each other to have stalled. While the link is busy, `_check_stalls` now pauses its timer, where it used to set it anew. Putting that
-back gave 1.4 and 1.9 copies. [T21](bug-t21-cold-region.md) also has pieces that take many seconds each, and may share the cause.
+**Cause.** A piece takes seconds there, and the relays' logs showed five ways in which that was taken for a fault.
 
-**Why the change stays.** The bugs that it fixed showed at the brief's own sizes, and made versions late.
+- A sibling was given time for a piece only while that was crossing. It lost that time just as it began to pass the piece on.
+- The link's pace was wrong. A piece of a standing request was timed from its last byte, and a few large replies from before a drop in the rate outweighed all later ones.
+- A router's queue of 64 packets takes 2.6 s at that rate, so a store that was behind it missed its 2.5 s and was disconnected. Slow reads of the head had connections dialled again too.
+- A sibling's claims were queued behind the piece that it was sending, so both relays requested its share.
+- Two versions that stalled in one tick counted as two in a row. We saw that only by reading.
 
-**Test.** `deltas_cross_a_very_slow_link_twice.py`.
+**Fix.** These waits follow the measured pace (`link_queue_s`, `_news_delay_s` and `_passing_time_s`). A piece is timed from its first bytes, and one long reply that is three times slower than usual resets the pace.
 
-**Leads, from reading.** `_on_stalled` takes two versions that stall in one tick for two in a row, so one hiccup could start the 120 s of distrust.
+| On real processes | Copies of dense deltas, with headers and control traffic | Before |
+|---|---|---|
+| 100 kbit/s | 1.55, or 1.16 with a queue of 16 packets | |
+| 150 kbit/s | 1.12 to 1.14 | 2.1 to 2.2 |
+| 200 kbit/s | 1.09 to 1.13 | |
+| 300 kbit/s | 1.07 to 1.11 | 1.1 to 1.9 |
+| 600 kbit/s | 1.06 to 1.07 | |
+| 4.5 Mbit/s with three relays, or dropping to a quarter in mid-transfer | 1.05 to 1.06 | 1.11 to 1.13, in single runs of a tester's |
+| 500 Mbit/s | 1.05 | |
+
+**Still open.** At 100 kbit/s, 64 packets take 7.8 s, which is longer than a read of the head may take. A piece still crosses twice now and then. And each hop stores a piece of 5 s before it passes it on,
+so a delta that needs 22 s took 33 (`deltas_cross_a_very_slow_link_twice.py`).
+
+**Tests.** The last five in `tests/protocol/test_scheduler.py`, and `tests/cluster/test_slow_link.py` on real processes.
+
+**Cost.** Below about 1.6 Mbit/s a frozen store is noticed later, in up to 15 s. Below about 550 kbit/s so is a frozen relay, in up to 5.5 s. A relay that withholds a piece is given twice that piece's time on the link
+beyond the 5 s of a stall, which is no longer capped at 10 s if pieces have really been taking over 5 s.

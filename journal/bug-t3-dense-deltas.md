@@ -27,7 +27,7 @@ The first limits in `test_link.py` were one seed's results, and other seeds pass
 manifests, of which one is a third of a usual delta there, and became B13's own 3 s of the link.
 
 **Trying to break it.** On real processes, dense deltas held at 1 Mbit/s, with a round trip of 0.8 s, and with changing rates. Seven lies were served in 5 to 15 s. With three relays, after a drop in the link's rate, and under a limit of 4.5 Mbit/s,
-single runs cost 1.11 to 1.13 copies. Those have not been followed up.
+single runs cost 1.11 to 1.13 copies. The first two [did not show again](bug-t22-very-slow-link.md), and the last has not been followed up.
 
 **Cost.** The later pieces of a range that is cut wait for an announcement and a request, up to half a second and a round trip. A connection that has been idle needs four round trips to
 reach a full queue. A round trip of over half a second limits a connection to a few pieces in each. Links of over 200 Mbit/s were not measured. A worker may swap once more among dense deltas.

@@ -4,13 +4,15 @@
 
 **Cause.** That relay downloaded its half at full speed. Its sibling fetched the same half again, and only after its own half and a stall.
 
-**Fix.** A relay that gets its sibling's pieces, while most of its own have not reached the sibling after 2.5 s, owns nothing for 30 s. And what a relay holds and has not passed on, 5 s after it last
+**Fix.** A relay whose NIC has not sent what it downloaded 2.5 s ago *yields*: it owns nothing until it has been seen to send quickly (`protocol/yielding.py`). And what a relay holds and has not passed on, 5 s after it last
 used the link, crosses for a waiting worker without the link first standing idle.
 
 **Test.** `test_a_relay_that_cannot_pass_its_share_on_leaves_the_link_to_its_sibling`. A delta of 26 s was 18 s late there, and is now 2 s late.
 
-**Still open (T14).** At a twentieth of the link's rate, the audit's `slow_relay` is in time, but three of its usual deltas cost the link 1.4 to 1.8 times their size. The slow relay does not always yield. We have not traced why, and the simulation does not show it.
+**A NIC at a twentieth of the link's rate (T14)** still cost usual deltas 1.4 to 1.8 copies at first. A relay then judged itself by its sibling's announcements, which are late whichever of the two is slow.
+So the sound relay yielded too, or neither did. And it yielded for only 30 s, which is less than a step. It now counts the bytes that the kernel has had acknowledged, and has no timer.
+The first half of the audit's `slow_relay` holds B13 with three seeds. The tests are `test_a_relay_whose_nic_crawls_…` and `tests/protocol/test_yielding.py`.
 
-**Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late. A lying sibling can make it yield, and gains only the stall that it could cause anyway.
+**Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late, and that includes the first after it has recovered. If both yield, one version stalls. A relay reads each subscriber's count four times a second.
 
-**Trying to break it.** A tester slowed each relay in turn. Deltas of 9.5 s took 16 to 17 s, and 1.4 to 1.6 copies, which is what is left of T14.
+**Trying to break it.** A tester slowed each relay in turn. Deltas of 9.5 s took 16 to 17 s, and 1.4 to 1.6 copies, which was T14.

@@ -509,12 +509,15 @@ def test_a_slow_fleet_has_not_stalled_unless_only_later_versions_arrive(
     assert (V2 in node.stalled) == stalls
 
 
-def seconds_until_it_crosses(link_bytes_per_s: int | None, every_s: int) -> int | None:
+def seconds_until_it_crosses(
+    link_bytes_per_s: int | None, every_s: int, *, is_sized: bool = False
+) -> int | None:
     """After its own share, of one piece. Its sibling comes up with another every so often."""
     node = Node(owned=bits(99) if link_bytes_per_s else 0)
     node.connect("store", ACROSS_LINK)
     node.connect("sibling", SERVER, held=0, crossing=ALL << 100)
     node.want(bits(*range(99, 1000)))
+    node.scheduler.sized(V1, 16 * MB * is_sized)
     if link_bytes_per_s:
         assert node.requests() == [("store", 99)]
         node.wait(16 * MB // link_bytes_per_s, store=link_bytes_per_s)
@@ -539,6 +542,11 @@ def test_a_sibling_far_slower_than_the_link_is_given_up_however_it_paces_itself(
 
 def test_a_sibling_is_waited_for_as_long_as_the_link_explains_it() -> None:
     assert seconds_until_it_crosses(MB // 10, every_s=160) is None
+
+
+@pytest.mark.parametrize("every_s", [176, 200])
+def test_on_a_very_slow_link_a_sibling_may_fall_two_pieces_behind_its_pace(every_s: int) -> None:
+    assert seconds_until_it_crosses(MB // 10, every_s, is_sized=True) is None
 
 
 def test_a_sibling_at_half_of_the_link_s_pace_is_given_up_within_seconds() -> None:
@@ -632,3 +640,61 @@ def test_a_link_that_was_timed_on_a_tiny_piece_does_not_excuse_a_sibling_for_hou
     node.deliver("sibling", 1, size_bytes=16 * MB)
     node.wait(3 * TIMING.stall_s)
     assert node.requests() == [("store", 2)]
+
+
+# A link so slow that one piece takes seconds.
+
+SLOW_BYTES_PER_S, PIECE_BYTES = 37_500, 84_000
+
+
+def behind_a_slow_link(owned: int = bits(99)) -> Node:
+    node = Node(owned)
+    node.connect("store", ACROSS_LINK)
+    node.learn_pace("store", SLOW_BYTES_PER_S)
+    return node
+
+
+def test_a_sibling_gets_time_to_pass_on_a_piece_that_has_crossed() -> None:
+    node = behind_a_slow_link()
+    node.connect("sibling", SERVER, held=0, crossing=bits(1))
+    node.want(bits(1))
+    node.scheduler.sized(V1, PIECE_BYTES)
+    node.wait(4.5)
+    node.scheduler.announced("sibling", V1, bits(1))
+    assert node.requests() == [("sibling", 1)]
+    node.wait(3, sibling=PIECE_BYTES / 3)
+    assert node.requests() == []
+
+
+def test_a_store_is_not_disconnected_for_the_time_that_the_link_s_queue_takes() -> None:
+    node = behind_a_slow_link(ALL)
+    node.want(bits(1))
+    node.requests()
+    node.wait(2 * TIMING.link_deadline_s)
+    assert not node.to_disconnect
+    node.wait(TIMING.link_deadline_s)
+    assert node.to_disconnect == {"store"}
+
+
+def test_a_sibling_s_share_is_left_while_its_claims_may_be_queued_behind_a_piece() -> None:
+    node = behind_a_slow_link()
+    node.connect("sibling", SERVER, held=bits(1))
+    node.want(bits(1, 2))
+    assert node.requests() == [("sibling", 1)]
+    node.wait(3, sibling=PIECE_BYTES / 3)
+    assert node.requests() == []
+
+
+def test_the_pace_is_learned_from_one_piece_after_a_drop_in_the_rate() -> None:
+    node = Node()
+    node.connect("store", ACROSS_LINK)
+    node.learn_pace("store", MB)
+    node.learn_pace("store", SLOW_BYTES_PER_S)
+    assert node.scheduler.link_bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)
+
+
+def test_a_piece_of_a_standing_request_is_timed_from_its_first_bytes() -> None:
+    node = with_standing_request()
+    assert node.scheduler.is_reply("a", V1.item_at(1), 2.0)
+    node.scheduler.delivered("a", V1.item_at(1), 2 * SLOW_BYTES_PER_S, 2.0, since_s=0.0)
+    assert node.scheduler.link_bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)

@@ -151,7 +151,7 @@ def test_a_whole_chain_is_fetched_only_once_most_workers_have_said_that_they_nee
 ) -> None:
     prefetcher, workers = Mock(), [Subscriber() for _ in range(4)]
     relay._prefetcher = prefetcher
-    relay._seeder._subscribers = dict.fromkeys(workers)
+    relay._seeder._subscribers = dict.fromkeys(workers, Mock())
     for worker in [workers[0], *workers[:3]]:
         relay._seeder._on_message(worker, Stalled(Series(Attempt(2, 1, 1)), b"\1", True))
     asked = prefetcher.fetch_for_worker.call_args_list

@@ -116,7 +116,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("nobody forwards", "peer", "worker/swarm.py",
      "            self._held.add(item)\n", ""),
     ("a relay announces everything to everyone", "peer", "protocol/tracker.py",
-     "ALL if is_unchoked else known.seeded[series]", "ALL"),
+     "unchoked | known.seeded[series]", "ALL"),
     ("a piece has one seed", "peer", "protocol/tracker.py",
      "OWNER_SEEDS if is_owner else 1", "int(is_owner)"),
     ("nobody is asked for what an overdue peer owes", "peer", "protocol/scheduler.py",

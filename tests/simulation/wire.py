@@ -90,8 +90,11 @@ def serve(service: Service) -> Server:
     async def healthz(_: web.Request) -> web.Response:
         return web.Response()
 
+    async def status(_: web.Request) -> web.Response:
+        return web.json_response(service.status(ready=True))
+
     groups: Iterable[Iterable[web.RouteDef]] = service.routes().values()
-    routes = [web.get("/readyz", readyz), web.get("/healthz", healthz)]
+    routes = [web.get("/readyz", readyz), web.get("/healthz", healthz), web.get("/status", status)]
     routes += [route for group in groups for route in group]
     patterns = [re.sub(r"\{(\w+)[^/]*\}", r"(?P<\1>[^/]+)", route.path) for route in routes]
 
@@ -139,6 +142,9 @@ class Socket:
 
     def arrived_bytes(self) -> int:
         return self._arrived_bytes
+
+    def delivered_bytes(self) -> int:
+        return self.other._arrived_bytes
 
     def say(self, batch: Sequence[object]) -> None:
         """Sends messages that nothing may tamper with."""

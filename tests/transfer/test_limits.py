@@ -218,7 +218,7 @@ def test_a_compaction_of_140_gb_keeps_to_a_relay_s_5_kb_a_second_of_control_traf
     """Three stores announce their pieces as they make them, though no relay may ask for one yet."""
     held = ItemSet(PieceName(SERIES.attempt, index, compacted=True) for index in range(8500))
     uploader, relay = LinkUploader(held, Mock()), Subscriber()
-    uploader._subscribers[relay] = None
+    uploader._subscribers[relay] = Mock()
     uploader._announce_all_to(relay)
     relay.take_outbox()
     sent_bytes, batches = 0, 60

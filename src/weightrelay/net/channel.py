@@ -63,6 +63,10 @@ class Channel:
         """By the kernel's count, which shows progress in the middle of a frame too."""
         return self._delivered_and_arrived_bytes()[1]
 
+    def delivered_bytes(self) -> int:
+        """Those that the other end's kernel has acknowledged."""
+        return self._delivered_and_arrived_bytes()[0]
+
     def _is_idle(self) -> bool:
         now, carried_bytes = now_s(), sum(self._delivered_and_arrived_bytes())
         then, before_bytes = self._counted = self._counted or (now, carried_bytes)

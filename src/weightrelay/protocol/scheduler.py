@@ -29,7 +29,7 @@ from collections.abc import Callable, Collection, Container, Iterable, Mapping
 from dataclasses import dataclass, field
 from enum import Enum
 from functools import lru_cache, reduce
-from itertools import accumulate, cycle, islice, product
+from itertools import accumulate, cycle, filterfalse, islice, product
 from operator import and_
 from typing import NamedTuple
 
@@ -58,7 +58,8 @@ class Timing:
     tick_s: float = 0.25
     # A source in the node's own region that owes a reply may be silent for this long,
     deadline_s: float = 1.0
-    # and a store beyond the link for this long. A relay whose heartbeat is this late is down.
+    # and a store beyond the link for this long, unless the link is so slow that its queue takes
+    # longer. A relay whose heartbeat is this late is down.
     link_deadline_s: float = 2.5
     # The wait of rule 6. For workers it is only an upper limit: see `worker_timing`.
     stall_s: float = 5.0
@@ -98,6 +99,8 @@ _PIPELINED_SAMPLES = 4
 # A store may owe as many items as it has sent in this time, and this many more. It must be longer
 # than the round trip. But a request can't be taken back, and a relay that freezes wastes them all.
 _LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
+# However slow its link, a router may queue 64 packets, and one that it drops waits for them again.
+_ROUTER_QUEUE_BYTES = 256 << 10
 # Connections share a link very unevenly, so a relay uses one. But near this rate it may be TCP's
 # buffers that hold a connection back, and not the link.
 _CONNECTION_BYTES_PER_S = 16e6
@@ -150,6 +153,11 @@ class _Pace:
             middle = bisect_left(list(accumulate(sizes)), sum(sizes) / 2)
             self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
 
+    def forget_if_slower(self, size_bytes: int, took_s: float) -> None:
+        """Or a few large replies from before a drop in the rate would set the pace for long."""
+        if took_s > self.allowance_s(size_bytes) / 2:
+            self._replies.clear()
+
     def samples_wanted(self, long_s: float) -> int:
         """A lone reply that was not long may have been all round trip. Only replies that follow
         each other closely then show the pace."""
@@ -201,6 +209,10 @@ class _Source:
         return len(self.requested_at_s)
 
     @property
+    def owes_pieces(self) -> bool:
+        return any(self.requested[series] > 1 for series in self.requested.series)
+
+    @property
     def is_reliable(self) -> bool:
         return self.state is not State.OVERDUE and not self.refusals
 
@@ -234,9 +246,9 @@ class _Want:
     was_pending: bool = False
     is_hurried: bool = False  # A worker is late with it, so a relay may send what a peer owes.
     withheld_ticks: int = 0  # see `_check_withheld`
-    # What a store had and no other relay had taken, at each tick of the last `deadline_s`.
+    # What a store had and no other relay had taken, at each recent tick, newest first.
     untaken: deque[int] = field(default_factory=deque)
-    ripe: int = 0  # what has been so for all that time
+    ripe: int = 0  # what has been so for longer than news of a request can take
 
     @property
     def is_pending(self) -> bool:
@@ -336,11 +348,19 @@ class Scheduler:
         source = self._sources[name]
         source.deadline_s = self._deadline_for(source, now_s)
 
-    def delivered(self, name: str, item: Item, size_bytes: int, now_s: float) -> None:
-        """The source has sent the item, and it was not found to be wrong."""
+    def delivered(
+        self, name: str, item: Item, size_bytes: int, now_s: float, since_s: float = math.inf
+    ) -> None:
+        """The source has sent the item, and it was not found to be wrong. It had been arriving
+        `since_s`, which under a standing request may be long before it was known to be owed."""
         source, (series, position) = self._sources[name], locate(item)
-        if not source.kind.is_across_link or (position and self._times_the_link(source, now_s)):
-            self._pace_of(source).add(size_bytes, now_s - source.reply_began_s)
+        took_s = now_s - min(source.reply_began_s, since_s)
+        if not source.kind.is_across_link:
+            self._region_pace.add(size_bytes, took_s)
+        elif position and self._times_the_link(source, took_s):
+            if took_s >= self._timing.deadline_s:
+                self._link_pace.forget_if_slower(size_bytes, took_s)
+            self._link_pace.add(size_bytes, took_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
         self._replied(source, item, now_s)
         # A peer earns time only for its bytes, so small replies can't keep renewing its deadline.
@@ -441,6 +461,15 @@ class Scheduler:
         stores = self._stores
         return min((it.version for s in stores for it in s.requested.series), default=math.inf)
 
+    def link_bytes_per_s(self) -> float:
+        """What one connection has lately carried, or 0."""
+        return 1 / max(self._link_pace.usual_s(1), 1e-12)
+
+    def link_time_s(self, size_bytes: int) -> float:
+        """How long an item takes to cross. Before any has, it is infinite."""
+        pace = self._link_pace  # If it was timed on small replies, it overstates a large one.
+        return min(pace.usual_s(size_bytes), pace.usual_reply_s + self._timing.deadline_s)
+
     def claimants(self, series: Series) -> list[str]:
         """The other relays that say that they hold, or have requested, what is wanted of it."""
         bits = self._wants[series].bits if series in self._wants else 0
@@ -536,9 +565,14 @@ class Scheduler:
     def _offered_by(self, store: _Source, series: Series) -> int:
         stores = [it for it in self._stores if it.is_reliable]
         announced, ripe = store.announced[series], self._wants[series].ripe
-        if not store.owed:  # A second store is used only for what the first has lacked a while.
-            for busy in (it for it in stores if it.owed and not self._needs_help(it)):
-                announced &= busy.lacking[series] & ~busy.announced[series] & ripe
+        with_pieces = [it for it in stores if it.owes_pieces]
+        if not store.owed or (with_pieces and not store.owes_pieces):
+            # A second store is used only for what the first has lacked a while, and for a manifest
+            # that would queue behind its own pieces. Workers take none of a keyframe before that.
+            owing = with_pieces or [it for it in stores if it.owed]
+            for busy in filterfalse(self._needs_help, owing):
+                manifest = self._wants[series].is_awaited and busy.requested[series] > 1
+                announced &= busy.lacking[series] & ~busy.announced[series] & ripe | manifest
         elif store.is_reliable:  # Its announcements arrive late, behind its pieces.
             announced |= _union([it.announced[series] for it in stores]) & ~store.lacking[series]
         return announced
@@ -628,11 +662,24 @@ class Scheduler:
                 store.tick_bytes.popleft()
             since_s = now_s - timing.link_deadline_s
             store.late = ItemSet(it for it, at_s in store.requested_at_s.items() if at_s < since_s)
+        ticks = 1 + round((timing.deadline_s + self._news_delay_s(now_s)) / timing.tick_s)
         for series, want in self._wants.items():
-            want.untaken.append(want.bits & self._at_stores(series) & ~self._taken(series))
-            if len(want.untaken) > timing.deadline_s / timing.tick_s:
-                want.ripe = reduce(and_, want.untaken)
-                want.untaken.popleft()
+            want.untaken.appendleft(want.bits & self._at_stores(series) & ~self._taken(series))
+            if len(want.untaken) > ticks:
+                want.untaken.pop()
+            want.ripe = reduce(and_, islice(want.untaken, ticks)) * (len(want.untaken) >= ticks)
+
+    def _news_delay_s(self, now_s: float) -> float:
+        """Another relay's announcements queue behind the pieces that it owes this one."""
+        asked_s = [next(iter(it.requested_at_s.values())) for it in self._siblings() if it.owed]
+        return min(now_s - min(asked_s, default=now_s), self.link_queue_s())
+
+    def link_queue_s(self) -> float:
+        """How long a full queue may hold up a reply. It holds only a few replies, so this is
+        seconds only on a link that needs a good part of a second for each."""
+        pace = self._link_pace
+        queue_s = min(pace.usual_s(_ROUTER_QUEUE_BYTES), _SLOWDOWN * pace.usual_reply_s)
+        return 0.0 if queue_s == math.inf else min(queue_s, self._timing.disconnect_s)
 
     def _at_stores(self, series: Series) -> int:
         return _union([store.announced[series] for store in self._stores])
@@ -686,12 +733,13 @@ class Scheduler:
         return to_disconnect
 
     def _deadline_for(self, source: _Source, now_s: float) -> float:
-        timing = self._timing
-        return now_s + (timing.link_deadline_s if source.kind.is_across_link else timing.deadline_s)
+        if source.kind.is_across_link:
+            return now_s + max(self._timing.link_deadline_s, self.link_queue_s())
+        return now_s + self._timing.deadline_s
 
-    def _times_the_link(self, store: _Source, now_s: float) -> bool:
+    def _times_the_link(self, store: _Source, took_s: float) -> bool:
         """A short reply with none behind it, like a manifest, times little but the round trip."""
-        is_long = now_s - store.reply_began_s >= self._timing.deadline_s
+        is_long = took_s >= self._timing.deadline_s
         return is_long or store.owed > 1 or self._link_pace.usual_reply_s == math.inf
 
     def _pace_of(self, source: _Source) -> _Pace:
@@ -707,8 +755,7 @@ class Scheduler:
         A relay knows how fast the link is. It counts a delivery for what that would have taken to
         cross, so that another relay can't hold it up by passing on a piece now and then.
         """
-        pace = self._link_pace  # If it was timed on small replies, it overstates a large one.
-        earned_s = min(pace.usual_s(size_bytes), pace.usual_reply_s + self._timing.deadline_s)
+        earned_s = self.link_time_s(size_bytes)
         latest_s = now_s + self._timing.stall_s + (0 if earned_s == math.inf else earned_s)
         for series, want in self._wants.items():
             counts = is_compacted(item) or attempt_of(item).version <= series.version
@@ -732,7 +779,7 @@ class Scheduler:
             elif crossing_version <= series.version:
                 want.stalls_at_s += self._timing.tick_s
                 self._check_withheld(series, want)
-            elif (late_s := now_s - self._crossing_time_s(series, want)) < want.stalls_at_s:
+            elif (late_s := now_s - self._passing_time_s(series, want)) < want.stalls_at_s:
                 if late_s >= want.awaited_since_s + self._timing.stall_s and self._is_needed(
                     series
                 ):
@@ -753,7 +800,8 @@ class Scheduler:
         withheld = want.bits & _union([it.announced[series] for it in self._in_region()])
         is_idle = not any(map(self._next_requests_of, siblings))
         want.withheld_ticks = want.withheld_ticks + 1 if withheld and is_idle else 0
-        if want.withheld_ticks > self._stall_ticks and self._is_needed(series):
+        withheld_s = want.withheld_ticks * self._timing.tick_s - self._passing_time_s(series, want)
+        if withheld_s > self._timing.stall_s and self._is_needed(series):
             want.stalled |= withheld
 
     def _oldest_held_up_by_link(self, now_s: float) -> float:
@@ -763,13 +811,19 @@ class Scheduler:
         busy = (it for it in self._stores if not it.room or it.reply_began_s < since_s)
         return min((it.version for s in busy for it in s.requested.series), default=math.inf)
 
-    def _crossing_time_s(self, series: Series, want: _Want) -> float:
-        """On a slow link, another relay has nothing to show until its first piece has crossed. It
-        is given the time for that, but not so much that a false claim could hold the region up."""
-        near = self._siblings()
-        if not (want.largest_bytes and any(it.crossing[series] & want.bits for it in near)):
+    def _passing_time_s(self, series: Series, want: _Want) -> float:
+        """Another relay has nothing to show until a piece has crossed the link and then reached
+        this one. It is given the time for both. So that a false claim can't hold the region up,
+        each counts for a stall at most, unless pieces have really been taking longer."""
+        pace, near = self._link_pace, self._siblings()
+        is_timed = pace.usual_reply_s < math.inf
+        coming = _union([it.crossing[series] | it.requested[series] * is_timed for it in near])
+        if not (self._stores and coming & want.bits):
             return 0.0
-        return 2 * min(self._link_pace.usual_s(want.largest_bytes), self._timing.stall_s)
+        if not want.largest_bytes:  # Its manifest may be queued behind pieces of unknown size.
+            return 2 * pace.usual_reply_s if is_timed and want.bits & 1 else 0.0
+        most_s = max(self._timing.stall_s, pace.usual_reply_s if is_timed else 0.0)
+        return 2 * min(pace.usual_s(want.largest_bytes), most_s)
 
     def _measure_link(self, series: Series, want: _Want) -> None:
         """A relay that has never used the link can't tell whether the link is slow or another relay

@@ -48,6 +48,17 @@ _MOST_UNHELPED = 4  # Fewer may just be slow themselves.
 RESCUE_STALLS, _BOOTSTRAP_RESCUE_STALLS, _RESCUE_ODDS = 2, 6, 256
 # A piece that the relay holds has usually reached every worker in this time.
 _SPREAD_S = 4.5
+# But a keyframe's piece may need several times as long as it did on the link.
+_SPREADING_CROSSINGS, _MOST_SPREADING_S = 5, 20.0
+
+
+def spreading_s(crossing_s: float, stall_s: float) -> float:
+    """How long a keyframe's piece is left to the mesh, if it took this long on the link.
+
+    Where pieces take seconds, workers stall though nothing is wrong. If those that are unchoked
+    took each new piece from the relay, its NIC would fall behind the link, and all would stall.
+    """
+    return min(max(_SPREADING_CROSSINGS * crossing_s - stall_s, 0.0), _MOST_SPREADING_S)
 
 
 def owned_by(rank: int, relay_count: int, series: Series) -> int:
@@ -137,6 +148,7 @@ class Tracker(Generic[W]):
         self._turns: list[W] = []  # one of each host that has not been seeded in this pass
         self._round = _Round[W](-math.inf)
         self._newest_version = 0
+        self.spreading = ItemSet()  # what is shown only to its seeds: see `spreading_s`
 
     def __len__(self) -> int:
         return len(self._workers)
@@ -181,8 +193,10 @@ class Tracker(Generic[W]):
         if (known := self._workers.get(worker)) is None:
             return 0
         last_shown = max(known.unchoked_version, known.rescued_version)
-        is_unchoked = series.version <= last_shown or len(self._workers) == 1
-        return ALL if is_unchoked else known.seeded[series]
+        if len(self._workers) == 1:
+            return ALL
+        unchoked = ~self.spreading[series] if series.version <= last_shown else 0
+        return unchoked | known.seeded[series]
 
     def help(self, worker: W, version: int, now_s: float, *, is_owed: bool = True) -> list[str]:
         """For a stalled worker that needs something that the relay holds. Returns peers for it.

@@ -12,12 +12,10 @@ compact. The other takes what that leaves lying, and the workers subscribe to bo
 
 import asyncio
 import math
-from collections import deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import reduce
 from operator import or_
-from typing import NamedTuple
 
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster, RegionNode, addresses_of
@@ -31,15 +29,25 @@ from weightrelay.protocol.announcements import (
     ItemSet,
     Note,
     Series,
+    locate,
     pack,
     unpack,
 )
-from weightrelay.protocol.scheduler import ACROSS_LINK, SERVER, TIMING, Scheduler, sibling_silence_s
+from weightrelay.protocol.scheduler import (
+    ACROSS_LINK,
+    SERVER,
+    STANDING_SERIES,
+    TIMING,
+    Scheduler,
+    sibling_silence_s,
+)
 from weightrelay.protocol.tracker import owned_by
+from weightrelay.protocol.yielding import Yielding
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
@@ -68,12 +76,6 @@ class _Noted:
         return reduce(or_, (unpack(a.held) for it in notes for a in it if a.series == series), 0)
 
 
-class _Arrival(NamedTuple):
-    at_s: float
-    item: Item
-    has_crossed: bool
-
-
 class Link:
     def __init__(
         self,
@@ -90,8 +92,8 @@ class Link:
         self._unshared = ItemSet()
         self._first_store = cluster.relays.index(node)  # So relays share the load among them.
         self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
-        self._arrivals = deque[_Arrival]()  # of the last `stall_s`
-        self._yields_until_s = -math.inf  # see `_yield_if_slow`
+        self._yielding = Yielding()
+        self._new_deltas = Recent[Series, None](STANDING_SERIES)
         self._stalls: dict[
             str, tuple[int, float]
         ] = {}  # each sibling's last: the version, and when
@@ -110,6 +112,7 @@ class Link:
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note = self._on_note
         self.has_workers: Callable[[], bool] = lambda: True
+        self.count_sent_bytes: Callable[[], int] = lambda: 0  # to workers and relays
         self.held = ItemSet()  # what this relay announces
         self.left_version = 0  # the newest delta that it has left to the other relays
         self.traffic = Traffic()
@@ -133,6 +136,9 @@ class Link:
 
     def place_standing_requests(self, series: Series, ranges: int) -> None:
         """Not under a limit, which is kept by holding requests back."""
+        if ranges:
+            self._new_deltas[series] = None
+            self._yielding.began_version(self.scheduler.link_bytes_per_s())
         if ranges and self._limit_bits_per_s == math.inf:
             self.fetcher.place_standing_requests(series, ranges, self._stores())
 
@@ -206,7 +212,7 @@ class Link:
         living = self._living_relays()
         followers = self.count_followers() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
-        is_yielding = now_s() < self._yields_until_s and not self._unheard_siblings()
+        is_yielding = self._yielding.is_on and not self._unheard_siblings()
         is_isolated = bool(self._parted_siblings()) and not self.has_workers()
         if is_yielding or is_isolated or not is_agreed:
             return self._unshared[series]
@@ -227,9 +233,12 @@ class Link:
             "another relay is not passing on its share, so this one brings it over the link",
             extra={"version": series.version},
         )
+        if not self.scheduler.claimants(series):  # They may all have yielded.
+            self._yielding.end()
         for sibling in self.scheduler.claimants(series):
             version, at_s = self._stalls.get(sibling, (0, -math.inf))
-            is_again = version != series.version and now_s() - at_s < TIMING.disconnect_s
+            since_s = now_s() - at_s  # Versions that stall together have one cause.
+            is_again = version != series.version and TIMING.tick_s < since_s < TIMING.disconnect_s
             self._stalls[sibling] = series.version, now_s()
             if is_again or sibling in self._parted_siblings():
                 self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
@@ -258,24 +267,16 @@ class Link:
         self._send_notes()
 
     def _yield_if_slow(self) -> None:
-        """What a relay downloads and can't pass on has to cross again. So if the others' pieces
-        reach it, but most of its own don't reach them, it leaves the link to them for a while."""
-        arrivals, siblings = self._arrivals, self._siblings(self._client.cluster)
-        while arrivals and arrivals[0].at_s < now_s() - TIMING.stall_s:
-            arrivals.popleft()
-        crossed = [it for it in arrivals if it.has_crossed]
-        if 2 * (len(arrivals) - len(crossed)) < len(crossed):
-            return
-        due = ItemSet(it.item for it in crossed if it.at_s < now_s() - TIMING.link_deadline_s)
-        due_count = unsent_count = unreceived_count = 0
-        for series in due.series:
-            theirs = reduce(or_, (self.scheduler.announced_by(it, series) for it in siblings), 0)
-            if theirs > 1:  # Otherwise they may not want it.
-                due_count += due[series].bit_count()
-                unsent_count += (due[series] & ~theirs).bit_count()
-                unreceived_count += (theirs & ~self.held[series]).bit_count()
-        if unsent_count > max(2, due_count / 2, 2 * unreceived_count):
-            self._yields_until_s = now_s() + 2 * TIMING.disconnect_s
+        siblings, was_on = self._siblings(self._client.cluster), self._yielding.is_on
+
+        def is_with_sibling(piece: Item) -> bool:
+            series, position = locate(piece)
+            return any(self.scheduler.announced_by(it, series) >> position & 1 for it in siblings)
+
+        link_bytes_per_s = self.scheduler.link_bytes_per_s()
+        self._yielding.tick(now_s(), self.count_sent_bytes(), link_bytes_per_s, is_with_sibling)
+        if self._yielding.is_on and not was_on:
+            logger.warning("this relay is slow to pass pieces on, so it gives up its share")
 
     # Notes.
 
@@ -325,7 +326,6 @@ class Link:
 
     async def _accept(self, source: str, item: Item, data: bytearray) -> None:
         has_crossed = source not in self._siblings(self._client.cluster)
-        self._arrivals.append(_Arrival(now_s(), item, has_crossed))
         if has_crossed:
             metrics.LINK_BYTES.labels("keyframe" if is_compacted(item) else "version").inc(
                 len(data)
@@ -333,6 +333,9 @@ class Link:
             self.traffic.add(item, len(data))
             await self._keep_to_limit(len(data))
         await self._keep(item, data, has_crossed)
+        is_wanted = self.has_workers() and not self._unheard_siblings()
+        if has_crossed and is_wanted and locate(item)[0] in self._new_deltas:
+            self._yielding.crossed(item, len(data), now_s())
 
     async def _keep_to_limit(self, size_bytes: int) -> None:
         """The store gets its next request only after this, which is what slows the link down.

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from aiohttp import web
 
-from weightrelay.codec.piece import Item
+from weightrelay.codec.piece import Attempt, Item, PieceName
 from weightrelay.config import Cluster, RegionNode, addresses_of, find_node
 from weightrelay.errors import BadConfig, Corrupt
 from weightrelay.net.access import Routes
@@ -28,6 +28,7 @@ from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.seeder import Seeder
 from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
@@ -71,6 +72,9 @@ class Relay:
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._on_lacking)
         self._link.has_workers = self._seeder.hears_anyone
+        self._link.count_sent_bytes = lambda: (
+            self._seeder.count_sent_bytes() + self._for_siblings.count_sent_bytes()
+        )
         self._seeder.on_waiting = self._prefetcher.on_waiting_worker
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores
@@ -127,6 +131,16 @@ class Relay:
         await self._cache.accept(item, data)
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
+            if isinstance(item, PieceName) and self._is_new_keyframe(item.attempt):
+                # The first piece comes before the link has been timed.
+                since_s = self._watcher.committed_at_s.get(item.attempt.version, now_s())
+                crossing_s = min(self._link.scheduler.link_time_s(len(data)), now_s() - since_s)
+                self._seeder.leave_to_spread(item, crossing_s)
+
+    def _is_new_keyframe(self, attempt: Attempt) -> bool:
+        """From the trainer, so that every worker wants it."""
+        attempts = [it.entry.attempt for it in self._watcher.state.keyframes if not it.compacted]
+        return attempt in attempts and attempt.version > self._watcher.first_version
 
     def _on_lacking(self, series: Series, needed: int, needs_later: bool) -> None:
         """A whole chain on the link would hold up the next version of a worker that is serving."""

@@ -1,5 +1,7 @@
 """A relay as its workers' tracker and source. `protocol/tracker.py` makes the decisions."""
 
+import asyncio
+import math
 import random
 import secrets
 from collections.abc import Callable
@@ -15,9 +17,11 @@ from weightrelay.protocol.announcements import (
     Series,
     Stalled,
     Waiting,
+    locate,
     unpack,
 )
-from weightrelay.protocol.tracker import Tracker
+from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.tracker import Tracker, spreading_s
 from weightrelay.runtime.clock import now_s
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
@@ -40,6 +44,7 @@ class Seeder(Uploader):
         # once: comparing it then costs no more than the length of what is really held.
         self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
         self._stall_s = stall_s
+        self._next_piece_due_s = -math.inf  # see `leave_to_spread`
         self._awaited: dict[Subscriber, tuple[int, float]] = {}  # the last version named, and when
         held.listeners.append(self._on_change)
 
@@ -47,6 +52,24 @@ class Seeder(Uploader):
         """Not a compacted keyframe, which no worker needs unless it says so."""
         if not is_compacted(item):
             self._tracker.seed(item, is_owner=has_crossed)
+
+    def leave_to_spread(self, piece: Item, crossing_s: float) -> None:
+        """While more keep coming its seeds may be behind, so it is left three times as long. A
+        worker with no peers makes that up when the link has finished."""
+        loop, wait_s = asyncio.get_running_loop(), spreading_s(crossing_s, self._stall_s)
+        latest_s = now_s() + 3 * wait_s
+
+        def show() -> None:
+            if now_s() < min(latest_s, self._next_piece_due_s):
+                loop.call_later(TIMING.deadline_s, show)
+            else:
+                self._tracker.spreading.discard(piece)
+                self.announce(locate(piece)[0])
+
+        if wait_s:
+            self._next_piece_due_s = now_s() + wait_s / 3
+            self._tracker.spreading.add(piece)
+            loop.call_later(wait_s, show)
 
     def _on_change(self, series: Series) -> None:
         if not self._held[series]:

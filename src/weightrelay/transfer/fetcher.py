@@ -1,6 +1,7 @@
 """A node as a subscriber: it connects the `Scheduler` to sources, and to those who await items."""
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Sequence
 from dataclasses import dataclass, field
 from enum import Enum
@@ -79,7 +80,9 @@ class _Subscription:
     announced_bytes: dict[int, tuple[Series, int]] = field(default_factory=dict)  # by its hash
     all_announced_bytes: int = 0
     reply: bytearray = field(default_factory=bytearray)  # its blocks so far
+    arriving_since_s: float = math.inf  # over the link: when a tick first saw a part of it
     is_checking: bool = False
+    is_across_link: bool = False
     may_ask_to_leave: bool = False
 
     def send(self, message: FromSubscriber) -> None:
@@ -101,6 +104,9 @@ class _Subscription:
             self.all_announced_bytes += _BYTES_PER_SERIES + bitmap_bytes
         if self.all_announced_bytes > _MAX_ANNOUNCED_BYTES:
             raise Corrupt("it announces more than any node holds")
+
+    def is_in_mid_reply(self) -> bool:
+        return bool(self.reply) or self.channel.arrived_bytes() > self.framed_bytes
 
     def take_reply(self) -> bytearray:
         reply, self.reply, self.credited_bytes = self.reply, bytearray(), 0
@@ -222,7 +228,7 @@ class Fetcher(Generic[T]):
             subscription = _Subscription(
                 channel, heartbeat_s, silence_s, self.clock_s(), list(greeting)
             )
-            subscription.may_ask_to_leave = kind.is_across_link
+            subscription.is_across_link = subscription.may_ask_to_leave = kind.is_across_link
             self._subscriptions[address] = subscription
             self._scheduler.connected(address, kind)
             try:
@@ -276,7 +282,7 @@ class Fetcher(Generic[T]):
     def redial(self, addresses: list[str]) -> None:
         """After an outage of the network, TCP may wait many seconds before it tries a connection
         again. So those that are silent, or still opening, are replaced at once."""
-        since_s = self.clock_s() - TIMING.deadline_s
+        since_s = self.clock_s() - max(TIMING.deadline_s, self._scheduler.link_queue_s())
         for address in addresses:
             subscription = self._subscriptions.get(address)
             if subscription is None or subscription.heard_at_s < since_s:
@@ -319,6 +325,8 @@ class Fetcher(Generic[T]):
         for address, subscription in self._subscriptions.items():
             if self._scheduler.state_of(address) is not State.IDLE:
                 self._count_bytes(address, subscription)
+            if subscription.is_across_link and subscription.is_in_mid_reply():
+                subscription.arriving_since_s = min(subscription.arriving_since_s, self.clock_s())
             self._check_heartbeat(address, subscription)
             if subscription.may_ask_to_leave and subscription.channel.is_outdated():
                 subscription.may_ask_to_leave = False
@@ -364,19 +372,21 @@ class Fetcher(Generic[T]):
         late_s = self.clock_s() - subscription.heard_at_s - subscription.heartbeat_s
         if late_s > TIMING.disconnect_s:
             _give_up(subscription, "it has fallen silent")
-        if late_s > subscription.silence_s and address in self._presence:
+        # Behind a very slow link the NICs may be slow too, and heartbeats wait in their queues.
+        silence_s = max(subscription.silence_s, self._scheduler.link_queue_s() / 3)
+        if late_s > silence_s and address in self._presence:
             self._presence[address] = Presence.DOWN
             self._scheduler.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
         """It is Missing only if every source has shown that it lacks the item."""
         is_sure = all(presence is Presence.UP for presence in self._presence.values())
-        doubted = ItemSet()
+        doubted, limit_s = ItemSet(), max(TIMING.link_deadline_s, self._scheduler.link_queue_s())
         for series in self._awaited.series:
             unannounced = self._awaited[series] & ~self._scheduler.announced_by_any(series)
             for item in series.items(unannounced):
                 waited_s = self.clock_s() - self._waiters[item].since_s
-                if waited_s > TIMING.link_deadline_s:
+                if waited_s > limit_s:
                     unsure = Unavailable(f"no node that can be reached holds {item}")
                     self._fail(item, Missing(f"{item} is not held") if is_sure else unsure)
                 elif waited_s > TIMING.deadline_s:
@@ -436,6 +446,8 @@ class Fetcher(Generic[T]):
                     case Note():
                         self.on_note(address, message)
                 await turns.step()
+            if not subscription.reply:
+                subscription.arriving_since_s = math.inf
             if address in self._presence:
                 self._presence[address] = Presence.UP
             self._changed()
@@ -460,7 +472,8 @@ class Fetcher(Generic[T]):
             subscription.is_checking = True
             await self._hand_over(address, item, data)
             subscription.is_checking = False
-            self._scheduler.delivered(address, item, len(data), self.clock_s())
+            since_s = subscription.arriving_since_s
+            self._scheduler.delivered(address, item, len(data), self.clock_s(), since_s)
             self._prefetched.discard(item)
 
     async def _hand_over(self, address: str, item: Item, data: bytearray) -> None:

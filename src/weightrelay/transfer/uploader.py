@@ -66,6 +66,7 @@ class Subscriber:
         self.outbox: dict[object, FromSource] = {}
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
+        self.counted_bytes = 0
         self.has_pinged = self.is_leaving = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
 
@@ -114,10 +115,11 @@ class Uploader:
         self._held = held
         self._crossing = crossing or ItemSet()
         self._read = read
-        self._subscribers: dict[Subscriber, None] = {}
+        self._subscribers: dict[Subscriber, Channel] = {}
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
         self._changes = Notifier()
         self._heard_at_s = -math.inf
+        self._sent_bytes = 0
         self._pending_version: PendingVersion | None = None
         # While this raises, subscribers are turned away, and so take this node to be down.
         self.check_is_of_use: Callable[[], None] = lambda: None
@@ -135,6 +137,14 @@ class Uploader:
     def hears_anyone(self) -> bool:
         """A connection outlasts a cut by many seconds, but its heartbeats don't."""
         return now_s() - self._heard_at_s < self.heartbeat_s + TIMING.link_deadline_s
+
+    def count_sent_bytes(self) -> int:
+        """In all, as far as subscribers have acknowledged them."""
+        for subscriber, connection in self._subscribers.items():
+            new_bytes = max(0, connection.delivered_bytes() - subscriber.counted_bytes)
+            subscriber.counted_bytes += new_bytes
+            self._sent_bytes += new_bytes
+        return self._sent_bytes
 
     def pass_on(self, pending: PendingVersion) -> None:
         self._pending_version = pending
@@ -156,7 +166,7 @@ class Uploader:
             if len(neighbours) >= self.most_per_host:
                 return response
             subscriber = Subscriber(host, neighbours[0].turns if neighbours else None)
-            self._subscribers[subscriber] = None
+            self._subscribers[subscriber] = connection
             try:
                 self._announce_all_to(subscriber)
                 # So even an empty node says something.
@@ -299,6 +309,10 @@ class LinkUploader(Uploader):
         self._listeners: dict[Subscriber, _Listener] = {}
         self._notes: dict[str, list[Announcement]] = {}  # the last, even of a relay that has gone
         self._heard: set[str] = set()  # since the last batch
+
+    def count_leaving(self) -> int:
+        """The connections that are to be made again with a new certificate, and are still open."""
+        return sum(self._is_leaving(end, it) for it, end in self._subscribers.items())
 
     def announce(self, series: Series) -> None:
         for subscriber in self._subscribers:

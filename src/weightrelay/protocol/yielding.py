@@ -1,0 +1,69 @@
+"""Whether a relay's NIC is too slow for it to take a share of the link.
+
+What a relay downloads and can't pass on has to cross again. Its sibling can't tell it so in time,
+since that sees the same late replies from either end. So a relay counts the bytes that it has sent.
+One that *yields* owns nothing. It still seeds what the others give it, and that shows when its NIC
+has recovered, at no cost to the link.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from weightrelay.codec.piece import Item
+from weightrelay.protocol.scheduler import TIMING
+
+# A NIC is not slow if it sends at this share of the rate at which the relay was downloading.
+_ENOUGH_SHARE = 0.75
+_RATES_KEPT = 4  # A slow NIC holds up requests, and so soon slows the downloads too.
+_SECOND_TICKS, _WINDOW_TICKS = round(1 / TIMING.tick_s), round(TIMING.stall_s / TIMING.tick_s)
+
+
+class Yielding:
+    def __init__(self) -> None:
+        # While it yields: what it failed to send. Doing that in a second also shows recovery.
+        self._failed_bytes = math.inf
+        self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)  # at the last few versions
+        self._crossed = deque[tuple[float, Item, int]]()  # in the last `stall_s`
+        self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
+
+    @property
+    def is_on(self) -> bool:
+        return self._failed_bytes < math.inf
+
+    def end(self) -> None:
+        self._failed_bytes = math.inf
+        self._crossed.clear()
+
+    def began_version(self, link_bytes_per_s: float) -> None:
+        if not self.is_on:
+            self._link_bytes_per_s.append(link_bytes_per_s)
+
+    def crossed(self, piece: Item, size_bytes: int, now_s: float) -> None:
+        """A piece of a new delta, which the other relays and two workers will ask for."""
+        self._crossed.append((now_s, piece, size_bytes))
+
+    def tick(
+        self,
+        now_s: float,
+        sent_bytes: int,
+        link_bytes_per_s: float,
+        is_with_sibling: Callable[[Item], bool],
+    ) -> None:
+        """A piece should have been sent once at least, and twice if no other relay has it yet. But
+        one that needs seconds on the link may need as long on a sound NIC."""
+        sent, crossed = self._sent_bytes, self._crossed
+        sent.append(sent_bytes)
+        while crossed and crossed[0][0] < now_s - TIMING.stall_s + TIMING.deadline_s:
+            crossed.popleft()
+        owed_bytes = sum(
+            size_bytes * (1 if is_with_sibling(piece) else 2)
+            for at_s, piece, size_bytes in crossed
+            if at_s < now_s - TIMING.link_deadline_s and size_bytes < 2 * link_bytes_per_s
+        )
+        last_second_bytes = sent_bytes - sent[max(0, len(sent) - 1 - _SECOND_TICKS)]
+        enough_bytes = min(_ENOUGH_SHARE * max(self._link_bytes_per_s), self._failed_bytes)
+        if last_second_bytes >= enough_bytes:
+            self.end()
+        elif sent_bytes - sent[0] < owed_bytes and not self.is_on:
+            self._failed_bytes = owed_bytes

@@ -1,0 +1,54 @@
+"""When a relay takes its own NIC to be too slow for a share of the link."""
+
+import pytest
+
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.yielding import Yielding
+
+LINK_BYTES_PER_S = 1_000_000
+
+
+class Relay:
+    def __init__(self) -> None:
+        self.yielding = Yielding()
+        self.now_s = self.sent_bytes = 0.0
+
+    def download(self, size_bytes: int) -> None:
+        self.yielding.began_version(LINK_BYTES_PER_S)
+        self.yielding.crossed(PieceName(Attempt(1, 1, 1), 0), size_bytes, self.now_s)
+
+    def send(self, duration_s: float, bytes_per_s: float) -> None:
+        for _ in range(round(duration_s / TIMING.tick_s)):
+            self.now_s += TIMING.tick_s
+            self.sent_bytes += bytes_per_s * TIMING.tick_s
+            self.yielding.tick(
+                self.now_s, round(self.sent_bytes), LINK_BYTES_PER_S, lambda _: False
+            )
+
+
+@pytest.mark.parametrize(
+    ("size_bytes", "bytes_per_s", "yields"),
+    [
+        (500_000, 50_000, True),
+        (1000, 1000, False),
+        (1_900_000, 800_000, False),
+        (3_000_000, 50_000, False),
+    ],
+)
+def test_it_yields_only_if_it_is_both_behind_and_slow(
+    size_bytes: int, bytes_per_s: int, yields: bool
+) -> None:
+    relay = Relay()
+    relay.download(size_bytes)
+    relay.send(3, bytes_per_s)
+    assert relay.yielding.is_on == yields
+
+
+def test_it_yields_until_it_has_been_seen_to_send_quickly_however_long_that_is() -> None:
+    relay = Relay()
+    relay.download(500_000)
+    relay.send(600, 50_000)
+    assert relay.yielding.is_on
+    relay.send(1, LINK_BYTES_PER_S)
+    assert not relay.yielding.is_on
