@@ -10,10 +10,10 @@ closes it after 3 idle seconds, so that `retire` finds none with the old.
 **A link that is never idle** (T18) was still reset by `retire`. So a store now ends such a connection between two replies, as soon as either end has a new certificate, and the relay
 hangs up when it has read them (`Leaving`). We didn't let a connection outlast `retire` instead, since the old keys must then open nothing.
 
-**Test.** `test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted`. And `test_a_busy_link_changes_certificates_…`.
+**Test.** `test_a_rotation_ends_a_connection_only_when_it_is_idle_or_no_longer_trusted`. And `test_nothing_crosses_twice_though_…`.
 **Cost.** One more message, and the link may stand idle for a second while the relay connects again.
 
 **Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system. Another ran `switch` three times, and the link carried 1.06 copies.
 
-**Still open.** A `retire` that comes before the present piece has crossed, within seconds of `switch`, still resets the connection, and what was on its way crosses again
-(`test_nothing_crosses_twice_though_…`: 4 pieces of 128). `retire` would have to ask every store whether it still has such a connection. We haven't tried that.
+**A `retire` within seconds of `switch`** still reset the connections, and 4 pieces of 128 crossed again. It now waits until no store has such a connection (`leaving_relays` in a store's `/status`).
+That takes 1.5 to 6 s. It waits 30 s at most, or a relay in the wrong hands could keep its keys by staying.

@@ -1,17 +1,24 @@
 import asyncio
+import contextlib
+import json
 from enum import StrEnum
 from typing import Annotated
 
 import typer
 
 from weightrelay.cli.options import Config
-from weightrelay.config import Cluster, load_cluster
-from weightrelay.errors import BadConfig
+from weightrelay.config import Cluster, addresses_of, load_cluster
+from weightrelay.errors import BadConfig, WeightRelayError
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
 from weightrelay.storage.chain import manifests_after, named_manifest
 from weightrelay.storage.stores import Stores
+
+# A node notices its new certificate within a second, and a relay then tells the stores.
+_NOTICE_S = 1.5
+# A piece may take this long. But a relay in the wrong hands must not keep its keys by staying.
+_MOST_WAIT_S = 30.0
 
 
 class Stage(StrEnum):
@@ -34,8 +41,31 @@ def run(stage: Annotated[Stage, typer.Argument(help="In this order.")], config: 
         case Stage.RETIRE:
             authority.check_switched()
             asyncio.run(_check_chain(cluster, authority))
+            asyncio.run(_wait_for_relays(cluster))
             authority.retire()
             print("copy keys/trust to every machine, and restart etcd's members in turn")
+
+
+async def _wait_for_relays(cluster: Cluster) -> None:
+    async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
+        await until_relays_have_reconnected(client)
+
+
+async def until_relays_have_reconnected(client: Client) -> None:
+    """Retiring resets each connection with an old certificate, and what was on its way over the
+    link would cross again. A store that doesn't answer is not waited for."""
+
+    async def is_waiting(store: str) -> bool:
+        with contextlib.suppress(WeightRelayError):
+            reply = await client.request(store, "GET", "/status", timeout_s=_NOTICE_S)
+            return bool(json.loads(reply).get("leaving_relays"))
+        return False
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(_MOST_WAIT_S):
+            await asyncio.sleep(_NOTICE_S)
+            while any(await asyncio.gather(*map(is_waiting, addresses_of(client.cluster.stores)))):
+                await asyncio.sleep(_NOTICE_S / 3)
 
 
 async def _check_chain(cluster: Cluster, authority: Authority) -> None:

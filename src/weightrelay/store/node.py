@@ -244,6 +244,7 @@ class Store:
             "disk_bytes": self._cache.blobs.used_bytes,
             "disk_free_bytes": self._cache.blobs.free_bytes(),
             "compaction_shortfall_bytes": self._shortfall_bytes(),
+            "leaving_relays": self._for_relays.count_leaving(),
             "members_tag": self._client.cluster.members_tag,
             "bucket_place": self._bucket_place,
             **(self._bucket.status() if self._bucket else {}),
