@@ -11,7 +11,10 @@ used the link, crosses for a waiting worker without the link first standing idle
 
 **A NIC at a twentieth of the link's rate (T14)** still cost usual deltas 1.4 to 1.8 copies at first. A relay then judged itself by its sibling's announcements, which are late whichever of the two is slow.
 So the sound relay yielded too, or neither did. And it yielded for only 30 s, which is less than a step. It now counts the bytes that the kernel has had acknowledged, and has no timer.
-The first half of the audit's `slow_relay` holds B13 with three seeds. The tests are `test_a_relay_whose_nic_crawls_…` and `tests/protocol/test_yielding.py`.
+The tests are `test_a_relay_whose_nic_crawls_…` and `tests/protocol/test_yielding.py`.
+
+**Still open.** In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it with one, by 1%.
+Such a relay no longer hears its sibling, and downloads as if that were dead.
 
 **Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late, and that includes the first after it has recovered. If both yield, one version stalls. A relay reads each subscriber's count four times a second.
 
