@@ -191,7 +191,7 @@ BROKEN = {
         "us-relay-1 sent",
         [
             Patch("protocol/tracker.py", "_LISTED_PEERS = 6", "_LISTED_PEERS = 0"),
-            Patch("protocol/tracker.py", "ALL if is_unchoked else", "ALL if True else"),
+            Patch("protocol/tracker.py", "return unchoked |", "return ALL |"),
         ],
     ),
     "gives the tensors back too soon": Broken(
