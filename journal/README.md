@@ -238,3 +238,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-unasked-replies](bug-x-unasked-replies.md): a relay's replies to nothing filled its workers' memory
 - [bug-x-interrupted-accept-loss](bug-x-interrupted-accept-loss.md): after an interrupted `--accept-loss`, a plain `restore` dropped versions
 - [bug-x-quadratic-address](bug-x-quadratic-address.md): one relay's report froze the monitor
+- [bug-x-sglang-tool-calls](bug-x-sglang-tool-calls.md): a call that the model never made

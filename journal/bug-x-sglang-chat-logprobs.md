@@ -11,6 +11,6 @@ the defaults in `generation_config.json`, which it now takes, and it lost any im
 
 **Test.** `test_a_chat_has_every_logprob`.
 
-**Cost.** A chat that must be asked for whole comes all at once, and returns no tokens if a swap cuts it.
+**Cost.** A chat that must be asked for whole comes all at once, and returns no tokens if SGLang dies. [At a swap it does](bug-x-sglang-tool-calls.md).
 
 **Trying to break it.** A tester read the change and saw no fault, but did not attack it on a running system.

@@ -9,4 +9,4 @@
 
 **Test.** `test_a_chat_gets_what_sglang_would_not_stream`, against a real server.
 
-**Cost.** A chat with `return_meta_info` that a swap cuts returns no tokens, since SGLang gives that only with the whole reply.
+**Cost.** SGLang gives meta info only with the whole reply, so [a swap waits a moment for that](bug-x-sglang-tool-calls.md).

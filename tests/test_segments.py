@@ -90,6 +90,11 @@ def test_a_prompt_of_ids_that_is_answered_in_text_alone_is_left_unfinished() -> 
     assert (rollout.text, rollout.finish_reason) == ("a", "abort")
 
 
+def test_it_does_not_go_on_from_a_text_that_may_lack_the_tokens_of_a_call() -> None:
+    cut = {"message": {"content": "a"}, "logprobs": {"content": [{"logprob": -1.0}] * 3}}
+    assert Scripted(cut).chat(tools=[{}], logprobs=True).finish_reason == "abort"
+
+
 def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
     image = {"type": "image_url", "image_url": {"url": "data:"}}
     seen = [{"role": "user", "content": [image, {"type": "text", "text": "What?"}]}]

@@ -159,6 +159,8 @@ def _can_continue(first: _Json, rollout: Rollout) -> bool:
         return not has_media(first)
     if rollout.reasoning:  # The text lacks it.
         return False
+    if first.get("tools") and rollout.logprobs:  # Some may be of a call, which the text lacks.
+        return False
     return not rollout.segments or not isinstance(first.get("prompt"), list)
 
 

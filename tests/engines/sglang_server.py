@@ -57,9 +57,16 @@ class Server:
         """It then looks as if no worker had met it yet."""
         self.post("/update_weight_version", {"new_version": "default"})
 
+    def running(self) -> int:
+        """How many sequences it is generating."""
+        return sum(it["num_running_reqs"] for it in self._ask("/v1/loads", None)["loads"])
+
     def post(self, route: str, body: object) -> Any:
+        return self._ask(route, json.dumps(body).encode())
+
+    def _ask(self, route: str, body: bytes | None) -> Any:
         headers = {"Authorization": f"Bearer {API_KEY}", "Content-Type": "application/json"}
-        request = urllib.request.Request(self.url + route, json.dumps(body).encode(), headers)
+        request = urllib.request.Request(self.url + route, body, headers)
         with urllib.request.urlopen(request, timeout=60) as reply:
             return json.load(reply)
 

@@ -1,6 +1,7 @@
 """The SGLang engine, against the real server."""
 
 import asyncio
+import json
 import shutil
 from collections.abc import Iterator
 from contextlib import ExitStack
@@ -23,11 +24,15 @@ from tests.engines.contract import (
 )
 from tests.engines.models import EOS, edited, greedy, save, tiny_model
 from tests.engines.sglang_server import API_KEY, Server
+from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.worker.engine import Json, Setup
+from weightrelay.worker.serving.replies import as_reply, encode, join
 
 HELLO = [{"role": "user", "content": "hello"}]
+TOOLS = [{"type": "function", "function": {"name": "rm"}}]
+CALL = '<tool_call>\n{"name": "rm", "arguments": {"a": "/b/c"}}\n</tool_call>'
 
 
 @pytest.fixture(scope="module")
@@ -42,7 +47,7 @@ def root(tmp_path_factory: pytest.TempPathFactory) -> Path:
 
 @pytest.fixture(scope="module")
 def server(root: Path) -> Iterator[Server]:
-    server = Server(root / "0", root / "log", "--dtype", "float32")
+    server = Server(root / "0", root / "log", "--dtype", "float32", "--tool-call-parser", "qwen25")
     server.start()
     try:
         server.wait()
@@ -177,6 +182,56 @@ class TestSglang(Contract):
         chunks = driver.ask(load, "chat/completions", logit_bias={"32": 99, "33": 99}, **asked)
         for part in choices(chunks):
             assert part["delta"]["content"] == bytes(33 + it for it in part["token_ids"]).decode()
+
+    @pytest.mark.parametrize(
+        ("said", "more", "calls"),
+        [
+            (CALL, {}, 1),
+            (CALL.replace('"/b/c"', "/b/c"), {}, 0),
+            (CALL, {"max_tokens": CALL.index("/c")}, 0),
+            (CALL, {"stop": "/c"}, 0),
+            ("a <", {}, 0),
+            ("a <", {"tools": None, "messages": [{"role": "system", "tools": TOOLS}, *HELLO]}, 0),
+        ],
+        ids=["sound", "not JSON", "too long", "stopped", "held back", "a message's tools"],
+    )
+    def test_a_chat_has_the_calls_and_the_text_of_sglangs_whole_reply(
+        self, driver: Driver, server: Server, said: str, more: Json, calls: int
+    ) -> None:
+        def gist(reply: Json) -> tuple[str, str, list[Json]]:
+            message = (choice := reply["choices"][0])["message"]
+            made = [it["function"] for it in message.get("tool_calls") or ()]
+            return choice["finish_reason"], message["content"], made
+
+        asked: Json = {"messages": HELLO, "tools": TOOLS, "ebnf": f"root ::= {json.dumps(said)}"}
+        asked |= {"temperature": 0, "max_tokens": 99, "ignore_eos": False}
+        asked |= {"return_token_ids": False} | more
+        load, joined = driver.load(driver.subject.versions[0]), dict[str, object]()
+        for chunk in driver.ask(load, "chat/completions", **asked):
+            join(joined, chunk)
+        own = gist(server.post("/v1/chat/completions", asked))
+        assert gist(json.loads(encode(as_reply(joined)))) == own and len(own[2]) == calls
+
+    def test_a_whole_chat_that_is_hurried_has_its_tokens_so_far(
+        self, driver: Driver, server: Server
+    ) -> None:
+        load, engine = driver.load(version := driver.subject.versions[0]), driver.engine
+        assert isinstance(engine, SglangEngine)
+        asked: Json = {"messages": HELLO, "tools": TOOLS, "return_token_ids": False, "n": 2}
+        asked |= {"max_tokens": 2000, "logit_bias": {"32": 100}, "logprobs": True}
+        request = driver.request(load, "chat/completions", **asked)
+
+        async def cut() -> list[Json]:
+            reply = asyncio.create_task(driver.collect(request))
+            await asyncio.to_thread(wait_until, lambda: server.running() == 2, "both to run")
+            assert engine.hurry(request) and not engine.hurry(driver.request(load))
+            return await reply
+
+        [reply] = driver.run(cut())
+        for choice in reply["choices"]:
+            assert choice["finish_reason"] == "abort"
+            assert choice["message"]["content"] == "A" * len(choice["logprobs"]["content"]) != ""
+        driver.assert_serves(driver.load(version), version)
 
     def test_what_sglang_would_ignore_fails_the_load(self, driver: Driver, tmp_path: Path) -> None:
         version = driver.subject.versions[0]

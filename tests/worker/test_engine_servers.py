@@ -5,6 +5,7 @@ import contextlib
 import json
 import subprocess
 import sys
+from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
@@ -19,7 +20,9 @@ from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
 from weightrelay.worker.engine import Json, Request, Setup
-from weightrelay.worker.serving.gateway import _Whole
+from weightrelay.worker.serving import gateway
+from weightrelay.worker.serving.gateway import Gateway, _Whole
+from weightrelay.worker.serving.loader import Turn
 
 
 def vllm(**connectors: object) -> Any:
@@ -121,6 +124,39 @@ def test_a_whole_reply_replaces_all_of_its_chunks_but_their_logprobs() -> None:
         it | {"logprobs": {"content": [{"token": token} for token in tokens]}}
         for it, tokens in zip(whole, ("ab", "c"), strict=True)
     ]
+
+
+@pytest.mark.parametrize("outcome", ["answers", "complains", "hangs"])
+def test_a_cut_gives_a_whole_reply_a_moment_to_come(
+    monkeypatch: pytest.MonkeyPatch, outcome: str
+) -> None:
+    begun, hurried, whole = asyncio.Event(), asyncio.Event(), {"object": "chat.completion"}
+    monkeypatch.setattr(gateway, "_HURRY_S", 0.01 if outcome == "hangs" else 60, raising=False)
+
+    class Whole:
+        def hurry(self, _: Request) -> bool:
+            if outcome != "hangs":
+                asyncio.get_running_loop().call_later(0.01, hurried.set)
+            return True
+
+        async def generate(self, _: Request) -> AsyncIterator[Json]:
+            begun.set()
+            await hurried.wait()
+            if outcome == "complains":
+                raise Rejected("aborted")
+            yield whole
+
+    async def run(engine: Any) -> None:
+        turn, reply = Turn(Mock(), Mock()), AsyncMock()
+        generating = Gateway(engine, Mock(), Mock())._generate(turn, Mock(), Mock(), reply)
+        failure = asyncio.create_task(generating)
+        await begun.wait()
+        turn.is_cut = True
+        turn.on_cut()
+        assert await failure is None
+        assert [it.args[0] for it in reply.add.call_args_list] == [whole] * (outcome == "answers")
+
+    asyncio.run(run(Whole()))
 
 
 def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) -> None:

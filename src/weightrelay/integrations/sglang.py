@@ -118,6 +118,7 @@ class SglangEngine:
         )
         self._token: str | None = None  # A failed update leaves the server its old one.
         self._update: asyncio.Task[None] | None = None
+        self._abort: asyncio.Task[None] | None = None
         self._vocabulary_size = math.inf
         self._chat_defaults: Json = {}
         self._splits_reasoning = self._template_stops = False
@@ -135,8 +136,10 @@ class SglangEngine:
     async def load(self, load: Load) -> None:
         self._token = None
         # SGLang can't be told to stop an update, and two at once could finish in either order.
-        if self._update is not None:
-            await asyncio.wait([self._update])
+        # A late abort would end the next version's requests.
+        for task in filter(None, (self._update, self._abort)):
+            await asyncio.wait([task])
+        self._abort = None
         config, server, folder_hash = await self._check(load)
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
@@ -153,8 +156,14 @@ class SglangEngine:
             return held == token == self._token
         return False
 
+    def hurry(self, request: Request) -> bool:
+        is_whole = self._is_whole(request)
+        if is_whole and self._abort is None:
+            self._abort = asyncio.create_task(self._abort_all())
+        return is_whole
+
     async def close(self) -> None:
-        await cancel([self._update] if self._update else [])
+        await cancel([task for task in (self._update, self._abort) if task])
         await self._session.close()
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
@@ -249,6 +258,11 @@ class SglangEngine:
         except Rejected as error:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
 
+    async def _abort_all(self) -> None:
+        with contextlib.suppress(Rejected, Unavailable, TimeoutError):
+            async with asyncio.timeout(_ANSWER_S):
+                await self._post("/abort_request", {"abort_all": True})
+
     async def _post(self, route: str, body: Json) -> bytes:
         async with posting(_NAME, self._session, route, body) as reply:
             return await reply.read()
@@ -259,15 +273,26 @@ class SglangEngine:
         route, body, proven = request.route, request.body, partial(self._proven, request.token)
         if route == "completions":
             return proven(self._stream(route, body))
-        if any(map(body.get, _NOT_STREAMED)):
-            is_same = _is_plain(body) and not (self._splits_reasoning or self._template_stops)
-            if body.get("return_token_ids") or is_same:
-                return proven(self._chat_by_ids(body))
+        if self._is_whole(request):
             return proven(self._whole_chat(body))
+        if any(map(body.get, _NOT_STREAMED)):
+            return proven(self._chat_by_ids(body))
         if (count := body.get("n") or 1) == 1:
             return proven(self._stream(route, body))
         one = body | {"n": 1}
         return as_choices([proven(self._stream(route, one), is_choice=True) for _ in range(count)])
+
+    def _is_whole(self, request: Request) -> bool:
+        """Whether no stream adds up to SGLang's own reply. Its streaming parser makes a sound tool
+        call of one that is malformed or unfinished, and drops the text that it has held back."""
+        body = request.body
+        if request.route == "completions" or body.get("return_token_ids"):
+            return False
+        if not body.get("stream") and _may_call(body):
+            return True
+        if not any(map(body.get, _NOT_STREAMED)):
+            return False
+        return not _is_plain(body) or self._splits_reasoning or self._template_stops
 
     async def _whole_chat(self, chat: Json) -> AsyncGenerator[Json, None]:
         body = chat | {"stream": False, "stream_options": None}
@@ -336,8 +361,16 @@ def _max_tokens(chat: Json) -> object:
 
 def _is_plain(chat: Json) -> bool:
     """Whether a completion of its tokens is the same."""
-    has_more = any(chat.get(option) for option in _CHAT_ONLY) or _has_media(chat)
+    has_more = any(map(chat.get, _CHAT_ONLY)) or _has_media(chat) or _may_call(chat)
     return _max_tokens(chat) is not None and not has_more
+
+
+def _may_call(body: Json) -> bool:
+    """A message may bring tools too."""
+    messages = body.get("messages")
+    parts = [body, *messages] if isinstance(messages, list) else [body]
+    has_tools = any(isinstance(it, dict) and it.get("tools") for it in parts)
+    return has_tools and body.get("tool_choice") != "none"
 
 
 def _has_media(body: Json) -> bool:

@@ -114,6 +114,15 @@ class StallingEngine(Protocol):
         """As of the last `holds`. The worker then takes no new request, but cuts none."""
 
 
+@runtime_checkable
+class HurryingEngine(Protocol):
+    """An engine may have this method too, if it answers some requests by one whole reply."""
+
+    def hurry(self, request: Request) -> bool:
+        """Every running request is being cut. Returns true if this one will now end by itself, with
+        its tokens so far. The worker then gives it a moment before it closes the generator."""
+
+
 @dataclass(frozen=True, slots=True)
 class Setup:
     """What an engine is made from: `[engine]` in cluster.toml, for one worker."""

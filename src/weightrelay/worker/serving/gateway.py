@@ -19,7 +19,7 @@ from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRela
 from weightrelay.net.bodies import read_body
 from weightrelay.net.refusals import STATUS_OF, openai_error
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.worker.engine import Engine, Json, Load, Request, Route
+from weightrelay.worker.engine import Engine, HurryingEngine, Json, Load, Request, Route
 from weightrelay.worker.serving.admission import counted
 from weightrelay.worker.serving.loader import Loader, Turn, describe
 from weightrelay.worker.serving.replies import (
@@ -41,6 +41,7 @@ _MOST_CHOICES = 1024
 # JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
 _LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
+_HURRY_S = 3.0  # for the engine to end a reply that is cut. The loader waits 5 s for its turn.
 
 
 class _StreamOptions(msgspec.Struct):
@@ -147,18 +148,28 @@ class Gateway:
         self, turn: Turn, request: Request, tally: Tally, reply: "_Whole | _Stream"
     ) -> WeightRelayError | None:
         """Until the engine ends or fails, or the turn is cut. A client that hangs up cancels it."""
+        is_hurried = False
+
+        def cut(deadline: asyncio.Timeout) -> None:
+            nonlocal is_hurried
+            is_hurried = isinstance(engine := self._engine, HurryingEngine) and engine.hurry(
+                request
+            )
+            deadline.reschedule(asyncio.get_running_loop().time() + _HURRY_S if is_hurried else 0)
+
         try:
             async with (
                 contextlib.aclosing(self._engine.generate(request)) as chunks,
-                _until_cut(turn),
+                _until_cut(turn, cut),
             ):
                 async for chunk in chunks:
-                    if turn.is_cut:
+                    if turn.is_cut and (turn.unsound or not is_hurried):
                         break
                     tally.note(chunk)
                     await reply.add(chunk)
         except Rejected as error:
-            return error
+            if not is_hurried:  # Otherwise it may be the hurry that the engine complains of.
+                return error
         except Exception as error:
             if not turn.is_cut:
                 self._loader.suspect()
@@ -170,10 +181,10 @@ class Gateway:
 
 
 @contextlib.asynccontextmanager
-async def _until_cut(turn: Turn) -> AsyncIterator[None]:
+async def _until_cut(turn: Turn, cut: Callable[[asyncio.Timeout], None]) -> AsyncIterator[None]:
     """Raises TimeoutError out of whatever the block waits for, be it the engine or the client."""
     async with asyncio.timeout(None) as deadline:
-        turn.on_cut = lambda: deadline.reschedule(0)
+        turn.on_cut = partial(cut, deadline)
         try:
             yield
         finally:

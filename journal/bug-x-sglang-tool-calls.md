@@ -1,0 +1,16 @@
+# Through SGLang, a malformed tool call became a sound one
+
+**How it showed.** A chat with tools, not streamed, whose model said `rm {"path": "/tmp` and ran out of tokens, came back with the call `rm {"path": "/tmp"}`.
+SGLang's own reply has no call. Text that might have begun a call was lost. Found by a tester of clients and connectors.
+[vLLM had the same](bug-x-malformed-tool-call.md).
+
+**Cause.** Such a chat was streamed from SGLang, so that a cut kept its tokens. The streaming parser closes partial JSON, and never gives up what it holds back.
+
+**Fix.** It is asked for whole. That alone would have lost its tokens at a cut. So the gateway now tells the engine
+to `hurry` such a request: SGLang is told to abort, and answers with what it has. Chats that were asked for whole because of their logprobs or meta info gain that too.
+Since the text of such a reply lacks an unfinished call and its logprobs don't, `segments` doesn't go on from it by text.
+
+**Tests.** `test_a_chat_has_the_calls_and_the_text_of_sglangs_whole_reply`,
+`test_a_whole_chat_that_is_hurried_has_its_tokens_so_far` and `test_a_cut_gives_a_whole_reply_a_moment_to_come`.
+
+**Cost.** A swap waits for those replies: for one step of SGLang's as a rule, and 3 s at most. If SGLang dies, such a chat gets a 503 in place of its tokens so far.
