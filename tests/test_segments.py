@@ -95,6 +95,35 @@ def test_it_does_not_go_on_from_a_text_that_may_lack_the_tokens_of_a_call() -> N
     assert Scripted(cut).chat(tools=[{}], logprobs=True).finish_reason == "abort"
 
 
+def test_what_shaped_the_prompt_is_not_applied_to_the_rollouts_own_tokens() -> None:
+    cut = {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}
+    shaping = {"truncate_prompt_tokens": 1, "truncation_side": "left", "json_schema": "{}"}
+    (client := Scripted({"message": {"content": ""}}, cut, cut)).chat(max_segments=3, **shaping)
+    assert [len(shaping.keys() & body.keys()) for _, body in client.asked] == [3, 3, 0]
+    with pytest.raises(ValueError, match="embeddings"):
+        Scripted(cut).chat(prompt_embeds="AA==")
+
+
+@pytest.mark.parametrize(
+    "options", [{"truncate_prompt_tokens": 5}, {"input_ids": [1]}, {"include_reasoning": False}]
+)
+def test_it_does_not_go_on_by_text_from_another_context(options: dict[str, Any]) -> None:
+    rollout = Scripted({"message": {"content": ""}}, {"message": {"content": "a"}}).chat(**options)
+    assert (rollout.text, rollout.finish_reason) == ("a", "abort")
+
+
+def test_limits_on_the_length_are_of_the_whole_rollout() -> None:
+    cut = {"message": {"content": "a"}, "beside": {"usage": {"completion_tokens": 2}}}
+    client = Scripted(*[cut] * 9)
+    assert client.chat(max_completion_tokens=6, min_tokens=3).finish_reason == "length"
+    assert [(it["min_tokens"], it["max_tokens"]) for _, it in client.asked] == [
+        (3, 6),
+        (1, 4),
+        (0, 2),
+    ]
+    assert not any("max_completion_tokens" in body for _, body in client.asked)
+
+
 def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
     image = {"type": "image_url", "image_url": {"url": "data:"}}
     seen = [{"role": "user", "content": [image, {"type": "text", "text": "What?"}]}]

@@ -21,7 +21,10 @@ _TEXT_PARTS = ("text", "input_text", "output_text")
 _TEMPLATE_OPTIONS = frozenset(
     {"messages", "tools", "tool_choice", "parallel_tool_calls", "documents", "chat_template"}
     | {"chat_template_kwargs", "add_generation_prompt", "continue_final_message"}
+    | {"input_ids", "json_schema"}  # SGLang's. Its chats ignore the second, and completions don't.
 )
+# The prompt's ids are already truncated, and again it would be the rollout's own tokens that go.
+_TRUNCATION = ("truncate_prompt_tokens", "truncation_side")
 
 
 @dataclass(frozen=True)
@@ -111,13 +114,19 @@ async def _roll_out(
     first = {"return_token_ids": True} | (first.pop("extra_body", None) or {}) | first
     if first.get("stream") or first.get("echo") or (first.get("n") or 1) != 1:
         raise ValueError("segments are of one choice, neither streamed nor echoed: call once each")
+    if first.get("prompt_embeds"):
+        raise ValueError("a prompt of embeddings can't be continued: give text or token ids")
+    if "messages" in first:  # An engine prefers it, and would grant it anew to each segment.
+        max_tokens = first.pop("max_completion_tokens", None) or max_tokens
     rollout, body = Rollout([], [], _UNFINISHED), first
     for _ in range(max_segments):
         route = "/chat/completions" if "messages" in body else "/completions"
         body = body | {"max_tokens": max_tokens}
         reply: Any = await client.post(route, body=body, cast_to=object)
         choice, segment = reply["choices"][0], _segment(reply)
-        max_tokens -= _token_count(reply, segment)
+        max_tokens -= (count := _token_count(reply, segment))
+        if first.get("min_tokens"):
+            first = first | {"min_tokens": max(0, first["min_tokens"] - count)}
         is_spent = choice["finish_reason"] == _UNFINISHED and max_tokens <= 0
         prompt_ids = reply.get("prompt_token_ids") or choice.get("prompt_token_ids") or []
         rollout = Rollout(
@@ -157,11 +166,15 @@ def _can_continue(first: _Json, rollout: Rollout) -> bool:
     """Text can't be added to a prompt of token ids, and ids hold only the place of an image."""
     if rollout.prompt_token_ids and rollout.token_ids:
         return not has_media(first)
-    if rollout.reasoning:  # The text lacks it.
+    if not rollout.segments:
+        return True
+    if rollout.reasoning or first.get("include_reasoning") is False:  # The text lacks it.
         return False
     if first.get("tools") and rollout.logprobs:  # Some may be of a call, which the text lacks.
         return False
-    return not rollout.segments or not isinstance(first.get("prompt"), list)
+    if first.get("truncate_prompt_tokens") is not None or first.get("input_ids"):
+        return False  # The engine would cut or ignore the text.
+    return not isinstance(first.get("prompt"), list)
 
 
 def has_media(body: _Json) -> bool:
@@ -182,9 +195,8 @@ def _continuation(first: _Json, rollout: Rollout) -> _Json:
     body = dict(first)
     if body.get("seed") is not None:  # The same draws again would not be a fair sample.
         body["seed"] = hash((body["seed"], len(rollout.segments))) % (1 << 31)
-    if body.get("min_tokens"):
-        body["min_tokens"] = max(0, body["min_tokens"] - len(rollout.token_ids))
     if rollout.prompt_token_ids and rollout.token_ids:
+        body = {key: value for key, value in body.items() if key not in _TRUNCATION}
         return _as_completion(body) | {"prompt": rollout.prompt_token_ids + rollout.token_ids}
     if "messages" not in body:
         return body | {"prompt": body["prompt"] + rollout.text}
