@@ -523,6 +523,8 @@ class TestFailures:
         driver.load(driver.subject.versions[0])
         # The shapes are the same, so the old server would take it.
         version = models.save(models.tiny_model(1, rms_norm_eps=0.5), tmp_path)
+        # The warm-up's requests for several choices must not take this default.
+        (version / "generation_config.json").write_text('{"temperature": 0.0}')
         prompt = driver.subject.prompt
         assert models.greedy(version, prompt, 8) != models.greedy(
             driver.subject.versions[0], prompt, 8

@@ -168,6 +168,21 @@ def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) 
         asyncio.run(run())
 
 
+def test_a_warm_up_that_vllm_refuses_fails_no_load(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def post(route: str, **_: object) -> object:
+        said = AsyncMock(return_value="too many logprobs")
+        return contextlib.nullcontext(Mock(status=200 if route == gate.LOAD else 400, text=said))
+
+    monkeypatch.setattr(vllm_engine, "Model", Mock())
+    engine = vllm_engine.VllmEngine(Setup("worker", "policy", {}, tmp_path))
+    server = engine._server = Mock(is_warm=False, session=Mock(post=post))
+    monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
+    asyncio.run(engine.load(Mock(token="new")))
+    assert server.is_warm
+
+
 def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:

@@ -5,6 +5,7 @@ is killed at once: so no load finishes late, or reads a buffer that the worker h
 """
 
 import asyncio
+import contextlib
 from collections.abc import AsyncGenerator
 from pathlib import Path
 from typing import NoReturn
@@ -137,11 +138,15 @@ class VllmEngine:
         return "reasoning" if reasons else "content"
 
     async def _warm_up(self, token: str) -> None:
-        """vLLM compiles its sampler on first use, for one sequence and again for several."""
+        """vLLM compiles its sampler on first use, for one sequence and again for several. A server
+        whose settings refuse these requests is sound all the same, and only slower at first."""
+        body: Json = {"prompt": [0], "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
+        # Its defaults may be greedy, and it may have no tokenizer.
+        body |= {"temperature": 1, "return_tokens_as_token_ids": True}
         for count in (1, 4):
-            body = {"prompt": [0], "max_tokens": 8, "ignore_eos": True, "logprobs": 1, "n": count}
-            async for _ in self.generate(Request(token, "completions", body)):
-                pass
+            with contextlib.suppress(Rejected):
+                async for _ in self.generate(Request(token, "completions", body | {"n": count})):
+                    pass
 
     async def _server_for(self, model: Model) -> Server:
         """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
