@@ -241,3 +241,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-tool-calls](bug-x-sglang-tool-calls.md): a call that the model never made
 - [bug-x-continuation-options](bug-x-continuation-options.md): options that mean something else after a cut
 - [bug-x-vllm-warm-up](bug-x-vllm-warm-up.md): a sound model was never served
+- [bug-x-sglang-dead-ends](bug-x-sglang-dead-ends.md): a grammar killed SGLang

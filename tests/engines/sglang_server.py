@@ -28,6 +28,8 @@ class Server:
         self._arguments = ("--model-path", str(model_dir), "--port", str(port), *arguments)
         self._environment = os.environ | {
             "OMP_NUM_THREADS": "1",
+            "SGLANG_SANITIZE_NAN_LOGITS": "1",
+            "SGLANG_EXPOSE_OWN_ENV_VARS": "1",
             "PYTHONPATH": os.pathsep.join([f"{sys.prefix}/sglang", str(Path(__file__).parents[2])]),
         }
         self._process: subprocess.Popen[bytes] | None = None

@@ -292,10 +292,21 @@ class TestSglang(Contract):
             {"top_k": 1 << 40, "temperature": 1},
         ]
         wrong += [{"logit_bias": {"1": 1e39}, "temperature": 1}, {"stop_regex": "(.*)*x"}]
+        wrong += [{"temperature": 1e39, "min_tokens": 2}]
         for options in [*wrong, {"rid": "a"}]:
             with pytest.raises(Rejected):
                 driver.ask(load, **options)
         assert ids(driver.ask(load, prompt=["1", "999"]), 1)
+        driver.assert_serves(load, version)
+
+    def test_a_grammar_that_leaves_no_token_fails_only_its_own_request(
+        self, driver: Driver
+    ) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        dead_ends: list[Json] = [{"regex": "a", "min_tokens": 5}, {"ebnf": 'root ::= "a" []'}]
+        for options in dead_ends:
+            with pytest.raises(Unavailable, match="Grammar"):
+                driver.ask(load, **options)
         driver.assert_serves(load, version)
 
     def test_an_image_needs_a_server_that_keeps_no_embeddings(
@@ -306,7 +317,7 @@ class TestSglang(Contract):
         with pytest.raises(Rejected, match="older version's embedding"):
             driver.ask(driver.load(version), "chat/completions", return_token_ids=False, **asked)
         server.kill()
-        server.start(SGLANG_VLM_CACHE_SIZE_MB="0", SGLANG_EXPOSE_OWN_ENV_VARS="1")
+        server.start(SGLANG_VLM_CACHE_SIZE_MB="0")
         server.wait()
         # That check now passes, and the next is met: a completion of its tokens would lose it.
         with pytest.raises(Rejected, match="only text"):
@@ -351,7 +362,7 @@ def test_what_only_a_chat_gets_from_the_server_is_not_lost_with_token_ids(tmp_pa
     options = {"url": server.url, "model_dir": str(folder), "api_key_file": f"{tmp_path}/key"}
     setup = Setup("worker", MODEL, options, tmp_path)
     with ExitStack() as stack:
-        server.start()
+        server.start(SGLANG_SANITIZE_NAN_LOGITS="0")
         stack.callback(server.kill)
         server.wait()
         subject = Subject(lambda: SglangEngine(setup), (folder, folder), greedy)
@@ -364,3 +375,5 @@ def test_what_only_a_chat_gets_from_the_server_is_not_lost_with_token_ids(tmp_pa
         with pytest.raises(Rejected, match="built-in template"):
             ask(**ending)
         assert ask()[0]["sampling_defaults"]["top_k"] == 1
+        with pytest.raises(Rejected, match="SGLANG_SANITIZE_NAN_LOGITS"):
+            ask(return_token_ids=False, regex="a", min_tokens=5)

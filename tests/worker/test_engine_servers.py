@@ -70,6 +70,38 @@ def test_an_sglang_with_a_cache_that_outlives_a_load_is_refused(
         asyncio.run(check("file"))
 
 
+TOOLS = [{"function": {"name": "f"}}]
+
+
+@pytest.mark.parametrize(
+    ("options", "is_refused"),
+    [
+        *[({name: "a"}, True) for name in ("regex", "ebnf", "json_schema")],
+        ({"response_format": {"type": "json_schema"}}, True),
+        ({"response_format": {"type": "json_object"}, "min_tokens": 1}, True),
+        ({"response_format": {"type": "json_object"}}, False),
+        ({"tools": TOOLS, "tool_choice": "required"}, True),
+        ({"messages": [{"tools": [{"function": {"strict": True}}]}]}, True),
+        ({"tools": TOOLS, "min_tokens": 1}, True),
+        ({"tools": TOOLS}, False),
+        ({"stop_token_ids": [0, 1, 2], "min_tokens": 1}, True),
+        ({"stop_token_ids": [0], "min_tokens": 1}, False),
+    ],
+)
+def test_an_sglang_that_would_die_of_a_dead_end_is_sent_nothing_that_may_have_one(
+    options: Json, is_refused: bool
+) -> None:
+    async def run() -> None:
+        nowhere = {"model_dir": "", "url": "http://127.0.0.1:1"}
+        engine = sglang.SglangEngine(Setup("worker", "policy", nowhere, Path()))
+        engine._token, engine._vocabulary_size = "a", 4
+        async with engine._session:
+            await anext(engine.generate(Request("a", "chat/completions", options)))
+
+    with pytest.raises(Rejected if is_refused else Unavailable):
+        asyncio.run(run())
+
+
 @pytest.mark.parametrize(
     ("timeout_s", "silent_s", "status"),
     [(60, 20, gate.STALLED), (600, 20, 200), (600, 200, gate.STALLED), (600, 600, 503)],

@@ -48,6 +48,7 @@ _IDLE_WAIT_S = 30
 _OPENING_CHOICES = 64
 _BEFORE_HASH = "+folder-"  # in a `weight_version`, after the token
 _MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
+_SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
 _HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte)\.weight$")
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
@@ -61,6 +62,7 @@ _OUTER_CACHES = (
 _HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
 _CHAT_ONLY = ("tools", "response_format", "input_ids", "return_meta_info")
+_GRAMMARS = ("regex", "ebnf", "json_schema")
 # A chat's stream refuses these, or serves them badly.
 _NOT_STREAMED = ("return_token_ids", "return_prompt_token_ids", "return_meta_info", "logprobs")
 # A chat ignores these, and a completion or the tokenizing route doesn't.
@@ -100,6 +102,7 @@ class _Numbers(msgspec.Struct):
     routed_experts_start_len: _Count | None = None
     n: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None
     # One beyond FP32 would make the probabilities NaN.
+    temperature: Annotated[float, msgspec.Meta(le=1e4)] | None = None
     logit_bias: dict[str, Annotated[float, msgspec.Meta(ge=-1e4, le=1e4)]] | None = None
     repetition_penalty: Annotated[float, msgspec.Meta(ge=1e-3)] | None = None
 
@@ -123,7 +126,7 @@ class SglangEngine:
         self._chat_defaults: Json = {}
         self._splits_reasoning = self._template_stops = False
         self._token_texts: dict[int, str] = {}
-        self._caches_media = True
+        self._caches_media = self._dies_of_dead_ends = True
         self._opening = asyncio.Semaphore(_OPENING_CHOICES)
         self._proving = asyncio.Lock()
         self._proofs_asked = 0
@@ -144,7 +147,9 @@ class SglangEngine:
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
         self._template_stops, self._token_texts = await self._has_built_in_template(), {}
-        self._caches_media = _caches_media(server)
+        # It keeps the embeddings of images, and neither a flush nor a load drops them.
+        self._caches_media = not _has_variable(server, _MEDIA_CACHE, "0")
+        self._dies_of_dead_ends = not _has_variable(server, _SANITIZE, "1")
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
         await asyncio.shield(self._update)
@@ -180,6 +185,11 @@ class SglangEngine:
             )
         check_sizes(request.body)
         _check_numbers(request.body, self._vocabulary_size)
+        if self._dies_of_dead_ends and _may_bar_every_token(request.body, self._vocabulary_size):
+            raise Rejected(
+                "a grammar, a forced or strict tool, or min_tokens may leave no token to pick, and"
+                f" SGLang would die: start it with {_SANITIZE}=1 and SGLANG_EXPOSE_OWN_ENV_VARS=1"
+            )
         async with contextlib.aclosing(self._ask(request)) as chunks:
             async for chunk in chunks:
                 yield chunk
@@ -288,7 +298,7 @@ class SglangEngine:
         body = request.body
         if request.route == "completions" or body.get("return_token_ids"):
             return False
-        if not body.get("stream") and _may_call(body):
+        if not body.get("stream") and _callable_tools(body):
             return True
         if not any(map(body.get, _NOT_STREAMED)):
             return False
@@ -361,16 +371,36 @@ def _max_tokens(chat: Json) -> object:
 
 def _is_plain(chat: Json) -> bool:
     """Whether a completion of its tokens is the same."""
-    has_more = any(map(chat.get, _CHAT_ONLY)) or _has_media(chat) or _may_call(chat)
+    has_more = any(map(chat.get, _CHAT_ONLY)) or _has_media(chat) or _callable_tools(chat)
     return _max_tokens(chat) is not None and not has_more
 
 
-def _may_call(body: Json) -> bool:
+def _callable_tools(body: Json) -> list[Any]:
     """A message may bring tools too."""
+    if body.get("tool_choice") == "none":
+        return []
     messages = body.get("messages")
     parts = [body, *messages] if isinstance(messages, list) else [body]
-    has_tools = any(isinstance(it, dict) and it.get("tools") for it in parts)
-    return has_tools and body.get("tool_choice") != "none"
+    lists = [it.get("tools") for it in parts if isinstance(it, dict)]
+    return [tool for tools in lists if isinstance(tools, list) for tool in tools]
+
+
+def _may_bar_every_token(body: Json, vocabulary_size: float) -> bool:
+    """Only running a client's grammar would tell whether it has a dead end. SGLang's own grammars
+    have one at their last token, if `min_tokens` bars that."""
+    tools, form = _callable_tools(body), body.get("response_format") or {}
+    kind = form.get("type") if isinstance(form, dict) else None
+    if any(map(body.get, _GRAMMARS)) or kind not in (None, "text", "json_object"):
+        return True
+    if tools and (body.get("tool_choice") not in (None, "auto") or any(map(_is_strict, tools))):
+        return True
+    bars_most = len(body.get("stop_token_ids") or ()) > vocabulary_size / 2
+    return bool(body.get("min_tokens") and (tools or kind == "json_object" or bars_most))
+
+
+def _is_strict(tool: object) -> bool:
+    function = tool.get("function") if isinstance(tool, dict) else None
+    return isinstance(function, dict) and bool(function.get("strict"))
 
 
 def _has_media(body: Json) -> bool:
@@ -390,10 +420,9 @@ def _check_caches(server: Json) -> None:
         )
 
 
-def _caches_media(server: Json) -> bool:
-    """It keeps the embeddings of images, and neither a flush nor a load drops them."""
-    sizes = [it.get("env_vars", {}).get(_MEDIA_CACHE) for it in server.get("internal_states", ())]
-    return set(sizes) != {"0"}
+def _has_variable(server: Json, name: str, value: str) -> bool:
+    states = server.get("internal_states", ())
+    return {it.get("env_vars", {}).get(name) for it in states} == {value}
 
 
 def _as_chat(chunk: Json, chat: Json, defaults: Json) -> Json:

@@ -1,0 +1,16 @@
+# A request with no token to pick killed SGLang
+
+**How it showed.** `{"regex": "(yes|no)", "min_tokens": 5}` killed SGLang's scheduler and cut everyone's rollouts. So did a temperature of 1e39 beside `min_tokens`.
+Found by a tester of clients and connectors. Looking for relatives, a grammar with a dead end did it alone, such as `a[^\s\S]`, and so did `min_tokens` with every token among `stop_token_ids`.
+
+**Cause.** With every token masked the probabilities are NaN, and SGLang's sampler raises. vLLM, given the same requests, answers or fails that one request.
+The transformers engine has no grammars, and bars tokens by a finite score.
+
+**Fix.** The worker can't tell a grammar that has a dead end. But with `SGLANG_SANITIZE_NAN_LOGITS=1` the server survives one, and fails that request alone.
+So unless the server shows that it has the variable, requests that may bar every token are a 400 that names it. The temperature is bounded.
+
+**Tests.** `test_a_grammar_that_leaves_no_token_fails_only_its_own_request`, `test_an_sglang_that_would_die_of_a_dead_end_is_sent_nothing_that_may_have_one` and
+`test_numbers_that_are_huge_or_in_quotes_cannot_kill_it`.
+
+**Cost.** Grammars, JSON schemas and forced or strict tools now need a server that was started with two variables. One of them adds a pass over the logits, which was not measured,
+and makes SGLang log a model's own NaN and sample on, where it used to die.
