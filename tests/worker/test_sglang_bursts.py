@@ -23,7 +23,7 @@ class Busy:
     def __init__(self) -> None:
         self.token = TOKEN
         self.gives_tokens, self.gives_proofs = asyncio.Event(), asyncio.Event()
-        self.chats = self.proofs = 0
+        self.chats = self.proofs = self.aborts = 0
 
     async def answer(self, request: web.BaseRequest) -> web.Response:
         if request.path == "/model_info":
@@ -31,6 +31,9 @@ class Busy:
             reply = web.json_response({"weight_version": self.token})
             await self.gives_proofs.wait()
             return reply
+        if request.path == "/abort_request":
+            self.aborts += 1
+            return web.Response()
         self.chats += 1
         await self.gives_tokens.wait()
         chunk = {"id": "c", "created": 1, "choices": [{"index": 0, "finish_reason": "length"}]}
@@ -80,6 +83,15 @@ def test_a_burst_of_choices_is_asked_for_in_turn_and_shares_its_proofs() -> None
             for choices in await asyncio.gather(*chats):
                 assert sorted(it["index"] for it in choices) == list(range(32))
             assert busy.proofs < 128
+
+    asyncio.run(run())
+
+
+def test_a_cut_aborts_also_what_reaches_the_scheduler_after_it() -> None:
+    async def run() -> None:
+        async with running() as busy:
+            assert busy.engine.hurry(Request(TOKEN, "chat/completions", {"tools": [{}]}))
+            await until(lambda: busy.aborts > 1)
 
     asyncio.run(run())
 

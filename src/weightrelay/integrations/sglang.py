@@ -43,6 +43,7 @@ from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 _NAME = "SGLang"
 _ANSWER_S = 10.0
 _IDLE_WAIT_S = 30
+_ABORT_EVERY_S = 0.1
 # Choices that are asked for on their own, and have no token yet. SGLang applies the template for
 # each on its one event loop, and thousands at once would silence it until it was taken for dead.
 _OPENING_CHOICES = 64
@@ -269,9 +270,13 @@ class SglangEngine:
             raise Unavailable(f"SGLang did not load version {load.version}: {error}") from None
 
     async def _abort_all(self) -> None:
-        with contextlib.suppress(Rejected, Unavailable, TimeoutError):
-            async with asyncio.timeout(_ANSWER_S):
-                await self._post("/abort_request", {"abort_all": True})
+        """Until the next load begins. An abort misses what has yet to reach SGLang's scheduler,
+        such as the choices of a chat whose prompt is still waiting."""
+        while self._token is not None:
+            with contextlib.suppress(Rejected, Unavailable, TimeoutError):
+                async with asyncio.timeout(_ANSWER_S):
+                    await self._post("/abort_request", {"abort_all": True})
+            await asyncio.sleep(_ABORT_EVERY_S)
 
     async def _post(self, route: str, body: Json) -> bytes:
         async with posting(_NAME, self._session, route, body) as reply:
