@@ -11,6 +11,7 @@ from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from tests.audit import weights
 from tests.audit.history import HEADERS, NEVER, History
 
 DUE_S, LEASE_S, CATCH_UP_S, DRAIN_S, PIN_LIMIT_S, ROT_S = 30, 15 * 1.02, 90, 10, 60, 20
@@ -20,8 +21,8 @@ LOST_S = 3  # of the link, for each fault
 _BRIEF = """exact survives power hashed unmixed forward tagged timely cut_off behind says_stale once once_in_faults paused
 relay_crash quick small keyframes -"""
 _DOCUMENTS = """unserved numbered fenced publishable no_hang submit resumes export repaired rollback restore bad_log fresh_start
-available catch_up pins quiet_link copies - nothing_old disk two_buffers no_space memory_rot disk_rot layout - - ranks - minimum gateway - - -
-alive drain status doors - rotation - - - bucket - - - - -"""
+available catch_up pins quiet_link copies bad_peer nothing_old disk two_buffers no_space memory_rot disk_rot layout masters files ranks - minimum gateway segments - engine_fails
+alive drain status doors - rotation - moved - bucket link_limit joining patch - -"""
 PROMISES = {
     f"{letter}{n}": name.strip("-")
     for letter, names in [("B", _BRIEF), ("D", _DOCUMENTS)]
@@ -1149,4 +1150,190 @@ class Checker(History):
                 self.zero,
                 "bucket",
                 "a restore from it went wrong",
+            )
+
+    # What uses.py exercises.
+
+    def check_bad_peer(self):
+        """The yardstick is the slowest activation of such a delta with no fault."""
+        versions = [v for e in self.of["alike"] for v in self.versions if v["t0"] > e["t"]]
+        clean = [v for v in versions if not self.faults_in(0, v["t"] + 4)]
+        usual = max(
+            (self.got(w, v["tag"]) - v["t"] for v in clean for w in self.workers), default=0
+        )
+        for v in versions:
+            bad = {f["node"] for f in self.faults_in(v["t0"], v["t"])}
+            for worker in set(self.workers) - bad if len(bad) == 1 else ():
+                until = self.span_at(worker, v["t"])[1]
+                shown = [e for e in self.versions_shown(worker) if e["t1"] <= until]
+                lacking = max(e["t0"] for e in shown if e.get("tag", 0) < v["tag"]) - v["t"]
+                self.expect(
+                    "bad_peer",
+                    lacking <= usual + 3,
+                    v["t"],
+                    worker,
+                    f"lacked version {v['tag']} for {lacking:.1f} s beside {bad}; with no fault it takes {usual:.1f} s",
+                    by=lacking,
+                    during=(v["t"], v["t"] + lacking),
+                    excused_by=lacking - usual - 3,
+                )
+
+    def check_masters(self):
+        for call in (call for call in self.publishes if call.get("masters")):
+            self.expect(
+                "masters",
+                call.get("hash") == self.truth.hashes[call["model"]],
+                call["t0"],
+                call["by"],
+                f"published other weights than the cast masters: {call.get('why') or call.get('hash')}",
+            )
+
+    def check_files(self):
+        if not any("files" in call for call in self.publishes):
+            return
+        carried, files = {}, {}
+        for v in self.versions:
+            reshaped = any(
+                e["recipe"]["kind"] == "reshape"
+                for e in self.of["model"][v.get("base") or 0 : v["model"]]
+            )
+            if "files" in v:
+                files = weights.digests({name: text.encode() for name, text in v["files"].items()})
+            elif v["by"] == "rollback":
+                files = carried[v["version"]]
+            elif v.get("new_layout") and reshaped and not v.get("keep_files"):
+                files = {}
+            carried[v["tag"]] = files
+        for e in self.of["pin"] + self.commands("export"):
+            if "files" in e and e.get("finished", True):
+                self.expect(
+                    "files",
+                    e["files"] == carried.get(e["tag"]),
+                    e["t0"],
+                    e.get("w", "export"),
+                    f"version {e['tag']} had the files {e['files']}, and not {carried.get(e['tag'])}",
+                )
+        self.expect_none(
+            "files", self.breaches("hashed export", self.zero), self.zero, "", "beside the files"
+        )
+
+    def is_exact(self, part):
+        return (
+            self.truth.tokens.get((part["model"], part["prompt"], part["asked"])) == part["tokens"]
+        )
+
+    def check_segments(self):
+        for e in self.of["segments"]:
+            tags, count = (
+                [part["tag"] for part in e["parts"]],
+                sum(len(part["tokens"]) for part in e["parts"]),
+            )
+            exact = all(map(self.is_exact, e["parts"]))
+            self.expect(
+                "segments",
+                exact and tags == sorted(tags) and count == e["asked"] and e["finish"] == "length",
+                e["t0"],
+                "segments",
+                f"gave {count} {'exact' if exact else 'wrong'} tokens of versions {tags}, and {e.get('finish') or e.get('why')}",
+            )
+            self.facts["most segments"] = max(self.facts.get("most segments", 0), len(tags))
+
+    def check_engines(self):
+        for f in (f for f in self.faults if f.get("engine")):
+            worker = f["node"]
+            # A death is reported within a second. The rest strike at the next version.
+            later = next(v for v in self.versions if v["t0"] > f["t"])
+            since = f["t"] + 2 if f["engine"] == "dead" else later["t"] + DRAIN_S + 5
+            for e in self.admissions[worker] + self.reports[worker]:
+                if since < e["t0"] and e["t1"] < f["sure_until"] and e["e"] != "pin":
+                    serves = e["code"] == 200 and e.get("state", "serving") == "serving"
+                    serves_on = f["engine"] == "unfit" and e.get("tag", 0) < later["tag"]
+                    self.expect(
+                        "engine_fails",
+                        not serves or serves_on,
+                        e["t0"],
+                        worker,
+                        f"{e['e']} served version {e.get('tag')} while its engine was {f['engine']}",
+                        during=(since - 2, e["t0"]),
+                    )
+            self.expect_none(
+                "engine_fails",
+                self.breaches("exact unmixed tagged forward behind catch_up", f["t"], who=[worker]),
+                f["t"],
+                worker,
+                f"after its engine was {f['engine']}",
+            )
+
+    def check_moves(self):
+        for e in self.of["moved"]:
+            self.expect_none(
+                "moved",
+                self.breaches("available publishable timely repaired export alive", e["t"]),
+                e["t"],
+                e["node"],
+                "after its move",
+            )
+
+    def check_link_limit(self):
+        """Over 8 s or more, with one second's worth to spare."""
+        samples = [s for s in self.of["bytes"] if s["t0"] > self.zero]
+        for region, mbit in self.settings.get("link_limit_mbit_per_s", {}).items():
+            for a, b in itertools.combinations(samples, 2):
+                used, seconds = b["links"][region][0] - a["links"][region][0], b["t"] - a["t0"]
+                if seconds >= 8:
+                    self.expect(
+                        "link_limit",
+                        used <= mbit * 125_000 * (seconds + 1),
+                        a["t"],
+                        region,
+                        f"took {used / 125_000 / seconds:.1f} Mbit/s for {seconds:.0f} s, with a limit of {mbit}",
+                        by=used / seconds,
+                    )
+
+    def check_guests(self):
+        for visit in self.of["visit"]:
+            served = [e for e in self.of["guest"] if e["w"] == visit["w"] and e["code"] == 200]
+            self.expect(
+                "joining",
+                bool(served) == visit["welcome"],
+                visit["t0"],
+                visit["w"],
+                f"served {len(served)} rollouts, and is of {'this' if visit['welcome'] else 'another'} cluster",
+            )
+            for e in served:
+                self.expect(
+                    "joining",
+                    self.is_exact(e) and self.behind(e["tag"], e["t0"]) <= 3,
+                    e["t0"],
+                    e["w"],
+                    f"a rollout tagged {e['tag']} was wrong or stale",
+                )
+            self.expect_none(
+                "joining",
+                self.breaches("available timely exact", visit["t0"]),
+                visit["t0"],
+                visit["w"],
+                "after it came",
+            )
+        for e in self.of["stranger"]:
+            self.expect(
+                "joining",
+                e["code"] > 0
+                and e["kept"]
+                and not e["crashed"]
+                and "belongs to cluster" in e["why"],
+                e["t"],
+                e["node"],
+                f"was given another cluster's disk, and exited with {e['code']}: {e['why']}",
+            )
+
+    def check_patch(self):
+        for e in self.of["patch"]:
+            refused = e["code"] > 0 and not e["wrote"] and not e["crashed"]
+            self.expect(
+                "patch",
+                e["code"] == 0 and e["same"] if e["case"] == "sound" else refused,
+                e["t"],
+                "patch",
+                f"{e['case']}: exited with {e['code']}, and {'wrote a' if e['wrote'] else 'left no'} file: {e['why']}",
             )

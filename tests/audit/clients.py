@@ -48,6 +48,20 @@ def shard(array, rank, count):
     return weightrelay.Rows(array[start:stop], start=start, total=len(array))
 
 
+def as_masters(arrays):
+    """What a torch trainer would hold for these weights, and the `dtype` that gives them back."""
+    import torch
+
+    state = {}
+    for name, array in arrays.items():
+        if array.dtype.name == "bfloat16":  # Some round up to it, and some down.
+            bits = array.view(np.uint16).astype(np.uint32) << 16
+            bits += np.where(bits & 0x10000, -0x7FFF, 0x7FFF).astype(np.uint32)
+            array = np.asfortranarray(bits.view(np.float32))
+        state[name] = torch.from_numpy(array)
+    return state | {"tied": state["embed"]}, {"router": None, "*": torch.bfloat16}
+
+
 def trainer(record, config, host, seed, size, rank="0", count="1"):
     """Takes one JSON order a line, and gives one answer a line.
 
@@ -92,10 +106,13 @@ def trainer(record, config, host, seed, size, rank="0", count="1"):
                 how=order["do"],
                 **order["options"],
             )
+            given, options = arrays, dict(order["options"])
+            if options.pop("masters", False):
+                given, options["dtype"] = as_masters(arrays)
+            if "files" in options:
+                options["files"] = {key: text.encode() for key, text in options["files"].items()}
             try:
-                result = getattr(publisher, order["do"])(
-                    arrays, step=model.number, **order["options"]
-                )
+                result = getattr(publisher, order["do"])(given, step=model.number, **options)
                 if order["do"] == "submit":
                     for data in mine.values():  # The optimiser steps at once.
                         data ^= 0xA5
@@ -136,6 +153,7 @@ def pin(log, worker, name, hold_s, released=None):
                 "tag": pinned.version,
                 "hash": pinned.hash,
                 "seen": [seen_hash(pinned)],
+                "files": weights.digests(pinned.files),
             }
             while now() < event["t1"] + hold_s and not pinned.revoked:
                 if (released or threading.Event()).wait(0.2):

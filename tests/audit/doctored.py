@@ -127,7 +127,7 @@ def _(h):
     return [{"e": "fault", "id": -1, "kind": "log", "t0": h.zero, "t": h.zero}]
 
 
-@lie("available", "rotation")
+@lie("available", "rotation", "moved")
 def _(h):
     return lambda e: (
         e | {"code": 503, "why": "no"} if e["e"] == "roll" and e["prompt"][-1] == "0" else e
@@ -270,6 +270,57 @@ def _(h):
 @lie("doors")
 def _(h):
     return changed(last(h.of["door"], lambda e: not e["may"]), code=200)
+
+
+@lie("bad_peer")
+def _(h):  # An answer that lacked the last version 20 s after its publish.
+    v = h.versions[-1]
+    bad = {f.get("node") for f in h.faults_in(v["t0"], v["t"])}
+    e = rollout(h, lambda e: e["tag"] < v["tag"] and e["w"] not in bad)
+    return [e | dict.fromkeys(("t0", "t1", "t"), v["t"] + 20)]
+
+
+@lie("masters")
+def _(h):
+    return changed(answer(h, last(h.publishes, lambda call: call.get("masters"))), hash="0" * 64)
+
+
+@lie("files")
+def _(h):
+    return changed(last(h.of["pin"], lambda e: e.get("files") and e["finished"]), files={})
+
+
+@lie("segments")
+def _(h):  # The last segment is said to be of the version before.
+    e = last(h.of["segments"], lambda e: len({part["tag"] for part in e["parts"]}) > 1)
+    first, *middle, end = e["parts"]
+    return changed(e, parts=[first, *middle, end | {"tag": first["tag"], "hash": first["hash"]}])
+
+
+@lie("engine_fails")
+def _(h):
+    f = last(h.faults, lambda f: f.get("engine") == "dead")
+    e = last(h.of["ready"], lambda e: e["w"] == f["node"] and e["t"] < f["sure_until"])
+    return changed(e, code=200)
+
+
+@lie("link_limit")
+def _(h):
+    return lambda e: (
+        e | {"links": {r: [b * 1.5 for b in both] for r, both in e["links"].items()}}
+        if e["e"] == "bytes"
+        else e
+    )
+
+
+@lie("joining")
+def _(h):
+    return wrong_token(last(h.of["guest"], lambda e: e["code"] == 200))
+
+
+@lie("patch")
+def _(h):
+    return changed(last(h.of["patch"], lambda e: e["case"] == "damaged"), code=0, wrote=True)
 
 
 assert set(LIES) == set(check.ID_OF), set(LIES) ^ set(check.ID_OF)

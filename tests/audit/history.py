@@ -329,10 +329,19 @@ class History:
             event["model"] = models.get(
                 (event["tag"], event["hash"]), models.get(event["tag"], by_hash)
             )
+        self.parts = [e for e in self.of["guest"] if e["code"] == 200]
+        for e in self.of["segments"]:
+            prompt, e["parts"] = e["prompt"], [dict(part) for part in e.get("parts", ())]
+            for part in e["parts"]:
+                part |= {"prompt": prompt, "asked": len(part["tokens"])}
+                prompt += "".join(f" {token:08x}" for token in part["tokens"])
+                self.parts.append(part)
+        for part in self.parts:
+            part["model"] = models.get((part["tag"], part["hash"]))
         self.truth.work_out(
             [
                 (e["model"], e["prompt"], e["asked"])
-                for e in self.served
+                for e in self.served + self.parts
                 if "tokens" in e and e["model"] is not None
             ],
             [(call["base"], call["model"]) for call in self.publishes if call["base"] is not None],

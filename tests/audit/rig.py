@@ -25,6 +25,7 @@ from pathlib import Path
 from unittest.mock import patch
 
 import aiohttp
+from msgspec.structs import replace
 
 import weightrelay
 from tests.audit import weights
@@ -113,7 +114,7 @@ class Rig:
             workers,
             Settings(**self.settings),
             self.net,
-            engine=EngineSettings(kind="standin") if engine else None,
+            engine=EngineSettings(kind="standin" if engine is True else engine) if engine else None,
             bucket="local" if bucket else None,
         )
         self.c.hosts["trainer-2"] = Host("trainer-2", "trainer")
@@ -122,7 +123,7 @@ class Rig:
         self.off, self.blocks, self.tasks, self.children, self.mounted = set(), [], set(), [], set()
         self.began, self.blocking, self.stopping, self.reader = now(), asyncio.Lock(), set(), None
 
-        self.hung = set()
+        self.hung, self.guests = set(), {}
 
     def workers(self, region=None):
         return [
@@ -166,7 +167,7 @@ class Rig:
             seed=self.seed,
             size=self.size,
             nic=self.rate * NIC_OVER_LINK,
-            engine=self.engine,
+            engine=bool(self.engine),
             settings=self.settings,
             hosts={h.name: [h.role, h.region] for h in self.c.hosts.values()},
         )
@@ -436,6 +437,18 @@ class Rig:
                 "head": (status["head"] or {}).get("version"),
                 "why": str(status["risks"])[:300],
             }
+        elif command == "export" and event["code"] == 0 and "--folder" in arguments:
+            files = {
+                str(path.relative_to(arguments[1])): path
+                for path in Path(arguments[1]).rglob("*.*")
+            }
+            event["seen"] = weights.hash_of(
+                weights.read_safetensors(files.pop("model.safetensors"))
+            )
+            event["files"] = weights.digests(
+                {name: path.read_bytes() for name, path in files.items()}
+            )
+            shutil.rmtree(arguments[1])
         elif command == "export" and event["code"] == 0:
             event["seen"] = await thread(
                 lambda: weights.hash_of(weights.read_safetensors(arguments[1]))
@@ -447,11 +460,18 @@ class Rig:
             )
         return self.log("cli", **event)
 
-    async def export(self, version, shows=None):
+    async def export(self, version, shows=None, folder=False):
         """`shows` names the check that this very export is for."""
         path = str(self.tmp / f"export-{next(self.ids)}.safetensors")
         return await self.cli(
-            "export", "-o", path, "--version", version, version=version, shows=shows
+            "export",
+            "-o",
+            path,
+            *["--folder"] * folder,
+            "--version",
+            version,
+            version=version,
+            shows=shows,
         )
 
     # Clients.
@@ -465,7 +485,7 @@ class Rig:
         try:
             async with self.http.request(
                 "POST" if body else "GET",
-                self.c.url(worker) + path,
+                (self.guests.get(worker) or self.c.url(worker)) + path,
                 json=body,
                 headers=self.key,
                 ssl=self.tls,
@@ -485,7 +505,7 @@ class Rig:
             }
         if e == "roll" and event["code"] == 200:
             self.has[worker] = max(self.has.get(worker, 0), event["tag"] or 0)
-        self.log(e, **event)
+        self.log("guest" if worker in self.guests else e, **event)
 
     def rollout(self, worker, tokens=2, interval=0.01, minimum=None):
         prompt, limit = os.urandom(6).hex(), 50 + tokens * interval
@@ -803,6 +823,17 @@ class Rig:
         fault = await self.kill(name)
         await draining.heal()
         return fault
+
+    async def move(self, name):
+        """A store or a relay is lost, and an empty one takes its place in cluster.toml, at another port."""
+        fault, old = await self.kill(name, "empty"), self.c.address(name)
+        new = f"{old.split(':')[0]}:{19_000 + next(self.ids)}"
+        edited = self.c.config_path.with_suffix(".edited")
+        edited.write_text(self.c.config_path.read_text().replace(f'"{old}"', f'"{new}"'))
+        edited.replace(self.c.config_path)
+        self.c._nodes[name] = replace(self.c._nodes[name], address=new)
+        self.log("moved", node=name)
+        await fault.heal()
 
     async def _start(self, name):
         await thread(self.c.start, name)

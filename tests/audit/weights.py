@@ -208,6 +208,25 @@ def plain_delta_bytes(old, new):
     return int(bits / 8)
 
 
+def digests(files):
+    return {name: blake3(data).hexdigest()[:16] for name, data in files.items()}
+
+
+def write_safetensors(path, tensors):
+    """In another order than the project's, and with metadata."""
+    header, at = {"__metadata__": {"made by": "the audit"}}, 0
+    for name, t in tensors.items():
+        header[name] = {
+            "dtype": t.dtype,
+            "shape": t.shape,
+            "data_offsets": [at, at := at + len(t.data)],
+        }
+    text = json.dumps(header).encode()
+    path.write_bytes(
+        b"".join([struct.pack("<Q", len(text)), text, *(t.data for t in tensors.values())])
+    )
+
+
 def read_safetensors(path):
     data = np.fromfile(path, np.uint8)
     size = int(data[:8].view("<u8")[0])
