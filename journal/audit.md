@@ -27,6 +27,9 @@ runs 1 and 2. Counts are of faults, publishes, rollouts and pins.
 | 15 | c58c655, with the new check of B13 | 619564 | `lagging_relay`, `slow_relay`, `dark_region` | 11, 40, 4,176, 706 | B8, B13 | |
 | 16 | a8a75be | 318207 | 12 that fail stores, etcd and the bucket | 135, 237, 10,772, 1,790 | D14 in `ailing_leader` ([H19](bug-x-slow-etcd-leader.md)) | |
 | 17 | 795b234 | 774031 | 12 of the link, relays and workers | 65, 207, 17,724, 2,712 | none | |
+| 18 | 6573f3b | 944276 | all 47 | 455, 925, 54,845, 9,217 | B13, B17 | |
+| 19 | 6573f3b, with first drafts of the new checks | 560735 | the 8 of `uses.py` | 20, 99, 4,571, 679 | D19, D35, D38, D47, all by [the drafts' own mistakes](#runs-18-to-20) | |
+| 20 | e924ca8 | 350031 | the same 8, and `empty_disks` | 34, 108, 5,111, 788 | none | |
 
 Runs 1 and 6 together exercise 52 of the 69 promises, and each of those checks has caught its lie. Those that are not listed held.
 Run 5's B17 is real, and now has `small_tensors` to itself. Its B12 came of that: the checker takes a failed attempt to be of B17's size.
@@ -85,16 +88,59 @@ takes from a relay. The check adds 1.1 times what the region has no intact copy 
 In run 12 that was 21.5 MB. That record fails again if 8 MB more cross, if one worker is said to have run on, or if one relay is said to have kept its files.
 Records from before this change have no such measurement, and are judged as they were.
 
+## Runs 18 to 20
+
+In all three the package was that of 6573f3b. Run 18 had six cores and ran four scenarios at a time, beside the other two runs and other tests. Nodes waited for a core for up to 78 s
+of a scenario, but no breach was put down to that. It exercised 52 promises and caught all 52 lies. Run 20 exercised nine more, and caught their lies.
+No run lost a version, or gave wrong bits, a wrong tag or a step back.
+
+| Scenario | Promises | What happened in run 18 |
+|---|---|---|
+| `stutters` | B13 | New. A relay ran for 50 ms in every 2 s, too often to be taken for frozen, and a delta cost 1.58 times its size. That fault alone did it again to 5 deltas of 10. Without it they cost 1.06. |
+| `slow_relay` | B13 | Known as T14. 1.55 and 1.37 times. |
+| `small_tensors` | B17 | Known. A delta was 2.2 times XOR in planes. |
+| `empty_disks` | | It doesn't count: the copy of the tree that was run lacked etcd's guard, so the empty member never started. Run 20 had the guard, and held. |
+
+Run 19 showed four mistakes in the new scenarios and checks, and none in the package. No older check was changed.
+
+- D19 took a worker's restart, much later, for a lack of the version. It now looks only as far as the worker's next fault.
+- D35's engine said that a version wouldn't load, and then loaded it when the worker, 4 behind, tried it anyway. Now that load fails.
+- D47 looked for the wrong one of the two clusters' names in a refusal.
+- D38 rightly reported an unlisted worker, which the scenario had killed without a record. It now gets SIGTERM.
+
+**B2 can be broken in a way that no scenario has.** The copies are counted before the wait between commits, and not again. With one store full, and a second lost
+during that wait, `publish` returned 3 s later with the version whole on one machine. It did so in three tries of three, and once with a store that was only slow. If the store was lost before the call, that raised `NoSpace`.
+
+These tests cover what the audit can't see, and were run at e924ca8. All passed.
+
+| Promise | Tests | Count |
+|---|---|---|
+| D27 | `tests/publisher/` | 69 |
+| D30 | `tests/engines/test_callback.py`, `tests/verl/` | 24, 1 |
+| D34 | Of `make test-engines`, only the comparison with a fresh server after each swap, for vLLM's `TestTied`, SGLang and transformers | 5 |
+| D40 | `tests/security/test_forgery.py` | 16 |
+| D42 | `test_one_honest_relay_is_enough_to_keep_the_30_seconds` | 7 |
+| D43, for etcd | `test_two_are_replaced_at_new_addresses_with_no_restart_and_no_refusal` | 1 |
+| D44 | `tests/codec/test_golden.py`, `test_an_upgrade_stops_only_one_worker_at_a_time` | 8 |
+| D49 | `tests/deploy/test_prometheus.py` | 3 |
+| D50 | `test_readme.py`, `test_systemd.py`, `test_kubernetes.py`, `test_dist.py` | 17 |
+
+B19 was **not checked**: `make bench-fleet` needs more than six cores.
+
+The tests of the known issues were run too. T1, T6, T8, T10, T11, T13, T14, T16, T18, T21, T22, S6, B17, H8, H15 and W9 still show. H19 didn't this time, in its script or in `ailing_leader`,
+though nothing has fixed it. L7's test was not run. The longer checker gives run 18's records the same verdicts.
+
 ## What it doesn't reach
 
 - `replaced_trainer` has not yet hit the race in which a worker mixes a failed attempt with its retry, in four runs of 24 rounds. A clean run proves no fix of that.
 - `undone_commit` needs a window of a few seconds, and missed it in run 1.
 - `rollbacks` fills the disks, but no rollback has yet been refused there. Nothing forges a mark in the bucket, and no node here lies about pieces: `make faults` has those that do.
-- B19, D19, D27, D28, D30, D33 to D35, D40, D42 to D44 and D46 to D50 have no check here. [The list](../docs/promises.md) names the test of each. Those tests were not part of these runs.
+- B19, D30, D34, D40, D42, D44, D49 and D50 have no check here, and D19, D27 and D43 only one of a part. [The list](../docs/promises.md) names the test of each.
+- The first version crosses on a quick link, and no link is slower than 500 kbit/s. So T21 and T22 don't show here.
 
 ## How long it takes
 
-In seconds, with the cluster's start: 141 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
+In seconds, with the cluster's start: 155 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
 
 | Scenario | s | Scenario | s | Scenario | s | Scenario | s |
 |---|---|---|---|---|---|---|---|
@@ -109,4 +155,6 @@ In seconds, with the cluster's start: 141 minutes in all. `dark_region` and `slo
 | `failed_reads` | 181 | `keyframes` | 172 | `rolling_stop` | 115 | `undone_commit` | 109 |
 | `failing_disks` | 235 | `layouts` | 100 | `rotation` | 96 | `woken_relay` | 147 |
 | `ailing_leader` | 251 | `crash_loops` | 181 | `lagging_relay` | 138 | `partial_partitions` | 213 |
-| `slow_relay` | 186 | `slow_store` | 405 | `stutters` | 227 | | |
+| `slow_relay` | 186 | `slow_store` | 405 | `stutters` | 227 | `bad_peer` | 126 |
+| `failing_engines` | 110 | `guests` | 122 | `link_limit` | 93 | `long_rollouts` | 112 |
+| `masters` | 50 | `moves` | 105 | `small_files` | 106 | | |
