@@ -242,3 +242,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-continuation-options](bug-x-continuation-options.md): options that mean something else after a cut
 - [bug-x-vllm-warm-up](bug-x-vllm-warm-up.md): a sound model was never served
 - [bug-x-sglang-dead-ends](bug-x-sglang-dead-ends.md): a grammar killed SGLang
+- [bug-x-cancelled-submit](bug-x-cancelled-submit.md): a cancelled `submit` could still commit
+- [bug-x-conjugate-views](bug-x-conjugate-views.md): a conjugate view was dropped as a tied weight
+- [bug-x-tensor-as-file](bug-x-tensor-as-file.md): a tensor could pass for a small file

@@ -40,6 +40,19 @@ def test_a_delta_gives_the_tensors_back_before_any_piece_is_stored(
     )
 
 
+def test_a_version_that_is_on_its_way_is_never_said_to_be_cancelled(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=QUICK)
+    trainer = train(local)
+    trainer.publish()
+    trainer.synth.step()
+    with pieces_stuck(local):
+        future = trainer.publisher.submit(trainer.synth.tensors)
+        assert not future.cancel()
+    assert future.result().number == 2
+
+
 def test_a_keyframe_waits_for_the_stores_rather_than_pile_up(launch: Launch) -> None:
     local = launch(settings=QUICK)
     noise = {"w": np.frombuffer(np.random.default_rng(0).bytes(100_000_000), np.uint8)}

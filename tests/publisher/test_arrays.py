@@ -118,3 +118,8 @@ assert not [it for it in needs if "torch" in it and "extra" not in it]
 @pytest.mark.parametrize("name", ["BadConfig", "BadLog", "BadWeights", "NoSpace"])
 def test_the_errors_that_a_trainer_may_meet_are_in_the_package(name: str) -> None:
     assert getattr(weightrelay, name) is getattr(weightrelay.errors, name)
+
+
+def test_a_tensor_cannot_pass_for_a_small_file() -> None:
+    with pytest.raises(BadWeights, match="reserved for files"):
+        published({"__file__/config.json": np.zeros(3, np.uint8)})

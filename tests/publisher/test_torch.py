@@ -110,6 +110,12 @@ def test_tensors_that_only_share_a_buffer_or_their_values_are_not_tied() -> None
     assert published(state).keys() == state.keys()
 
 
+def test_a_conjugate_or_negated_view_is_not_tied() -> None:
+    z = torch.tensor([1 + 2j, 3 + 4j])
+    state = {"a": z, "b": z.conj(), "c": z.imag, "d": z.conj().imag}
+    assert published(state).keys() == state.keys()
+
+
 def test_a_modules_buffers_keep_their_dtype() -> None:
     dtypes = {name: it[0] for name, it in published(tied_model(), torch.bfloat16).items()}
     assert dtypes["module.1.weight"] == "bfloat16"

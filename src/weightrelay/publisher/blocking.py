@@ -124,9 +124,11 @@ class Publisher:
         Versions are published in order: the next call, and `close`, wait for this one to finish.
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
-        future = self._submit(weights, dtype, files, options)
-        future.add_done_callback(_log_failure)
-        return future
+        # The loop's own future would agree to be cancelled, though the commit may be on its way.
+        outcome = Future[Version]()
+        outcome.set_running_or_notify_cancel()
+        self._submit(weights, dtype, files, options).add_done_callback(partial(_pass_on, outcome))
+        return outcome
 
     def close(self) -> None:
         """Waits for the version that is on its way. The end of the process does so too."""
@@ -325,6 +327,11 @@ async def _fail(error: WeightRelayError) -> NoReturn:
     raise error
 
 
-def _log_failure(future: Future[Version]) -> None:
-    if not future.cancelled() and (error := future.exception()):
+def _pass_on(outcome: Future[Version], future: Future[Version]) -> None:
+    try:
+        version = future.result()
+    except BaseException as error:
         logger.error("a publish failed: %s", error)
+        outcome.set_exception(error)
+    else:
+        outcome.set_result(version)

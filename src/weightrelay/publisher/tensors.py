@@ -19,7 +19,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
-from weightrelay.weights.layout import Chunk, Tensor
+from weightrelay.weights.layout import FILE_PREFIX, Chunk, Tensor
 
 Box = tuple[int | slice | EllipsisType, ...]  # an index that leaves a part of a tensor
 
@@ -131,6 +131,8 @@ class Arrays(Tensors):
         for name, value in tensors.items():
             if not isinstance(name, str):
                 raise BadWeights(f"name every tensor with a string, unlike {name!r}")
+            if name.startswith(FILE_PREFIX):
+                raise BadWeights(f"{FILE_PREFIX} is reserved for files: rename tensor {name!r}")
             own[name], sources[name] = _source(name, value)
         cast = Cast(dtype, uncast, [Tensor(name, own[name], sources[name].shape) for name in own])
         for name, value in tensors.items():

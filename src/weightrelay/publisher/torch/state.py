@@ -228,7 +228,8 @@ def _identity(value: Any) -> Hashable | None:
         storage = local.untyped_storage()
     except RuntimeError:  # Some backends have none.
         return id(value)
-    return storage, local.storage_offset(), local.stride(), value.shape, value.dtype
+    signs = local.is_conj(), local.is_neg()
+    return storage, local.storage_offset(), local.stride(), value.shape, value.dtype, signs
 
 
 def _own(name: str, value: Any) -> object:
