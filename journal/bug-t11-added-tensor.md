@@ -18,4 +18,7 @@ These two versions are still built after their commit. The event loop's share wa
 
 **Tests.** `test_a_new_layout_takes_no_page_again` counts page faults, and `test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin` holds the limit.
 
+**Trying to break it.** A tester killed a reader with SIGBUS: it had mapped `weights.path` by itself, and was still inside its revoked pin. Only `attach`'s own mapping had counted.
+Now the pin alone keeps a file from shrinking (`test_a_layout_shrinks_no_file_that_a_reader_maps_by_itself_in_a_pin`).
+
 **Cost.** A program that maps a buffer's file by itself, and reads it after its pin has ended, now sees other bytes after a new layout too, and gets a SIGBUS beyond a smaller file's end.

@@ -341,6 +341,22 @@ def test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin(start: 
     host.assert_serves_the_head()
 
 
+def test_a_layout_shrinks_no_file_that_a_reader_maps_by_itself_in_a_pin(tmp_path: Path) -> None:
+    buffers = Buffers(tmp_path, Settings())
+
+    async def claim(size_bytes: int) -> Path:
+        return (
+            await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (size_bytes,))]))
+        ).path
+
+    async def shrink() -> None:
+        with mapping.reading(path := await claim(1 << 20)), path.open("rb") as own:
+            await claim(1)
+            assert len(own.read()) > 1 << 20
+
+    asyncio.run(shrink())
+
+
 def test_the_event_loop_runs_while_a_buffer_is_freed_and_another_allocated(
     tmpfs: Callable[[int], Path],
 ) -> None:

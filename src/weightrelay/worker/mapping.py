@@ -198,7 +198,8 @@ def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
                 continue
             while (is_mapped := _is_locked(file)) and time.monotonic() < deadline_s:
                 select.select([], [], [], 0.02)  # Under libfaketime, `time.sleep` raises.
-            if is_mapped and _is_locked(pins):
+            # Inside a pin, a reader may have a mapping of its own, which holds no lock.
+            if (is_mapped or keep_bytes) and _is_locked(pins):
                 continue
             if keep_bytes:
                 file.truncate(keep_bytes)
