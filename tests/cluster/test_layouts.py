@@ -157,3 +157,13 @@ def test_a_checkpoint_that_is_being_saved_again_is_not_published(
     command = ("publish", folder, "--config", local.config_path)
     assert_one_clear_line(cli(*command), "half saved again")
     assert "published version 1 " in cli(*command, "--copied").stdout
+
+
+def test_a_folder_with_an_adapter_beside_its_model_is_not_published(
+    launch: Launch, tmp_path: Path
+) -> None:
+    (folder := tmp_path / "both").mkdir()
+    for name in ("model", "adapter_model"):
+        save_file({name: np.ones(3)}, folder / f"{name}.safetensors")
+    refusal = cli("publish", folder, "--config", launch(settings=QUICK).config_path)
+    assert_one_clear_line(refusal, "an adapter beside a model")

@@ -168,6 +168,12 @@ def test_lora_is_merged_without_touching_the_model(tmp_path: Path) -> None:
     assert merged == saved(model.merge_and_unload(), tmp_path)
 
 
+def test_lora_that_is_disabled_but_still_merged_is_refused() -> None:
+    (model := with_lora(tiny_model())).merge_adapter()
+    with model.disable_adapter(), pytest.raises(BadWeights, match="unmerge_adapter"):
+        published(model)
+
+
 def test_replicated_layers_each_have_all_their_tensors() -> None:
     model = with_lora(tiny_model(), target_modules=["q_proj"], layer_replication=[(0, 2), (1, 2)])
     assert published(model).keys() == published(tiny_model(num_hidden_layers=3)).keys()

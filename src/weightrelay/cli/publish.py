@@ -50,6 +50,9 @@ def run(
         keep_files=keep_files,
     )
     with TensorFiles(path) as weights, showing_progress():
+        # transformers would load such a folder with the adapter applied.
+        if (adapter := path / "adapter_model.safetensors").exists() and weights.shards != [adapter]:
+            raise BadConfig(f"{path} holds an adapter beside a model: merge it, or move it away")
         if not copied:
             weights.check_one_save()
         asyncio.run(check_without_fencing(load_cluster(config), OnDisk(weights), options))

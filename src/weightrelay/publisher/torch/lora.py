@@ -87,6 +87,8 @@ def _state_of_layer(path: str, layer: Any) -> dict[str, Any]:
     if type(layer) is not Linear or type(layer.base_layer) is not torch.nn.Linear:
         _refuse(f"{type(layer).__module__}.{type(layer).__name__} at {path!r}")
     state = dict(layer.base_layer.state_dict(keep_vars=True))
+    if layer.merged and layer.disable_adapters:  # PEFT takes it out at the next forward pass.
+        raise BadWeights(f"the LoRA at {path!r} is disabled but still merged: call unmerge_adapter")
     if layer.merged or layer.disable_adapters:
         return state
     updates = [_update(path, layer, it) for it in layer.active_adapters if it in layer.lora_A]
