@@ -12,6 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from weightrelay.errors import Unavailable
 from weightrelay.integrations import sglang
+from weightrelay.integrations.sglang_choices import Chunks, as_choices
 from weightrelay.worker.engine import Json, Request, Setup
 
 TOKEN = "a"
@@ -92,6 +93,19 @@ def test_a_cut_aborts_also_what_reaches_the_scheduler_after_it() -> None:
         async with running() as busy:
             assert busy.engine.hurry(Request(TOKEN, "chat/completions", {"tools": [{}]}))
             await until(lambda: busy.aborts > 1)
+
+    asyncio.run(run())
+
+
+def test_the_reasoning_of_every_choice_is_counted() -> None:
+    async def stream(count: int) -> Chunks:
+        reasoned = {"reasoning_tokens": count}
+        usage = {"prompt_tokens": 1, "completion_tokens_details": reasoned, **reasoned}
+        yield {"choices": [], "usage": usage}
+
+    async def run() -> None:
+        [last] = [it async for it in as_choices([stream(1), stream(2)])]
+        assert last["usage"]["completion_tokens_details"] == {"reasoning_tokens": 3}
 
     asyncio.run(run())
 

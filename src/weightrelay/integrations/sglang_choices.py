@@ -47,6 +47,8 @@ def _usage(each: list[Json]) -> Json:
     """The prompt counts once."""
     made = ("completion_tokens", "reasoning_tokens")
     usage = each[0] | {key: sum(it.get(key) or 0 for it in each) for key in made}
+    if usage["reasoning_tokens"]:
+        usage["completion_tokens_details"] = {"reasoning_tokens": usage["reasoning_tokens"]}
     return usage | {"total_tokens": usage["prompt_tokens"] + usage["completion_tokens"]}
 
 
