@@ -245,3 +245,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-cancelled-submit](bug-x-cancelled-submit.md): a cancelled `submit` could still commit
 - [bug-x-conjugate-views](bug-x-conjugate-views.md): a conjugate view was dropped as a tied weight
 - [bug-x-tensor-as-file](bug-x-tensor-as-file.md): a tensor could pass for a small file
+- [bug-x-vllm-dead-rank](bug-x-vllm-dead-rank.md): one of two ranks died, and the worker stayed ready
+- [bug-x-small-losses](bug-x-small-losses.md): routed experts, a count of tokens, and two ways to publish the wrong LoRA

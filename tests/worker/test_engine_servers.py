@@ -1,8 +1,11 @@
 """What we make of a server that has died, is busy, or keeps a cache beyond our reach."""
 
 import asyncio
+import base64
 import contextlib
+import io
 import json
+import os
 import subprocess
 import sys
 from collections.abc import AsyncIterator
@@ -10,6 +13,7 @@ from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
+import numpy as np
 import pytest
 from aiohttp import web
 
@@ -27,7 +31,8 @@ from weightrelay.worker.serving.loader import Turn
 
 def vllm(**connectors: object) -> Any:
     config = Mock(**{"kv_transfer_config": None, "ec_transfer_config": None, **connectors})
-    return AsyncMock(errored=False, vllm_config=config, collective_rpc=AsyncMock(return_value=[""]))
+    call = AsyncMock(side_effect=lambda name, **_: [] if name == "weightrelay_pid" else [""])
+    return AsyncMock(errored=False, vllm_config=config, collective_rpc=call)
 
 
 def status_of_a_load(engine: Any) -> int:
@@ -44,6 +49,53 @@ def test_a_load_fails_when_vllm_s_core_dies_without_answering() -> None:
 
     (engine := vllm()).collective_rpc = die
     assert status_of_a_load(engine) == 500
+
+
+def test_a_ranks_death_is_told_before_vllm_knows_of_it(monkeypatch: pytest.MonkeyPatch) -> None:
+    async def run() -> None:
+        (engine := vllm()).collective_rpc.side_effect = lambda name, **_: (
+            [rank.pid, 1 << 30] if name == "weightrelay_pid" else [""]  # One is on another host.
+        )
+        await (server := gate.Gate(Mock()))._load(engine, "", "a")
+        assert server._health(engine) == 200
+        rank.kill()
+        os.waitid(os.P_PID, rank.pid, os.WEXITED | os.WNOWAIT)
+        assert server._health(engine) == 503
+
+    monkeypatch.setenv(gate.STEP_TIMEOUT, "60")
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as rank:
+        asyncio.run(run())
+
+
+def test_a_choices_last_chunk_has_its_routed_experts() -> None:
+    """vLLM's CPU build can't record them, so this stands for its engine and its stream."""
+
+    async def generate(first: int, _: object) -> AsyncIterator[Mock]:
+        yield Mock(outputs=[Mock(index=0, routed_experts=None)])
+        yield Mock(outputs=[Mock(index=it, routed_experts=np.array([first + it])) for it in (1, 0)])
+
+    async def stream(_: object, __: object, send: gate.Send) -> None:
+        for first in (0, 2):  # two prompts, of two choices each
+            async for output in engine.generate(first, Mock(n=2)):
+                for it in output.outputs:
+                    end = None if it.routed_experts is None else "stop"
+                    chunk = {"choices": [{"index": first + it.index, "finish_reason": end}]}
+                    await send(
+                        {"body": b"data: %b" % json.dumps(chunk).encode(), "more_body": True}
+                    )
+
+    (engine := vllm()).generate = generate
+    (server := gate.Gate(stream))._token = "a"
+    scope: Json = {"type": "http", "path": "/v1/completions"}
+    scope["headers"] = [(gate.TOKEN_HEADER.encode(), b"a")]
+    scope["app"] = Mock(state=Mock(engine_client=engine))
+    asyncio.run(server(scope, AsyncMock(), send := AsyncMock()))
+    sent = [json.loads(it.args[0]["body"][6:])["choices"][0] for it in send.call_args_list]
+    assert [
+        np.load(io.BytesIO(base64.b64decode(it["routed_experts"]))).item()
+        for it in sent
+        if it["finish_reason"]
+    ] == [1, 0, 3, 2]
 
 
 def test_a_server_with_a_cache_that_outlives_a_load_is_refused() -> None:

@@ -13,9 +13,11 @@ import time
 from collections.abc import Awaitable, Callable, Sequence
 from contextvars import ContextVar
 from functools import cache
+from pathlib import Path
 from typing import Any
 
 from weightrelay.integrations.vllm.echo import ECHO_HEADER, Echo
+from weightrelay.integrations.vllm.experts import RoutedExperts
 from weightrelay.integrations.vllm.replay import REPLAY_HEADER, Replay
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
 
@@ -35,10 +37,11 @@ _POLL_S = 0.1
 Message = dict[str, Any]
 Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
+Follower = Withheld | Echo | RoutedExperts
 
 log = logging.getLogger(__name__)
 # Of this request: what adds to its events, going by the outputs that those are made from.
-_followers: ContextVar[Sequence[Withheld | Echo]] = ContextVar("followers", default=())
+_followers: ContextVar[Sequence[Follower]] = ContextVar("followers", default=())
 _replay: ContextVar[Replay | None] = ContextVar("replay", default=None)
 
 
@@ -56,6 +59,7 @@ class Gate:
         self._sending = asyncio.Lock()
         self._ping: asyncio.Task[object] | None = None
         self._pinged_at_s = 0.0
+        self._ranks: list[int] = []  # the processes of those on this host, from the first load on
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan" or scope["path"] == "/metrics":
@@ -73,7 +77,7 @@ class Gate:
 
     def _health(self, engine: Any) -> int:
         """This process goes on answering while a device hangs. The core answers between steps."""
-        if engine.errored:
+        if self._has_died(engine):
             return 503
         if self._ping is None or self._ping.done():
             self._ping = asyncio.create_task(engine.is_paused())
@@ -83,6 +87,10 @@ class Gate:
             return 503
         return STALLED if silent_s >= stall_s(timeout_s) else 200
 
+    def _has_died(self, engine: Any) -> bool:
+        """vLLM tells of a rank's death only once it has stopped the others, some 10 s later."""
+        return engine.errored or not all(map(_lives_in_our_group, self._ranks))
+
     async def _generate(self, scope: Message, receive: Receive, send: Send) -> None:
         headers = dict(scope["headers"])
         token = headers.get(TOKEN_HEADER.encode(), b"").decode()
@@ -90,9 +98,11 @@ class Gate:
             await _reply(send, 409, "it does not hold the weights that were asked for")
             return
 
-        followers: list[Withheld | Echo] = [Echo()] if ECHO_HEADER.encode() in headers else []
+        followers: list[Follower] = [Echo()] if ECHO_HEADER.encode() in headers else []
         if stops := headers.get(STOPS_HEADER.encode()):
             followers.append(Withheld(stops, _engine(scope).renderer.tokenizer.decode))
+        if _engine(scope).vllm_config.aux_output_config.enable_return_routed_experts:
+            followers.append(RoutedExperts())
         changes = headers.get(REPLAY_HEADER.encode())
         chats = scope["app"].state.openai_serving_chat
         _followers.set(followers)
@@ -125,7 +135,7 @@ class Gate:
         loading = asyncio.create_task(self._load(engine, order["path"], order["token"]))
         try:
             while not (await asyncio.wait([loading], timeout=_POLL_S))[0]:
-                if engine.errored:
+                if self._has_died(engine):
                     return 500, "one of its processes has died"
             return loading.result()
         finally:
@@ -145,6 +155,9 @@ class Gate:
         try:
             # This ends every request, and drops the prefix cache, which is of the old weights.
             await engine.pause_generation(mode="abort", clear_cache=True)
+            if not self._ranks:
+                pids = await engine.collective_rpc("weightrelay_pid")
+                self._ranks = list(filter(_lives_in_our_group, pids))
             faults = await engine.collective_rpc("weightrelay_load", args=(path,))
             if fault := next(filter(None, faults), None):
                 return UNFIT, fault
@@ -158,6 +171,15 @@ class Gate:
 
 def _engine(scope: Message) -> Any:
     return scope["app"].state.engine_client
+
+
+def _lives_in_our_group(pid: int) -> bool:
+    try:
+        stat = Path(f"/proc/{pid}/stat").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    state, _, group, *_ = stat.rpartition(b")")[2].split()
+    return state != b"Z" and int(group) == os.getpgrp()
 
 
 @cache

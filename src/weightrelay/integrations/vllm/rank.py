@@ -47,6 +47,9 @@ class Rank:
 
     weightrelay_reloader: "_Reloader | None" = None
 
+    def weightrelay_pid(self) -> int:
+        return os.getpid()
+
     def weightrelay_load(self: Any, path: str) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
         if self.model_config.quantization and not _is_quantised(self.model_config):
