@@ -5,7 +5,9 @@
 **Cause.** Each buffer's file was freed, and a new one allocated: 0.22 and 0.34 s for each GB, on four threads.
 
 **Fix.** The file becomes a [spare](bug-h8-paused-reader.md), from which the next buffer is made, under a new name. Mapping its pages again would still cost 0.1 s for each GB, so `mremap` moves their page tables.
-That needs Linux 5.13; before it they are mapped again, at 0.2 s. The same goes for tensors that are dropped or reshaped. A file shrinks only once its readers have unmapped it or had 1.5 s to, and never under one that is inside a pin.
+That needs Linux 5.13; before it they are mapped again, at 0.2 s. The same goes for tensors that are dropped or reshaped. A file shrinks only once its readers have unmapped it, and never under one that is inside a pin.
+At first it shrank after 1.5 s regardless, and a tester showed that this killed a paused reader that had kept its arrays (`test_a_layout_shrinks_no_file_that_an_idle_reader_still_maps`).
+Now readers get 0.08 s more for each GB, and beside one that is paused a smaller layout takes a new file, as slowly as before.
 
 A worker's processor seconds for one version of 2 GB, with TLS, on four cores of a busy machine, one run each:
 

@@ -325,6 +325,24 @@ def test_a_new_layout_takes_no_page_again(tmpfs: Callable[[int], Path], added_by
     asyncio.run(change())
 
 
+def test_a_layout_shrinks_no_file_that_an_idle_reader_still_maps(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """One that is paused can't unmap it. Arrays that it has kept must then read as zeros."""
+    monkeypatch.setattr(mapping, "_UNMAP_S", 0)
+    buffers = Buffers(tmp_path, Settings())
+
+    async def shrink() -> None:
+        old = await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (1 << 20,))]))
+        old.data[-1] = 1
+        kept = mapping.MappedFile.open(old.path)
+        with old.path.open("rb") as file:  # The mapping itself would show it by a SIGBUS.
+            await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (1,))]))
+            assert file.read() == bytes(len(kept.view))
+
+    asyncio.run(shrink())
+
+
 def test_a_layout_shrinks_no_file_under_a_reader_that_is_paused_in_a_pin(start: Start) -> None:
     host = start()
     with paused_reader(host, in_a_pin=True) as reader:

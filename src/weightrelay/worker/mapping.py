@@ -40,6 +40,7 @@ from weightrelay.runtime.threads import core_count
 
 LOOK_FOR_DELETED_S = 0.5  # how often a reader looks for files to unmap
 _UNMAP_S = 3 * LOOK_FOR_DELETED_S
+_UNMAP_BYTES_PER_S = 12e9  # For a file that could be kept, it pays to wait until a reader is done.
 _SPARE = "-spare.buffer"
 _PUNCH_HOLE = 0x03  # FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE
 _SLICE_BYTES = 4 << 20
@@ -181,7 +182,8 @@ def reading(path: Path) -> Iterator[None]:
 
 def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
     """Readers get a moment to unmap these files. Then the memory is taken from idle ones, and a
-    file that is still being read stays as a spare. So do the first `keep_bytes` of any other."""
+    file that is still being read stays as a spare. So do the first `keep_bytes` of one that
+    nobody maps any more."""
     with contextlib.ExitStack() as stack:
         opened: list[tuple[Path, BinaryIO, BinaryIO]] = []
         for path in paths:
@@ -192,7 +194,7 @@ def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
                 opened.append((spare, file, pins))
             except OSError:
                 _unlink(path)
-        deadline_s = time.monotonic() + _UNMAP_S
+        deadline_s = time.monotonic() + _UNMAP_S + keep_bytes / _UNMAP_BYTES_PER_S
         for spare, file, pins in opened:
             if os.fstat(file.fileno()).st_size <= keep_bytes:
                 continue
@@ -201,7 +203,7 @@ def delete_mapped(paths: Iterable[Path], keep_bytes: int = 0) -> None:
             # Inside a pin, a reader may have a mapping of its own, which holds no lock.
             if (is_mapped or keep_bytes) and _is_locked(pins):
                 continue
-            if keep_bytes:
+            if keep_bytes and not is_mapped:
                 file.truncate(keep_bytes)
                 continue
             _unlink(spare)
