@@ -28,4 +28,15 @@ That majority was a race: what was fetched for the first worker to stall kept th
 Another tester tried it with frozen peers, and the fix held.
 Woken workers whose NICs need 42 and 50 s for the weights served after 80 and 50 s.
 
-**Still open.** For the second of those the old deltas crossed the link, though a peer held the head, and that breaks promise 7 (`test_nothing_old_crosses_the_link_for_a_woken_…`).
+**Slow NICs.** For the second of those the old deltas crossed the link, though a peer held the head. The worker had spent 26 of its 90 s waiting for deltas that no relay had.
+A relay now says so (`Lacking`, a new message), and the worker turns to the snapshots once all its relays have. It keeps to them while their pace would fill its buffer in time.
+
+| The NIC needs, for the weights | 32 s | 55 s | 73 s | 76 s | 100 s |
+|---|---|---|---|---|---|
+| Served after, on virtual time | 43 s | 67 s | 85 s | 39 s | 44 s |
+| Old deltas cross | no | no | no | yes | yes |
+
+The test is `test_nothing_old_crosses_the_link_for_a_woken_…`. A worker that does need the deltas has them 15 s sooner than before.
+
+**What is impossible.** The region then holds the version only as whole weights. If the NIC can't carry those in time, either the 90 s or the link must give way, and the 90 s come first.
+The line is at 75 s, since two stalls go by before the worker knows what is gone, and it needs some seconds to hash and swap.

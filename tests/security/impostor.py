@@ -19,7 +19,7 @@ from weightrelay.net.channel import Channel
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import ItemSet, PeerList, PendingVersion
+from weightrelay.protocol.announcements import Advice, ItemSet, PendingVersion
 from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
 from weightrelay.protocol.signed_head import Batch, HeadQuery
 from weightrelay.runtime.retries import forever
@@ -111,7 +111,7 @@ class Impostor:
         async def accept(*_: object) -> None:
             raise AssertionError("it requests nothing on its subscriptions")
 
-        def on_message(_source: str, message: PendingVersion | PeerList) -> None:
+        def on_message(_source: str, message: Advice) -> None:
             if isinstance(message, PendingVersion):
                 self.pending_versions.append(message)
 

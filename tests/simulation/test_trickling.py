@@ -103,13 +103,17 @@ def _old_pieces_and_slow_lag_s(weights_s: float) -> tuple[int, float]:
         return len(fleet.crossed), lag_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T6: it has the deltas fetched")
-def test_nothing_old_crosses_the_link_for_a_woken_worker_whose_nic_is_slow() -> None:
-    assert _apart(_old_pieces_and_slow_lag_s, 55)[0] == 0
+@pytest.mark.parametrize("weights_s", [55, 70])
+def test_nothing_old_crosses_the_link_for_a_woken_worker_whose_nic_is_slow(weights_s: int) -> None:
+    old_pieces, lag_s = _apart(_old_pieces_and_slow_lag_s, weights_s)
+    assert (old_pieces, lag_s < 90) == (0, True)
 
 
-def test_a_woken_worker_has_deltas_fetched_if_its_nic_is_too_slow_for_snapshots() -> None:
-    assert _apart(_old_pieces_and_slow_lag_s, 75)[1] < 90
+@pytest.mark.parametrize("weights_s", [75, 100])
+def test_a_woken_worker_has_deltas_fetched_if_its_nic_is_too_slow_for_snapshots(
+    weights_s: int,
+) -> None:
+    assert _apart(_old_pieces_and_slow_lag_s, weights_s)[1] < 90
 
 
 def _only_seed(name: str) -> contextlib.AbstractContextManager[object]:

@@ -219,6 +219,12 @@ class PeerList(_Message, frozen=True, tag=7):
     addresses: Annotated[list[Address], msgspec.Meta(max_length=16)]
 
 
+class Lacking(_Message, frozen=True, tag=30):
+    """A relay holds none of what a worker asked for `only_if_held`, so it needn't wait for that."""
+
+    series: Series
+
+
 class PendingVersion(_Message, frozen=True, tag=8):
     """The trainer has begun this attempt, so its pieces are worth fetching before the commit.
 
@@ -247,7 +253,8 @@ class Note(_Message, frozen=True, tag=21):
 
 
 FromSubscriber = Ping | Leaving | Hello | Request | StandingRequest | Due | Stalled | Waiting | Note
-FromSource = Ping | Leaving | Announcement | Block | Refusal | PeerList | PendingVersion | Note
+Advice = PeerList | PendingVersion | Lacking
+FromSource = Ping | Leaving | Announcement | Block | Refusal | Advice | Note
 
 # A frame is a list of messages, and is decoded in one go. A message can be as short as two bytes.
 MAX_FRAME_MESSAGES = 4096

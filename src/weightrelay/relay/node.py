@@ -17,7 +17,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import PeerList, PendingVersion, Series
+from weightrelay.protocol.announcements import Advice, PendingVersion, Series
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
 from weightrelay.protocol.scheduler import TIMING, worker_timing
@@ -147,7 +147,7 @@ class Relay:
         needs_later = needs_later and not self._registry.has_fresh_worker()
         self._prefetcher.fetch_for_worker(series, needed, needs_later)
 
-    def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
+    def _on_message(self, source: str, message: Advice) -> None:
         """Only stores hear from the trainer. Workers can apply only a delta before its commit."""
         if (
             isinstance(message, PendingVersion)

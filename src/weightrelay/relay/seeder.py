@@ -13,6 +13,7 @@ from weightrelay.protocol.announcements import (
     FromSubscriber,
     Hello,
     ItemSet,
+    Lacking,
     PeerList,
     Series,
     Stalled,
@@ -101,6 +102,8 @@ class Seeder(Uploader):
             self._waiting_for[subscriber] = replace(message, needed=b""), needed
             self._note_awaited(subscriber, series)
             self._help_if_held(subscriber, message, needed)
+            if message.only_if_held and not needed & self._held[series]:
+                subscriber.send(Lacking(series))
             if not message.only_if_held and (lacking := needed & ~self._held[series]):
                 needs_later = message.needs_later and self._do_most_await(series.version)
                 self._on_lacking(series, lacking, needs_later)

@@ -17,12 +17,14 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.protocol.announcements import (
     MAX_FRAME_MESSAGES,
+    Advice,
     Announcement,
     Block,
     Due,
     FromSource,
     FromSubscriber,
     ItemSet,
+    Lacking,
     Leaving,
     Note,
     PeerList,
@@ -154,7 +156,7 @@ class Fetcher(Generic[T]):
         self._is_dispatch_due = False
         self._ticks, self._ticked_at_s = 0, now_s()
         self.changes = Notifier()  # of what is available
-        self.on_message: Callable[[str, PendingVersion | PeerList], None] = lambda *_: None
+        self.on_message: Callable[[str, Advice], None] = lambda *_: None
         self.on_note: Callable[[str, Note], None] = lambda *_: None
         self.on_stalled: Callable[[Series, int], None] = lambda *_: None
         self.on_left: Callable[[Series], None] = lambda _: None
@@ -441,7 +443,7 @@ class Fetcher(Generic[T]):
                         await self._take_reply(address, subscription, message)
                     case Leaving():
                         raise Unavailable("the keys have changed since the connection was made")
-                    case PendingVersion() | PeerList():
+                    case PendingVersion() | PeerList() | Lacking():
                         self.on_message(address, message)
                     case Note():
                         self.on_note(address, message)

@@ -30,7 +30,9 @@ from weightrelay.errors import Corrupt, Missing
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.announcements import (
     ALL,
+    Advice,
     ItemSet,
+    Lacking,
     PeerList,
     PendingVersion,
     Series,
@@ -418,11 +420,14 @@ class Swarm:
             for peer in peers
         )
 
-    def _on_message(self, source: str, message: PendingVersion | PeerList) -> None:
+    def _on_message(self, source: str, message: Advice) -> None:
         if source not in self._relays.addresses:
             return
         if isinstance(message, PeerList):
             self._peers.take_list(source, message.addresses)
+        elif isinstance(message, Lacking):
+            relays = [it for it in self._fetcher.sources if it in self._relays.addresses]
+            self.detour.lacking(source, message.series, relays)
         elif message.base and message.attempt.version > self._buffers.version:
             if not any(
                 message.attempt == pending.attempt for pending in self._live_pending_versions()

@@ -38,7 +38,6 @@ from weightrelay.worker.swarm import Swarm
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
 _FILL_S = 65.0  # of the 90 in which a new worker is due
-_DETOUR_FILL_S = 50.0  # for one that has first waited for deltas
 _MOST_TRIALS = 2
 # The pace is taken over this long: just short enough for a relay to count one wait from the first.
 _PACE_S = 3 * TIMING.stall_s - 1
@@ -92,15 +91,18 @@ class Bootstrap:
         self._is_trial_due = self._prefers_keyframe = False
 
     async def _watch_pace(self) -> None:
+        detour = self._swarm.detour
+        left_s = detour.fill_s
         while True:
             before = len(self._built)
             await asyncio.sleep(_PACE_S)
-            is_detour = self._swarm.detour.way is Way.SNAPSHOTS
-            share = _PACE_S / (_DETOUR_FILL_S if is_detour else _FILL_S)
-            if len(self._built) >= min(before + share * len(self._spans), len(self._spans)):
+            built, lacking = len(self._built) - before, len(self._spans) - len(self._built)
+            left_s -= _PACE_S
+            if detour.way is Way.SNAPSHOTS:
+                if lacking * _PACE_S > built * max(left_s, _PACE_S):
+                    detour.snapshots_are_slow()
+            elif not lacking or built * _FILL_S >= _PACE_S * len(self._spans):
                 continue
-            if is_detour:
-                self._swarm.detour.snapshots_are_slow()
             elif self._prefers_keyframe or self._trials < _MOST_TRIALS:
                 self._is_trial_due = not self._prefers_keyframe
                 self._swarm.ask_relays_for(self._state.keyframes[-1])
