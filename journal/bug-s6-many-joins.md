@@ -43,7 +43,8 @@ A worker now asks whether it will be in time (`protocol/lateness.py`), which no 
 | 8 real workers that all send at 8 kB/s | 61 to 64 | 22 |
 
 The first version had the relay serve what had been lacking for 2.5 s, while the link was still bringing the rest. In the model of `benchmarks/fanout`, that took an honest delta of 50 s to 67, as it held up the seeding.
-So the relay waits until it has all that the worker lacks. The worker's clock stands still while it is short of CPU, so [such workers](bug-t10-starved-workers.md) draw little more.
+So the relay waits until it has all that the worker lacks. And at first a late worker queued six requests at each relay, which made a region with very slow NICs late (28 s became 38). It now asks for one at a time.
+Such a region draws more copies than before ([T10](bug-t10-starved-workers.md)). The worker's clock stands still while it is short of CPU, so [such workers](bug-t10-starved-workers.md) draw little more.
 
 A worker whose peers are all the attacker's needs a copy from a relay, like one that reaches no peer. The relays' NICs bound how many of those can be served in time.
 

@@ -545,9 +545,8 @@ class Scheduler:
         if not source.kind.is_across_link:
             if stores and (late := _union([store.late[series] for store in stores])):
                 unrequested |= late & self._unrequested(series, self._in_region())
-            if self._wants[series].is_hurried and source.kind is SERVER and not source.owed:
-                relays = (it for it in self._sources.values() if it.kind is SERVER)
-                unrequested |= self._unrequested(series, relays)
+            if self._wants[series].is_hurried and source.kind is SERVER:
+                return self._may_ask_in_a_hurry(source, series, unrequested)
             return unrequested & source.announced[series]
         offered, stalled = self._offered_by(source, series), self._wants[series].stalled
         free = offered & unrequested & (self._free_to_take(series) | stalled)
@@ -561,6 +560,16 @@ class Scheduler:
             owed & self._unrequested(series, [*quick, *self._in_region()])
             | stalled & self._unrequested(series, stores)
         )
+
+    def _may_ask_in_a_hurry(self, relay: _Source, series: Series, unrequested: int) -> int:
+        """It may be this worker's own NIC that is slow, and the relay may be serving hundreds. So
+        beside peers it is asked for one item at a time, and only last for what they owe."""
+        offered = relay.announced[series]
+        if relay.owed:
+            has_peers = any(it.kind is PEER and it.is_reliable for it in self._sources.values())
+            return 0 if has_peers else offered & unrequested
+        relays = (it for it in self._sources.values() if it.kind is SERVER)
+        return offered & unrequested or offered & self._unrequested(series, relays)
 
     def _offered_by(self, store: _Source, series: Series) -> int:
         stores = [it for it in self._stores if it.is_reliable]
