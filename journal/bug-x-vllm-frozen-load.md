@@ -10,3 +10,6 @@ That covers a frozen core, rank, API process or device alike, and a load that is
 **Tests.** `test_a_server_that_freezes_in_a_load_is_replaced` and `test_a_load_is_waited_for_only_while_vllm_takes_tensors`.
 
 **Cost.** A model that needs over 60 s after its last tensor needs a higher `step_timeout_s`, as the error says. One system call for each tensor.
+
+**Trying to break it.** A tester of clients and connectors froze a rank just before a swap, with `step_timeout_s = 20`. The load began the count again, and from 60 s. Now, while a load waits
+for the last step on the old weights, the core's silence goes on being counted (`test_a_swap_does_not_start_the_count_of_a_hung_cores_silence_again`).

@@ -51,6 +51,25 @@ def test_a_load_fails_when_vllm_s_core_dies_without_answering() -> None:
     assert status_of_a_load(engine) == 500
 
 
+def test_a_swap_does_not_start_the_count_of_a_hung_cores_silence_again(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def hang(**_: object) -> None:
+        await asyncio.Event().wait()
+
+    async def run() -> None:
+        (server := gate.Gate(Mock()))._token, engine = "a", vllm()
+        engine.is_paused = engine.pause_generation = hang
+        assert server._health(engine) == 200
+        clock.monotonic.return_value = 60
+        loading = server._load_unless_it_dies(engine, {"path": "", "token": "b"})
+        assert (await asyncio.wait_for(loading, 20))[0] == 500
+
+    monkeypatch.setenv(gate.STEP_TIMEOUT, "60")
+    monkeypatch.setattr(gate, "time", clock := Mock(monotonic=Mock(return_value=0)))
+    asyncio.run(run())
+
+
 def test_a_ranks_death_is_told_before_vllm_knows_of_it(monkeypatch: pytest.MonkeyPatch) -> None:
     async def run() -> None:
         (engine := vllm()).collective_rpc.side_effect = lambda name, **_: (

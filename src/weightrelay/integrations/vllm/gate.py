@@ -59,6 +59,7 @@ class Gate:
         self._sending = asyncio.Lock()
         self._ping: asyncio.Task[object] | None = None
         self._pinged_at_s = 0.0
+        self._is_pausing = False  # A load is waiting for the last step on the old weights.
         self._ranks: list[int] = []  # the processes of those on this host, from the first load on
 
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
@@ -137,12 +138,14 @@ class Gate:
             while not (await asyncio.wait([loading], timeout=_POLL_S))[0]:
                 if self._has_died(engine):
                     return 500, "one of its processes has died"
+                if self._is_pausing and self._health(engine) == 503:
+                    return 500, "its core has made no progress for step_timeout_s"
             return loading.result()
         finally:
             loading.cancel()
 
     async def _load(self, engine: Any, path: str, token: str) -> tuple[int, str]:
-        self._token = ""
+        had_served, self._token = bool(self._token), ""
         config = engine.vllm_config
         # vLLM takes a connector that can't drop its cache for one that has.
         if (config.kv_transfer_config and config.kv_transfer_config.kv_connector) or (
@@ -153,8 +156,10 @@ class Gate:
                 " --kv-transfer-config, --kv-offloading-size and --ec-transfer-config"
             )
         try:
+            self._is_pausing = had_served
             # This ends every request, and drops the prefix cache, which is of the old weights.
             await engine.pause_generation(mode="abort", clear_cache=True)
+            self._is_pausing = False
             if not self._ranks:
                 pids = await engine.collective_rpc("weightrelay_pid")
                 self._ranks = list(filter(_lives_in_our_group, pids))
