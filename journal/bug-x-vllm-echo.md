@@ -10,3 +10,6 @@ A tester of the engines suspected both.
 **Tests.** `test_an_echo_has_the_prompt_logprobs_of_vllms_own`, against a real server, and `test_a_cut_reply_has_usage_only_if_its_tokens_can_be_counted`.
 
 **Cost.** The gate parses the first chunks of such an echo again. It was not measured.
+
+**Trying to break it.** That first test failed once, on a busy machine, and showed another bug. With `n` above 1 vLLM may merge a choice's first output into another's later one, which lacks the prompt's logprobs.
+Its stream then raised, where its whole reply would not have. The gate now gives them to every output (`test_a_choice_that_begins_in_anothers_later_output_can_still_echo_its_prompt`).

@@ -8,7 +8,7 @@ import json
 import os
 import subprocess
 import sys
-from collections.abc import AsyncIterator
+from collections.abc import AsyncGenerator, AsyncIterator
 from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
@@ -23,6 +23,7 @@ from weightrelay.integrations import sglang
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
+from weightrelay.integrations.vllm.echo import Echo
 from weightrelay.worker.engine import Json, Request, Setup
 from weightrelay.worker.serving import gateway
 from weightrelay.worker.serving.gateway import Gateway, _Whole
@@ -84,6 +85,17 @@ def test_a_ranks_death_is_told_before_vllm_knows_of_it(monkeypatch: pytest.Monke
     monkeypatch.setenv(gate.STEP_TIMEOUT, "60")
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as rank:
         asyncio.run(run())
+
+
+def test_a_choice_that_begins_in_anothers_later_output_can_still_echo_its_prompt() -> None:
+    async def outputs() -> AsyncGenerator[Mock, None]:
+        yield Mock(prompt_logprobs=[None])
+        yield Mock(prompt_logprobs=[])
+
+    async def run() -> list[object]:
+        return [it.prompt_logprobs async for it in Echo().follow(outputs(), 2)]
+
+    assert asyncio.run(run()) == [[None], [None]]
 
 
 def test_a_choices_last_chunk_has_its_routed_experts() -> None:

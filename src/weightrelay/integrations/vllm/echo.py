@@ -29,18 +29,23 @@ class Echo:
         self._unsent: dict[int, list[Json | None]] = {}  # by choice
 
     def follow(self, outputs: AsyncGenerator[Any, None], n: int) -> AsyncGenerator[Any, None]:
-        """Takes what vLLM generates for the request's next prompt, and passes it on unchanged."""
+        """Takes what vLLM generates for the request's next prompt, and passes it on.
+
+        vLLM may merge one choice's first output into another's later one, which no longer has the
+        prompt's logprobs. Its stream would then fail, or misplace them. So every output gets them.
+        """
         indexes = range(self._choice_count, self._choice_count + n)
         self._choice_count += n
 
         async def noting() -> AsyncGenerator[Any, None]:
-            is_noted = False
+            first = None
             async with contextlib.aclosing(outputs):
                 async for output in outputs:
-                    if output.prompt_logprobs and not is_noted:
-                        rows = [row and _as_json(row) for row in output.prompt_logprobs]
+                    if first is None and output.prompt_logprobs:
+                        first = output.prompt_logprobs
+                        rows = [row and _as_json(row) for row in first]
                         self._unsent.update(dict.fromkeys(indexes, rows))
-                        is_noted = True
+                    output.prompt_logprobs = first or output.prompt_logprobs
                     yield output
 
         return noting()
