@@ -9,5 +9,17 @@ Found by a tester of the core. With the leader's NIC at 200 or 300 kbit/s, its h
 **Cost.** Behind a proxy, a member that restarts between two questions is noticed only when it is relied on. If the other two stores are down by then,
 the last one refuses where it might have gone on.
 
-**Trying to break it.** The script passes. An idle member still sends 170 to 190 kbit/s, and a leader that is slower than that still stops the fleet, as the audit's
-`ailing_leader` showed. That is open, as H19. Left to try: have a store whose reads keep timing out ask etcd to move its leader.
+**Trying to break it.** The script passes. An idle member still sent 170 to 190 kbit/s, and a leader that was slower than that still stopped the fleet, as the audit's
+`ailing_leader` showed.
+
+## H19: a leader that is slower still
+
+**Cause.** etcd keeps a leader for as long as its heartbeats get through. And the stores made it worse: each read that was late was raced on the leader too, over a new connection.
+
+**Fix.** A store that has had no prompt read for 2 s, and finds the leader slow and a majority prompt, asks the leader to hand over. It uses the connection that it keeps
+to each member, as a handshake would take too long. Meanwhile it leaves that member out of its races. Asking alone was not enough: workers still refused in 4 runs of 30, since etcd gives
+up a handover whose successor hasn't caught up within a second.
+
+**Tests.** The first two in `tests/cluster/test_slow_etcd.py`. RUNS
+
+**Cost.** A store now changes etcd's leader, which holds up writes for up to a second each time that it asks. An etcd with users and roles lets only root do so, and the store then logs the refusal.

@@ -29,7 +29,6 @@ def bug(name: str, script: str, *, always_shows: bool = True, needs_root: bool =
 
 
 BUGS = [
-    bug("H19", "a_slow_leader_of_etcd_stops_the_fleet", always_shows=False, needs_root=True),
     bug("T1", "parted_relays_fetch_a_keyframe_that_one_has", always_shows=False, needs_root=True),
     bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
     bug("T14", "a_crawling_relay_makes_deltas_cross_twice", always_shows=False, needs_root=True),

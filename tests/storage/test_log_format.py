@@ -58,7 +58,7 @@ def test_a_later_format_is_refused() -> None:
 
 def test_lone_members_that_ran_with_the_same_defaults_are_no_cluster() -> None:
     client = Mock(cluster=Mock(etcd=["a", "b", "c"]))
-    client.request = AsyncMock(return_value=b'{"header": {"cluster_id": "1", "member_id": "2"}}')
+    client.ask = AsyncMock(return_value=b'{"header": {"cluster_id": "1", "member_id": "2"}}')
     log = Log(Mock(cluster="lab"), client)
     assert all(asyncio.run(log.troubles(1.0)).values())
     with pytest.raises(Unavailable, match="another cluster"):

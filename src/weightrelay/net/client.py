@@ -6,7 +6,7 @@ import itertools
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterator, Sequence
 from functools import partial
-from typing import Self, TypeVar
+from typing import Protocol, Self, TypeVar
 
 import aiohttp
 from aiohttp.http import HttpProcessingError
@@ -27,6 +27,12 @@ from weightrelay.runtime.waiting import Notifier
 
 T = TypeVar("T")
 Post = Callable[[str, bytes], Awaitable[bytearray]]  # of a path and a body
+
+
+class PostWithHeaders(Protocol):
+    def __call__(
+        self, path: str, body: bytes, /, headers: dict[str, str] | None = None
+    ) -> Awaitable[bytearray]: ...
 
 
 _SMALL_REPLY_BYTES = 4 << 20
@@ -135,11 +141,11 @@ class Client:
             raise Unavailable(f"{address}: no answer in time")
         return reply.result()
 
-    def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> Post:
+    def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> PostWithHeaders:
         """For requests that share no connection with any others, and have no timeout."""
         self._pools.append(pool := _ConnectionPool(sockets))
-        return lambda path, body: self._send(
-            pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES
+        return lambda path, body, headers=None: self._send(
+            pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES, headers
         )
 
     def _let_linger(self, reply: asyncio.Future[bytearray]) -> None:
@@ -156,6 +162,7 @@ class Client:
         body: bytes | None,
         timeout_s: float | None,
         limit_bytes: int,
+        headers: dict[str, str] | None = None,
     ) -> bytearray:
         if self._is_closed:  # A probe or a shared fetch may outlive its askers.
             raise Unavailable(f"{address}: this client has been closed")
@@ -168,6 +175,7 @@ class Client:
                     method,
                     self.url(address) + path,
                     data=body,
+                    headers=headers,
                     allow_redirects=False,
                     ssl=tls or True,
                     server_hostname=peer.host_name if tls else None,

@@ -21,7 +21,7 @@ import msgspec
 
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Unavailable, WeightRelayError
-from weightrelay.net.client import Client, Post
+from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
 from weightrelay.protocol.manifest import Entry, Natural
@@ -48,6 +48,10 @@ class _Pair(msgspec.Struct):
     version: Natural = 0  # how often it has been written
 
 
+class _Nothing(msgspec.Struct):
+    pass
+
+
 class _Answer(msgspec.Struct):
     header: dict[str, str]
 
@@ -67,6 +71,7 @@ class _Transaction(_Answer):
 
 class _Status(_Answer):
     errors: list[str] = []
+    leader: str = ""
 
 
 T = TypeVar("T", bound=_Answer)
@@ -84,7 +89,16 @@ class Sighting(NamedTuple):
 
 
 class Log:
-    def __init__(self, cluster: Cluster, client: Client, first: int = 0) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        client: Client,
+        first: int = 0,
+        is_lagging: Callable[[str], bool] = lambda _: False,
+    ) -> None:
+        """A member that `is_lagging` is left out of the races. It may be the leader, and the
+        handshakes would crowd out what the others need of it."""
+        self._is_lagging = is_lagging
         self._name = cluster.cluster
         self._members = Sources(client, lambda now: now.etcd, first)
         self._headers: dict[str, dict[str, str]] = {}  # by address, of its last answer
@@ -173,6 +187,8 @@ class Log:
 
     async def _call(self, verb: str, arguments: object, kind: type[T]) -> T:
         async def ask(address: str) -> T:
+            if self._is_lagging(address):
+                raise Unavailable(f"{address}: no answer in time")
             answer = await self._ask(address, verb, arguments, kind)
             if not self._is_among_most(address):
                 await self._compare_with_the_others(address)
@@ -193,7 +209,7 @@ class Log:
         kind: type[T],
         timeout_s: float = _TIMEOUT_S,
     ) -> T:
-        post = partial(self._members.client.request, address, "POST", timeout_s=timeout_s)
+        post = partial(self._members.client.ask, address, "POST", timeout_s=timeout_s)
         answer = await _call(post, verb, arguments, kind)
         self._headers[address] = answer.header
         return answer
@@ -262,6 +278,17 @@ async def sight(cluster_name: str, post: Post, *, linearizable: bool) -> Sightin
     raise Unavailable("that is not an answer of etcd's")
 
 
+async def leader_by(post: Post) -> str:
+    """Whom this member follows. It answers by itself."""
+    return (await _call(post, "maintenance/status", {}, _Status)).leader
+
+
+async def hand_over(post: PostWithHeaders, successor: str) -> None:
+    """Only the leader takes this. It tries for a second, but unless told would wait for ever."""
+    briefly = partial(post, headers={"Grpc-Timeout": "1S"})
+    await _call(briefly, "maintenance/transfer-leadership", {"targetID": successor}, _Nothing)
+
+
 async def process_of(post: Post) -> bytes:
     """Tells one run of a member from the next. It is a time of day, but is only ever compared."""
     try:
@@ -273,7 +300,7 @@ async def process_of(post: Post) -> bytes:
     return bytes(found[1])
 
 
-async def _call(post: Post, verb: str, arguments: object, kind: type[T]) -> T:
+async def _call(post: Post, verb: str, arguments: object, kind: type[V]) -> V:
     try:
         reply = await post(f"/v3/{verb}", json.dumps(arguments).encode())
         return msgspec.json.decode(reply, type=kind, strict=False)  # Its numbers come as text.

@@ -334,7 +334,7 @@ async def ask_head(
     If the state is still the `known` one, the store sends only its signature.
     """
     query = "?remember" if remember else f"?known={state_tag(known)}" if known else ""
-    reply = await client.request(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
+    reply = await client.ask(store, "POST", f"/head{query}", root, timeout_s=timeout_s)
     head = messages.decode(reply, SignedHead)
     head = replace(head, state=head.state or known)
     return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)

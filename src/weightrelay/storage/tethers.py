@@ -7,12 +7,18 @@ each commit confirmed since. A proxy's connection does outlive it, so each names
 
 One member is not enough, even the leader in its old term: while it was frozen, the others may have
 gone on without it and then been rolled back.
+
+The same connections show which member is slow, and are the only way to reach one that is too slow
+for a handshake. So a leader that holds up every read is asked over its own to hand over.
 """
 
 import asyncio
+import contextlib
 import math
 import socket
+from collections.abc import Callable, Coroutine
 from functools import cache, partial
+from typing import Any, TypeVar
 
 from aiohappyeyeballs import AddrInfoType
 
@@ -22,12 +28,17 @@ from weightrelay.net.client import Client
 from weightrelay.net.transport import make_socket
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, mark_seen
-from weightrelay.storage.etcd import Sighting, from_most, process_of, sight
+from weightrelay.storage.etcd import Sighting, from_most, hand_over, leader_by, process_of, sight
+
+T = TypeVar("T")
 
 _ASK_EVERY_S = 1.0
 _TIE_EVERY_S = 0.25
+PROMPT_S = 1.0  # A member that needs longer to answer is slow.
+_HAND_OVER_S = 10.0
 
 
 class Tethers:
@@ -57,6 +68,27 @@ class Tethers:
         """Linearizable. One of them includes each commit that was confirmed after `since_s`."""
         return await from_most(retry(partial(it.read, since_s), timeout_s) for it in self._tethers)
 
+    def is_lagging(self, address: str) -> bool:
+        """Whether this member is slow, while a majority are prompt."""
+        has_majority = sum(it.is_prompt for it in self._tethers) > len(self._tethers) // 2
+        return has_majority and self._tether_to(address).is_slow
+
+    async def replace_slow_leader(self) -> None:
+        """etcd keeps a leader for as long as its heartbeats get through, even if no read does.
+
+        Nothing is done unless all the prompt members follow the one that lags.
+        """
+        slow = {it.member: it for it in self._tethers if it.member and self.is_lagging(it.address)}
+        if not slow:
+            return
+        prompt, leaders = [it for it in self._tethers if it.is_prompt], set[str]()
+        for it in prompt:
+            ask = partial(self._client.ask, it.address, "POST", timeout_s=PROMPT_S)
+            leaders.add(await leader_by(ask))
+        if len(leaders) == 1 and (leader := slow.get(leaders.pop())):
+            logger.warning("etcd's leader, %s, is slow: asking it to hand over", leader.address)
+            await leader.hand_over(prompt[0].member)
+
 
 class _Tether:
     """One connection to one member. No request on it is ever given up, as that would close it."""
@@ -64,10 +96,27 @@ class _Tether:
     def __init__(self, cluster_name: str, client: Client, address: str) -> None:
         self._cluster_name = cluster_name
         self._post = client.apart(address, self._make_socket)
-        self._asking: asyncio.Task[Sighting] | None = None
+        self._asking: asyncio.Task[Any] | None = None
         self._last: Sighting | None = None
         self._process = b""
+        self._asked_at_s = math.inf  # of the question that is out
+        self._took_s = 0.0
+        self.address = address
+        self.member = ""  # its id, once it has answered
         self.tied_at_s = math.inf
+
+    @property
+    def is_slow(self) -> bool:
+        return max(self._took_s, now_s() - self._asked_at_s) > PROMPT_S
+
+    @property
+    def is_prompt(self) -> bool:
+        return self._last is not None and not self.is_slow
+
+    async def hand_over(self, successor: str) -> None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_HAND_OVER_S):
+                await self._in_turn(partial(hand_over, self._post, successor))
 
     async def keep(self) -> None:
         """A member names its process only among all its metrics, which would swamp a slow one. So
@@ -90,8 +139,12 @@ class _Tether:
 
     async def _ask(self, *, linearizable: bool, names_process: bool) -> Sighting:
         async def ask() -> Sighting:
-            sighting = await sight(self._cluster_name, self._post, linearizable=linearizable)
-            process = self._process
+            self._asked_at_s = now_s()
+            try:
+                sighting = await sight(self._cluster_name, self._post, linearizable=linearizable)
+            finally:
+                self._took_s, self._asked_at_s = now_s() - self._asked_at_s, math.inf
+            process, self.member = self._process, sighting.member
             if names_process or self._last is None:
                 process = await process_of(self._post)
             if process != self._process or not _continues(sighting, self._last):
@@ -99,11 +152,14 @@ class _Tether:
             self._last, self._process = sighting, process
             return sighting
 
+        return await self._in_turn(ask)
+
+    async def _in_turn(self, ask: Callable[[], Coroutine[Any, Any, T]]) -> T:
         while self._asking and not self._asking.done():
             await asyncio.wait([self._asking])
-        self._asking = asyncio.create_task(ask())
-        self._asking.add_done_callback(mark_seen)
-        return await asyncio.shield(self._asking)
+        self._asking = asking = asyncio.create_task(ask())
+        asking.add_done_callback(mark_seen)
+        return await asyncio.shield(asking)
 
     def _make_socket(self, address: AddrInfoType) -> socket.socket:
         self._last, self.tied_at_s = None, math.inf

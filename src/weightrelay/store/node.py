@@ -74,11 +74,11 @@ class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
-        log = Log(cluster, client, first=cluster.stores.index(node))
+        self._tethers = Tethers(cluster, client)
+        log = Log(cluster, client, cluster.stores.index(node), self._tethers.is_lagging)
         self._high_water = HighWaterMark(
             cluster.cluster, folder, of_store=True, has_bucket=bool(cluster.bucket)
         )
-        self._tethers = Tethers(cluster, client)
         self._async_bucket = bucket = (
             AsyncBucket(cluster, self._keys.sign) if cluster.bucket else None
         )
@@ -153,6 +153,7 @@ class Store:
             forever("announce to stores", self._for_stores.send_announcements),
             forever("announce to relays", self._for_relays.send_announcements),
             forever("watch etcd's members", self._tethers.keep),
+            forever("replace a slow leader of etcd", self._reader.watch_the_leader),
             self._on_change("collect garbage", disk, replicator.collect),
             self._on_change("repair", disk, self._repair_disk),
             self._on_change("compact a keyframe", disk, lambda _, state: replicator.compact(state)),

@@ -23,9 +23,10 @@ from weightrelay.runtime.tasks import SingleFlight, first_of
 from weightrelay.storage.etcd import Log
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
-from weightrelay.storage.tethers import Tethers
+from weightrelay.storage.tethers import PROMPT_S, Tethers
 
 _READY_S = 5.0
+_SLOW_LOG_S = 2.0  # with no prompt read, though one is begun every second
 _SECOND_TIMEOUT_S = 2.0
 _SECOND_HEAD_START_S = 0.15  # A second store's word is better: it assumes nothing of etcd.
 _CONFIRM_TIMEOUT_S = 4.0
@@ -62,6 +63,7 @@ class Reader:
         self._compared = {name}  # the stores whose marks it has taken in since it started
         self._lack = "the other stores have not been asked yet"
         self._read_at_s = -math.inf
+        self._prompt_at_s = now_s()  # the last read that was prompt
         self._trouble = "the log has not been read yet"
         # That is about when each was committed, as a publisher then has the stores read the log.
         self._first_read_at_s = Recent[int, float](OPEN_VERSIONS)
@@ -111,6 +113,11 @@ class Reader:
     async def poll(self) -> None:
         await self.vouch()
         await asyncio.sleep(self._period_s)
+
+    async def watch_the_leader(self) -> None:
+        await asyncio.sleep(PROMPT_S / 2)
+        if now_s() - self._prompt_at_s > _SLOW_LOG_S:
+            await self._tethers.replace_slow_leader()
 
     async def confirm_the_head(self) -> None:
         """The publisher does the same, but may die first, or be out of this store's reach."""
@@ -216,8 +223,11 @@ class Reader:
     async def _read(self) -> LogState:
         try:
             await self._high_water.until_bucket_mark_is_known()
-            accept = self._high_water.expect()
-            state = accept(await self._log.read())
+            accept, asked_at_s = self._high_water.expect(), now_s()
+            state = await self._log.read()
+            if now_s() - asked_at_s < PROMPT_S:
+                self._prompt_at_s = now_s()
+            accept(state)
         except WeightRelayError as error:
             self._trouble = str(error)
             raise
