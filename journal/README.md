@@ -247,3 +247,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-tensor-as-file](bug-x-tensor-as-file.md): a tensor could pass for a small file
 - [bug-x-vllm-dead-rank](bug-x-vllm-dead-rank.md): one of two ranks died, and the worker stayed ready
 - [bug-x-small-losses](bug-x-small-losses.md): routed experts, a count of tokens, and two ways to publish the wrong LoRA
+- [bug-x-copy-lost-before-commit](bug-x-copy-lost-before-commit.md): `publish` returned with one copy

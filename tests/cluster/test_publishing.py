@@ -4,6 +4,7 @@ import shutil
 import socket
 from pathlib import Path
 from typing import Any
+from unittest.mock import patch
 
 import ml_dtypes
 import numpy as np
@@ -30,6 +31,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Publication
+from weightrelay.publisher.session import Session
 from weightrelay.storage.high_water_mark import HighWaterMark
 
 STORES = ["store-1", "store-2", "store-3"]
@@ -360,3 +362,28 @@ def test_a_trainer_frozen_in_mid_upload_does_not_keep_the_next_one_out(
             stack.enter_context(frozen[-1]).sendall(head.encode() + b"the first few bytes")
         assert train(local).publish().number == 1
         assert all(b" 503 " in connection.recv(1024) for connection in frozen)
+
+
+def test_publish_does_not_return_if_one_of_its_two_copies_is_lost_before_the_commit(
+    launch: Launch, train: Train
+) -> None:
+    """The third store can save the commit, though it can't hold the version."""
+    trainer = train(local := launch(regions=0, settings=IMPATIENT))
+    trainer.publish()
+    partial, finish = local.data_dir("store-3") / "partial", Session.finish
+    while not partial.is_symlink():  # The store makes it whenever it finds it missing.
+        shutil.rmtree(partial, ignore_errors=True)
+        with contextlib.suppress(FileExistsError):
+            partial.symlink_to("nowhere")
+
+    async def lose_a_store_and_finish(*arguments: Any) -> None:
+        local.wipe("store-2")
+        await finish(*arguments)
+
+    with (
+        patch.object(Session, "finish", lose_a_store_and_finish),
+        pytest.raises(weightrelay.Uncertain, match="too few stores"),
+    ):
+        trainer.publish()
+    partial.unlink()
+    assert trainer.publish().number == 3

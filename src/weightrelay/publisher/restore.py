@@ -170,6 +170,7 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
             timeout_s,
         )
         await stores.confirm(entry, timeout_s)
+        await stores.replicate(Replicate(attempt))  # One of the two may have been lost since.
         return manifest
 
 

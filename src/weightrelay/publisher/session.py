@@ -100,6 +100,8 @@ class Session:
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
+        with _uncertainty(manifest):  # One of the two that vouched may have been lost since.
+            await self.stores.replicate(Replicate(manifest.attempt))
         self.stores.record(
             Publication.of(manifest, changed, time.time(), self._ended_s), self.ranks_tags
         )
