@@ -33,3 +33,13 @@ def test_four_stores_are_refused_since_two_pairs_of_them_need_not_overlap() -> N
     assert len(parse_cluster(with_more("c"), Path("cluster.toml")).stores) == 3
     with pytest.raises(BadConfig, match="at most three"):
         parse_cluster(with_more("cd"), Path("cluster.toml"))
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [('"a:2"', '"a:2", machine = "m"'), ('name = "b"', 'name = "c"'), ('"eu"', '"us"')],
+)
+def test_the_members_tag_covers_all_that_running_nodes_go_by(old: str, new: str) -> None:
+    text = 'relays = [{name = "r", address = "r:1", region = "eu"}]' + CLUSTER
+    before, after = (parse_cluster(it, Path("c.toml")) for it in (text, text.replace(old, new)))
+    assert before.members_tag != after.members_tag

@@ -176,7 +176,9 @@ class Cluster(_Section, frozen=True, kw_only=True):
     @property
     def members_tag(self) -> int:
         """Nodes report it, to show whether an edited file has reached them."""
-        return zlib.crc32(" ".join(self.members).encode())
+        stores = [(it.name, it.address, it.failure_domain) for it in self.stores]
+        relays = [(it.name, it.address, it.region) for it in self.relays]
+        return zlib.crc32(msgspec.json.encode([self.etcd, stores, relays]))
 
     @property
     def keys_dir(self) -> Path | None:
