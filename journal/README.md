@@ -248,3 +248,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-dead-rank](bug-x-vllm-dead-rank.md): one of two ranks died, and the worker stayed ready
 - [bug-x-small-losses](bug-x-small-losses.md): routed experts, a count of tokens, and two ways to publish the wrong LoRA
 - [bug-x-copy-lost-before-commit](bug-x-copy-lost-before-commit.md): `publish` returned with one copy
+- [bug-x-etcd-procedures](bug-x-etcd-procedures.md): an old member undid a restore, and a replacement couldn't be run again
+- [bug-x-region-not-starting](bug-x-region-not-starting.md): no critical alert for a region that never got started

@@ -100,6 +100,17 @@ groups:
         annotations:
           summary: Over a tenth of the workers in {{ $labels.region }} are stale or silent.
           action: Look at its relays and its link in `weightrelay status`.
+      # A keyframe and an engine's load may take minutes, and with no version no worker can start.
+      - alert: WeightrelayRegionNotStarting
+        expr: |
+          sum by (region) (weightrelay_fleet_nodes{role="worker", state="starting"})
+            > 0.1 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
+            and on () weightrelay_fleet_head_version
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Over a tenth of the workers in {{ $labels.region }} don't get started.
+          action: "`weightrelay status` gives their reasons: look at the engine and shared memory."
       # Only relays know of the workers that have joined, so without one there are none to count.
       - alert: WeightrelayRegionCutOff
         expr: sum by (region) (weightrelay_fleet_nodes{role="relay", state="up"}) == 0

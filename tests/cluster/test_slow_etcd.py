@@ -87,7 +87,10 @@ def test_a_leader_is_asked_to_hand_over_only_if_a_prompt_majority_wait_for_it(
 ) -> None:
     answers = [json.dumps({"header": {}, "leader": leader}) for leader in followed]
     client = Mock(cluster=Mock(etcd=list("abc")), ask=AsyncMock(side_effect=answers))
-    members = {it: AsyncMock(member=it, address=it, is_slow=it in slow, is_prompt=it not in slow) for it in "abc"}
+    members = {
+        it: AsyncMock(member=it, address=it, is_slow=it in slow, is_prompt=it not in slow)
+        for it in "abc"
+    }
     tethers: Any = Tethers(Mock(), client)
     tethers._tether_to = members.get
     asyncio.run(tethers.replace_slow_leader())

@@ -127,6 +127,21 @@ tests:
         exp_samples: [{labels: '{alertname="WeightrelayRegionStale"}', value: 1}]
       - {eval_time: 25m, expr: *firing}
 
+  # Workers wait for the first version, and then never get started.
+  - interval: 1m
+    input_series:
+      - {series: weightrelay_fleet_head_version, values: _x20 1x39}
+      - series: 'weightrelay_fleet_nodes{role="worker",region="eu",state="starting"}'
+        values: 300x39 0x19
+      - series: 'weightrelay_fleet_nodes{role="worker",region="eu",state="serving"}'
+        values: 0x39 300x19
+    promql_expr_test:
+      - {eval_time: 29m, expr: *firing}
+      - eval_time: 35m
+        expr: *firing
+        exp_samples: [{labels: '{alertname="WeightrelayRegionNotStarting"}', value: 1}]
+      - {eval_time: 41m, expr: *firing}
+
   - interval: 1m
     input_series:
       - series: 'weightrelay_fleet_nodes{role="relay",region="eu",state="up"}'

@@ -83,6 +83,31 @@ def test_a_member_that_has_lost_its_disk_waits_until_it_is_added_again(site: Sit
     assert "settled" in site.follow("A member of etcd", names)
 
 
+def test_replacing_a_member_can_be_run_again_after_an_interruption(site: Site) -> None:
+    program("etcdctl")
+    site.run("weightrelay wait --config cluster.toml")
+    hosts = [*site.hosts("etcd"), site.new_host()]
+    names = dict(zip(("old.lab", "a.lab", "b.lab", "new.lab"), hosts, strict=True))
+    site.follow("A member of etcd", {"grep ^ETCD_": "exit; grep ^ETCD_"} | names)
+    assert "settled" in site.follow("A member of etcd", names)
+
+
+def test_a_member_that_missed_a_restore_cannot_bring_the_old_log_back(site: Site) -> None:
+    with under_load(site) as traffic:
+        traffic.await_a_new_version()
+        a, b, off = site.hosts("etcd")
+        site.kill(a, b, off)
+        names = {"in a.lab b.lab c.lab": f"in {a} {b}", "weightrelay wait": "#"}
+        said = site.follow("Restoring the log", names | {"a.lab": a, "b.lab": b, "c.lab": off})
+        assert (restored := re.search(r"as version (\d+)", said))
+        await_the_fence(site, traffic)
+        traffic.await_version(int(restored[1]))
+        site.start(site.trainer)
+        site.start(off)
+        wait_until(lambda: "cluster ID mismatch" in site.log_of(off), "it to be turned away")
+        traffic.await_a_new_version()
+
+
 def test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back(site: Site) -> None:
     with under_load(site) as traffic:
         traffic.await_a_new_version()

@@ -57,6 +57,7 @@ spec:
             - --initial-advertise-peer-urls=https://$(POD).$(DOMAIN):2380
             - --initial-cluster=etcd-1=https://etcd-1.$(DOMAIN):2380,etcd-2=https://etcd-2.$(DOMAIN):2380,etcd-3=https://etcd-3.$(DOMAIN):2380
             - --initial-cluster-state=new  # `existing` for a member that has been added again
+            - --initial-cluster-token=log-1  # another for each restore of the log
             - --auto-compaction-retention=1h
             - --pre-vote
             - --logger=zap
