@@ -20,6 +20,6 @@ the last one refuses where it might have gone on.
 to each member, as a handshake would take too long. Meanwhile it leaves that member out of its races. Asking alone was not enough: workers still refused in 4 runs of 30, since etcd gives
 up a handover whose successor hasn't caught up within a second.
 
-**Tests.** The first two in `tests/cluster/test_slow_etcd.py`. RUNS
+**Tests.** The first two in `tests/cluster/test_slow_etcd.py`.
 
 **Cost.** A store now changes etcd's leader, which holds up writes for up to a second each time that it asks. An etcd with users and roles lets only root do so, and the store then logs the refusal.
