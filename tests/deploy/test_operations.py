@@ -99,7 +99,8 @@ def test_a_member_that_missed_a_restore_cannot_bring_the_old_log_back(site: Site
         site.kill(a, b, off)
         names = {"in a.lab b.lab c.lab": f"in {a} {b}", "weightrelay wait": "#"}
         said = site.follow("Restoring the log", names | {"a.lab": a, "b.lab": b, "c.lab": off})
-        assert (restored := re.search(r"as version (\d+)", said))
+        restored = re.search(r"as version (\d+)", said)
+        assert restored
         await_the_fence(site, traffic)
         traffic.await_version(int(restored[1]))
         site.start(site.trainer)
