@@ -110,7 +110,11 @@ def main() -> None:
         await node
         meter.cancel()
 
-    with patch.object(uvloop, "run", lambda node: run(beside_the_meter(node))):
+    with (
+        patch.object(uvloop, "run", lambda node: run(beside_the_meter(node))),
+        # A test learns that its frames were handled by a WebSocket's ping, which no node takes.
+        patch("weightrelay.net.framing._WholeMessages", lambda parser, _: parser),
+    ):
         run_node()
 
 

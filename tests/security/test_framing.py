@@ -3,17 +3,21 @@
 import asyncio
 import base64
 import hashlib
+import random
 import re
 from collections.abc import Awaitable, Callable
 from unittest.mock import Mock
 
 import pytest
+import uvloop
+from aiohttp import web
 from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.security.test_channels import Echo
 from weightrelay.config import Cluster, Node, StoreNode
-from weightrelay.errors import Unavailable
+from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.net.access import Routes
 from weightrelay.net.client import Client
 from weightrelay.net.framing import _WholeMessages
 from weightrelay.net.keyring import Keyring, Role
@@ -155,3 +159,60 @@ def test_frames_are_told_apart_however_the_reads_cut_them(
         rest = rest[size:]
     assert b"".join(call.args[0] for call in parser.feed_data.call_args_list) == sound
     assert transport.abort.called
+
+
+class Sink(Echo):
+    """Notes the most of a body that was parsed between two turns of the loop."""
+
+    most_bytes = 0
+
+    def routes(self) -> Routes:
+        return {(Role.RELAY,): [web.post("/", self._read)]}
+
+    async def _read(self, request: web.Request) -> web.Response:
+        digest = hashlib.sha1()
+        async for block in request.content.iter_any():
+            self.most_bytes = max(self.most_bytes, len(block))
+            digest.update(block)
+        return web.Response(text=digest.hexdigest() + ".")
+
+
+@pytest.mark.parametrize("chunk_bytes", [1, 100_000, None])
+def test_only_a_plain_body_is_parsed_in_large_parts(
+    monkeypatch: pytest.MonkeyPatch, chunk_bytes: int | None
+) -> None:
+    monkeypatch.setattr("weightrelay.runtime.logging.FORMAT.version", lambda: None)
+    node, sink = Node(name="s", address="127.0.0.1:0"), Sink()
+    body = random.Random(1).randbytes(100_000 if chunk_bytes == 1 else 1_000_000)
+    request = b"POST / HTTP/1.1\r\nHost: x\r\n"
+    if chunk_bytes:
+        chunks = [body[at : at + chunk_bytes] for at in range(0, len(body) + 1, chunk_bytes)]
+        request += b"Transfer-Encoding: chunked\r\n\r\n"
+        request += b"".join(b"%x\r\n%b\r\n" % (len(it), it) for it in chunks)
+    else:
+        request += b"Content-Length: %d\r\n\r\n%b" % (len(body), body)
+
+    async def run() -> None:
+        async with serving(CLUSTER, node, Keyring(CLUSTER, Role.STORE), sink) as port:
+            reader, writer = await asyncio.open_connection("127.0.0.1", port)
+            writer.write(request * 3)
+            for _ in range(3):
+                await reader.readuntil(hashlib.sha1(body).hexdigest().encode() + b".")
+            writer.close()
+
+    uvloop.run(asyncio.wait_for(run(), 60))
+    # A request may begin in the turn before its handler does.
+    assert (sink.most_bytes <= 3 * 8192 // (6 if chunk_bytes == 1 else 1)) == bool(chunk_bytes)
+
+
+def test_a_worker_or_a_relay_may_not_reply_in_chunks() -> None:
+    async def hostile(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        await reader.readuntil(b"\r\n\r\n")
+        writer.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n")
+        await _all_until_it_hangs_up(reader)
+
+    async def honest(client: Client, address: str) -> None:
+        with pytest.raises(Corrupt):
+            await client.request(address, "GET", "/", timeout_s=60)
+
+    _call(hostile, honest)

@@ -61,6 +61,10 @@ class Reply:
     body: bytes = b""
     headers: object = None
 
+    @property
+    def content_length(self) -> int:
+        return len(self.body)
+
     def force_close(self) -> None: ...
 
     async def prepare(self, _: Request) -> None: ...

@@ -183,6 +183,9 @@ class Client:
             ):
                 if response.status != 200:
                     raise error_in(address, response.status, await response.content.read(2048))
+                # Chunks can be made costly to parse, and only stores and etcd need them.
+                if response.content_length is None and peer in (Role.RELAY, Role.WORKER):
+                    raise Corrupt(f"{address}: its reply has no length")
                 return await self._read(address, response, limit_bytes)
 
     async def _upload(

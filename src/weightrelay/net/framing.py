@@ -1,7 +1,7 @@
-"""Hangs up on traffic that no node sends, and that aiohttp would take in unseen and without end.
+"""Bounds what a connection costs beneath the level of messages.
 
 Every limit on messages is applied after aiohttp has parsed them. It would swallow empty WebSocket
-frames for seconds at a time, and queue replies to nothing until the memory is full.
+frames or one-byte chunks for seconds at a time, and queue replies to nothing until memory is full.
 """
 
 import asyncio
@@ -16,10 +16,43 @@ _WHOLE_BINARY_FRAME = 0x82
 _IS_MASKED, _MASK_BYTES = 0x80, 4
 _LENGTH_BYTES = {126: 2, 127: 8}  # that follow, by the first length's value
 _LONGEST_HEADER_BYTES = 14
+_TURN_BYTES = 8192  # which take under 1 ms to parse, whatever they are
 
 
 class Caller(web.RequestHandler):
-    """A server's end of a connection."""
+    """A server's end of a connection. It parses a little at each turn of the loop."""
+
+    _unparsed = b""
+    _plain_bytes = 0  # that are next to be parsed, and cost only a copy
+
+    def expect_body(self, request: web.Request) -> None:
+        """Lets the rest of a body of known length in at full speed."""
+        if request.content_length and not request.content.is_eof():
+            self._plain_bytes = request.content_length - request.content.total_bytes
+
+    def data_received(self, data: bytes) -> None:
+        if not data:  # aiohttp's own call, to go on with what it holds
+            super().data_received(data)
+        elif self._unparsed:  # aiohttp has resumed the reading.
+            self._unparsed += data
+            self._pause_transport_reading()
+        else:
+            self._parse(data)
+
+    def _parse(self, data: bytes) -> None:
+        size_bytes = self._plain_bytes + _TURN_BYTES
+        self._plain_bytes = max(self._plain_bytes - len(data), 0)
+        self._unparsed = data[size_bytes:]
+        super().data_received(data[:size_bytes])
+        if self._unparsed:
+            self._pause_transport_reading()
+            self._loop.call_soon(self._parse_more)
+
+    def _parse_more(self) -> None:
+        if self.connected:
+            self._parse(self._unparsed)
+            if not (self._unparsed or self._reading_paused or self._buffer_paused):
+                self._resume_transport_reading()
 
     def set_parser(self, parser: Any, *args: Any, **kwargs: Any) -> None:
         checked: Any = _WholeMessages(parser, self.transport)

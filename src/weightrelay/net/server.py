@@ -106,7 +106,9 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
         text = prometheus_client.generate_latest(metrics.REGISTRIES[keys.role])
         return web.Response(body=text, headers={"Content-Type": _METRICS_TYPE})
 
-    app = web.Application(middlewares=[_errors_as_statuses], client_max_size=_SMALL_BODY_BYTES)
+    app = web.Application(
+        middlewares=[_expect_body, _errors_as_statuses], client_max_size=_SMALL_BODY_BYTES
+    )
     app.on_response_prepare.append(_drop_idle_headers)
     watchers = tuple(it for it in WATCHERS if (it, keys.role) != (Role.WORKER, Role.STORE))
     common: Routes = {
@@ -135,6 +137,13 @@ async def _drop_idle_headers(request: web.Request, response: web.StreamResponse)
         response.headers.popall("Date", None)
     if response.headers.get("Content-Type") == "application/octet-stream":
         del response.headers["Content-Type"]
+
+
+@web.middleware
+async def _expect_body(request: web.Request, handler: Handler) -> web.StreamResponse:
+    if isinstance(request.protocol, Caller):
+        request.protocol.expect_body(request)
+    return await handler(request)
 
 
 @web.middleware
