@@ -450,7 +450,7 @@ class _Etcd:
     def __init__(self, cluster: Cluster, reply: bytes) -> None:
         self.cluster, self._reply = cluster, reply
 
-    async def request(self, address: str, *_: object, **__: object) -> bytearray:
+    async def ask(self, address: str, *_: object, **__: object) -> bytearray:
         return bytearray(self._reply.replace(b"ADDRESS", address.encode()))
 
 
