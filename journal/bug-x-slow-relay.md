@@ -13,6 +13,9 @@ used the link, crosses for a waiting worker without the link first standing idle
 So the sound relay yielded too, or neither did. And it yielded for only 30 s, which is less than a step. It now counts the bytes that the kernel has had acknowledged, and has no timer.
 The tests are `test_a_relay_whose_nic_crawls_…` and `tests/protocol/test_yielding.py`.
 
+**A relay that ran for 50 ms in every 2 s** was never taken for frozen, and deltas crossed up to 1.6 times. Found by the audit's `stutters`. A relay now also yields while its ticks are late twice in a row,
+and the same case cost 1.06 copies (`test_a_relay_that_runs_only_in_bursts_…`).
+
 **Still open.** In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it with one, by 1%.
 Such a relay no longer hears its sibling, and downloads as if that were dead.
 

@@ -52,3 +52,12 @@ def test_it_yields_until_it_has_been_seen_to_send_quickly_however_long_that_is()
     assert relay.yielding.is_on
     relay.send(1, LINK_BYTES_PER_S)
     assert not relay.yielding.is_on
+
+
+def test_a_relay_that_runs_only_in_bursts_yields_until_it_runs_steadily() -> None:
+    relay, yielded = Relay(), []
+    for pause_s in (0, 2, 2, 2, 0):
+        relay.now_s += pause_s
+        relay.send(TIMING.tick_s, 0)
+        yielded.append(relay.yielding.is_on)
+    assert yielded == [False, False, True, True, False]

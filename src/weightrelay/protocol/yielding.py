@@ -4,6 +4,9 @@ What a relay downloads and can't pass on has to cross again. Its sibling can't t
 since that sees the same late replies from either end. So a relay counts the bytes that it has sent.
 One that *yields* owns nothing. It still seeds what the others give it, and that shows when its NIC
 has recovered, at no cost to the link.
+
+A relay that runs only in short bursts yields too. Its kernel would go on downloading, and its
+pauses may be too short for it to be taken for frozen.
 """
 
 import math
@@ -16,6 +19,7 @@ from weightrelay.protocol.scheduler import TIMING
 # A NIC is not slow if it sends at this share of the rate at which the relay was downloading.
 _ENOUGH_SHARE = 0.75
 _RATES_KEPT = 4  # A slow NIC holds up requests, and so soon slows the downloads too.
+_PAUSES_IN_A_ROW = 2
 _SECOND_TICKS, _WINDOW_TICKS = round(1 / TIMING.tick_s), round(TIMING.stall_s / TIMING.tick_s)
 
 
@@ -23,13 +27,14 @@ class Yielding:
     def __init__(self) -> None:
         # While it yields: what it failed to send. Doing that in a second also shows recovery.
         self._failed_bytes = math.inf
+        self._ticked_at_s, self._pauses = math.inf, 0  # how many ticks in a row have been late
         self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)  # at the last few versions
         self._crossed = deque[tuple[float, Item, int]]()  # in the last `stall_s`
         self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
 
     @property
     def is_on(self) -> bool:
-        return self._failed_bytes < math.inf
+        return self._failed_bytes < math.inf or self._pauses >= _PAUSES_IN_A_ROW
 
     def end(self) -> None:
         self._failed_bytes = math.inf
@@ -52,6 +57,8 @@ class Yielding:
     ) -> None:
         """A piece should have been sent once at least, and twice if no other relay has it yet. But
         one that needs seconds on the link may need as long on a sound NIC."""
+        is_late, self._ticked_at_s = now_s - self._ticked_at_s > TIMING.deadline_s, now_s
+        self._pauses = self._pauses + 1 if is_late else 0
         sent, crossed = self._sent_bytes, self._crossed
         sent.append(sent_bytes)
         while crossed and crossed[0][0] < now_s - TIMING.stall_s + TIMING.deadline_s:
@@ -65,5 +72,5 @@ class Yielding:
         enough_bytes = min(_ENOUGH_SHARE * max(self._link_bytes_per_s), self._failed_bytes)
         if last_second_bytes >= enough_bytes:
             self.end()
-        elif sent_bytes - sent[0] < owed_bytes and not self.is_on:
+        elif sent_bytes - sent[0] < owed_bytes and self._failed_bytes == math.inf:
             self._failed_bytes = owed_bytes
