@@ -13,6 +13,9 @@
 
 **Still open.** So the limit is near 23%, and promise B8's is 24.3%. The script now uses the larger delta. Queues of a second were a little worse, and much shorter ones would not cover a round trip.
 
+Measured again after [T22](bug-t22-very-slow-link.md), the larger delta took 29.5 s with no fault and 31.0 s with the freeze. At 24.3% it would need about 30.0 s with no fault, which leaves nothing for a freeze.
+That costs at least one piece and a round trip (0.3 s), and up to 3 s if it comes at the very end. So the time would have to come from the case with no fault. We have not tried that.
+
 **Test.** `test_a_relay_that_freezes_in_mid_transfer_wastes_little_of_the_link`.
 
 **Cost.** See T3.
