@@ -20,4 +20,6 @@ And an awaited manifest may come from a second store.
 
 **Test.** `test_a_slow_keyframe_spreads_through_the_mesh_while_it_crosses`.
 
-**Cost.** If a keyframe's piece takes over a second on the link, a worker that reaches no peer gets it up to 60 s later, and the last one up to 20 s later. At 140 GB a piece takes 30 ms, and is not held back.
+**Trying to break it.** A tester found that a worker with no peers got a keyframe of 20 s after 40 s. Pieces are now held back only if the keyframe needs over 30 s (`test_a_worker_with_no_peers_has_a_keyframe_…`).
+
+**Cost.** If such a keyframe's piece takes over a second on the link, a worker that reaches no peer gets it up to 60 s later, and the last one up to 20 s later. At 140 GB a piece takes 30 ms, and is not held back.

@@ -26,7 +26,10 @@
 **Still open.** At 100 kbit/s, 64 packets take 7.8 s, which is longer than a read of the head may take. A piece still crosses twice now and then. And each hop stores a piece of 5 s before it passes it on,
 so a delta that needs 22 s took 33 (`deltas_cross_a_very_slow_link_twice.py`).
 
-**Tests.** The last five in `tests/protocol/test_scheduler.py`, and `tests/cluster/test_slow_link.py` on real processes.
+**Trying to break it.** Under `link_limit_mbit_per_s`, a tester saw one tiny piece that had waited its turn reset the pace for good, so a slow sibling made deltas a minute late.
+A small piece no longer resets the pace, nor any under a limit. And a relay that yielded kept its half of the limit, so none now yields under one: there a slow relay's share crosses twice (T14).
+
+**Tests.** The last six in `tests/protocol/test_scheduler.py`, and `tests/cluster/test_slow_link.py` on real processes.
 
 **Cost.** Below about 1.6 Mbit/s a frozen store is noticed later, in up to 15 s. Below about 550 kbit/s so is a frozen relay, in up to 5.5 s. A relay that withholds a piece is given twice that piece's time on the link
 beyond the 5 s of a stall, which is no longer capped at 10 s if pieces have really been taking over 5 s.

@@ -698,3 +698,14 @@ def test_a_piece_of_a_standing_request_is_timed_from_its_first_bytes() -> None:
     assert node.scheduler.is_reply("a", V1.item_at(1), 2.0)
     node.scheduler.delivered("a", V1.item_at(1), 2 * SLOW_BYTES_PER_S, 2.0, since_s=0.0)
     assert node.scheduler.link_bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)
+
+
+@pytest.mark.parametrize(
+    ("kind", "size_bytes"), [(ACROSS_LINK, 729), (ACROSS_LINK._replace(depth=1), PIECE_BYTES)]
+)
+def test_a_piece_that_was_only_held_up_does_not_set_the_pace(kind: Kind, size_bytes: int) -> None:
+    node = Node()
+    node.connect("store", kind)
+    node.learn_pace("store", MB)
+    node.learn_pace("store", size_bytes)
+    assert node.scheduler.link_bytes_per_s() == pytest.approx(MB)

@@ -379,6 +379,24 @@ def test_a_slow_keyframe_spreads_through_the_mesh_while_it_crosses() -> None:
     assert copies < 2 * 2.5  # which is all that two relays' NICs can send
 
 
+def _peerless_worker_s_lag_s() -> float:
+    """For a keyframe of a few pieces, which needs 20 s."""
+    with (
+        patch("weightrelay.codec.piece._LEAST_SPAN_BYTES", 8 * _ELEMENTS),
+        _started(replace(_SHAPE, workers=8)) as fleet,
+    ):
+        fleet.cut(fleet.workers[:1], fleet.workers[1:])
+        fleet.is_keyframe_due = True
+        fleet.publish(_USUAL)
+        fleet.bytes_per_s = fleet.published[fleet.ledger.head][1] / 20
+        return fleet.outcome().worst_lag_s
+
+
+def test_a_worker_with_no_peers_has_a_keyframe_that_fits_the_link_within_30_seconds() -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        assert pool.apply(_peerless_worker_s_lag_s) < 30
+
+
 def _relay_misses_deltas(fleet: Linked, does_sibling_die: bool) -> None:
     """It reaches the stores again before it reaches its sibling."""
     cut_off, sibling = fleet.relays

@@ -96,6 +96,7 @@ _SLOWDOWN = 6
 # The usual pace is that of this many recent replies.
 _PACE_REPLIES = 16
 _PIPELINED_SAMPLES = 4
+_TELLING_BYTES = 16 << 10
 # A store may owe as many items as it has sent in this time, and this many more. It must be longer
 # than the round trip. But a request can't be taken back, and a relay that freezes wastes them all.
 _LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
@@ -154,8 +155,9 @@ class _Pace:
             self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
 
     def forget_if_slower(self, size_bytes: int, took_s: float) -> None:
-        """Or a few large replies from before a drop in the rate would set the pace for long."""
-        if took_s > self.allowance_s(size_bytes) / 2:
+        """Or a few large replies from before a drop in the rate would set the pace for long. A
+        small one may just have been held up."""
+        if size_bytes >= _TELLING_BYTES and took_s > self.allowance_s(size_bytes) / 2:
             self._replies.clear()
 
     def samples_wanted(self, long_s: float) -> int:
@@ -201,6 +203,7 @@ class _Source:
     lone_ticks: int = 0  # and its connection has been the only one that the region is using
     silent_ticks: int = 0  # for which a relay has been down
     deadline_s: float = 0.0
+    replied_at_s: float = -math.inf
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
 
@@ -354,11 +357,12 @@ class Scheduler:
         """The source has sent the item, and it was not found to be wrong. It had been arriving
         `since_s`, which under a standing request may be long before it was known to be owed."""
         source, (series, position) = self._sources[name], locate(item)
-        took_s = now_s - min(source.reply_began_s, since_s)
+        took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s))
         if not source.kind.is_across_link:
             self._region_pace.add(size_bytes, took_s)
         elif position and self._times_the_link(source, took_s):
-            if took_s >= self._timing.deadline_s:
+            # Under a limit a piece waits for the one before it, so it says little by itself.
+            if took_s >= self._timing.deadline_s and source.kind == ACROSS_LINK:
                 self._link_pace.forget_if_slower(size_bytes, took_s)
             self._link_pace.add(size_bytes, took_s)
         earned_until_s = source.deadline_s + self._pace_of(source).allowance_s(size_bytes)
@@ -707,6 +711,7 @@ class Scheduler:
     def _replied(self, source: _Source, item: Item, now_s: float) -> None:
         source.requested.discard(item)
         del source.requested_at_s[item]
+        source.replied_at_s = now_s
         if source.kind.is_across_link:
             self.crossing.discard(item)
             source.late.discard(item)

@@ -271,6 +271,9 @@ class Link:
         self._send_notes()
 
     def _yield_if_slow(self) -> None:
+        """Not under a limit, of which it would keep its part, so the others would be too slow."""
+        if self._limit_bits_per_s < math.inf:
+            return
         siblings, was_on = self._siblings(self._client.cluster), self._yielding.is_on
 
         def is_with_sibling(piece: Item) -> bool:

@@ -39,6 +39,10 @@ from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.storage.history import HISTORY_PATH, STATUS_READERS
 from weightrelay.transfer.uploader import Uploader
 
+# Only a keyframe that the link needs over 30 s for has 30 s more in which to spread. This is by the
+# pace of one relay, which may have half of the link.
+_LONG_KEYFRAME_S = 60.0
+
 
 async def run_relay(cluster: Cluster, name: str) -> None:
     await run_service(cluster, find_node(cluster.relays, name), Role.RELAY, Relay)
@@ -132,16 +136,20 @@ class Relay:
         await self._cache.accept(item, data)
         if self._prefetcher.is_for_workers(item):
             self._seeder.seed(item, has_crossed=has_crossed)
-            if isinstance(item, PieceName) and self._is_new_keyframe(item.attempt):
+            if isinstance(item, PieceName) and (
+                size_bytes := self._new_keyframe_bytes(item.attempt)
+            ):
                 # The first piece comes before the link has been timed.
                 since_s = self._watcher.committed_at_s.get(item.attempt.version, now_s())
                 crossing_s = min(self._link.scheduler.link_time_s(len(data)), now_s() - since_s)
-                self._seeder.leave_to_spread(item, crossing_s)
+                if crossing_s * size_bytes > _LONG_KEYFRAME_S * len(data):
+                    self._seeder.leave_to_spread(item, crossing_s)
 
-    def _is_new_keyframe(self, attempt: Attempt) -> bool:
-        """From the trainer, so that every worker wants it."""
-        attempts = [it.entry.attempt for it in self._watcher.state.keyframes if not it.compacted]
-        return attempt in attempts and attempt.version > self._watcher.first_version
+    def _new_keyframe_bytes(self, attempt: Attempt) -> int:
+        """Its size, if it is a new one from the trainer, so that every worker wants it. Or 0."""
+        own = (it for it in self._watcher.state.keyframes if it.entry.attempt == attempt)
+        is_new = attempt.version > self._watcher.first_version
+        return sum(it.size_bytes for it in own if is_new and not it.compacted)
 
     def _on_lacking(self, series: Series, needed: int, needs_later: bool) -> None:
         """A whole chain on the link would hold up the next version of a worker that is serving."""
