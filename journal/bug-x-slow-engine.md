@@ -18,6 +18,9 @@ served after that load and its own. Putting a load off only moves that moment.
 The time to build a version counts too, twice, since a load holds one of the two buffers: a version may just miss a load, and the next can be built only after that load. On virtual time the
 30 s held whenever a load and two builds took 15 s or less, for builds of up to 4 s. With builds of 5 s, commits as little as 5 s apart and whole drains, an engine that maps its buffer leaves the cores too little time.
 
+**Still open (T23).** In that model, with versions 5 to 35 s apart: 39 s for loads and builds of 5 s on an engine that maps its buffer, and 34 s for builds of 11 s.
+A third buffer would end the wait, but the memory that a worker may use has room for two.
+
 **Tests.** `tests/simulation/test_slow_engine.py` publishes 300 versions at random times, beside rollouts that never end. It replaces the test of [T7](bug-t7-full-drain.md)'s formula.
 
 **Cost.** Requests that waited through a load, whose version has been replaced meanwhile, may be cut sooner: with loads of 9 s after 3.6 s and not 10, and at once with loads of nearly 15 s.

@@ -106,15 +106,29 @@ def _first_from(times_s: dict[int, float], version: int) -> float:
     return min((at_s for it, at_s in times_s.items() if it >= version), default=math.inf)
 
 
+def _random_publishes_s() -> list[float]:
+    rng = random.Random(1)
+    gaps_s = [60, *(5 + rng.choice((3, 12, 30)) * rng.random() for _ in range(300))]
+    return list(accumulate(gaps_s))
+
+
 @pytest.mark.parametrize("maps_buffer", [False, True])
 @pytest.mark.parametrize(("load_s", "build_s"), [(14.8, 0.1), (13, 1), (9, 3), (7, 4), (1, 4)])
 def test_the_30_seconds_hold_while_a_load_and_two_builds_take_15(
     tmp_path: Path, load_s: float, build_s: float, maps_buffer: bool
 ) -> None:
-    rng = random.Random(1)
-    gaps_s = [60, *(5 + rng.choice((3, 12, 30)) * rng.random() for _ in range(300))]
     worker = _Worker(tmp_path, load_s, build_s, maps_buffer)
-    assert worker.longest_wait_s(list(accumulate(gaps_s))) <= 30
+    assert worker.longest_wait_s(_random_publishes_s()) <= 30
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T23: a load holds one of two buffers")
+@pytest.mark.parametrize(("load_s", "build_s", "maps_buffer"), [(5, 5, True), (1, 11, False)])
+def test_the_30_seconds_hold_with_slow_builds_and_a_quick_trainer(
+    tmp_path: Path, load_s: float, build_s: float, maps_buffer: bool
+) -> None:
+    worker = _Worker(tmp_path, load_s, build_s, maps_buffer)
+    if (waited_s := worker.longest_wait_s(_random_publishes_s())) > 30:
+        raise TimeoutError(f"a version waited {waited_s:.0f} s")
 
 
 def test_a_version_that_is_due_does_not_wait_for_a_later_one_that_is_slow_to_come(
