@@ -37,12 +37,16 @@ The two histories, a dead trainer and a lost commit, still look alike in the sec
 
 `restore` had the same gap, since its version was served before it had a mark. The stores now leave a mark of its epoch before it commits.
 
-**Tests.** `test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again`, the four after it, and two in `tests/protocol/test_log.py`.
+**Tests.** `test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_again`, the six after it, and two in `tests/protocol/test_log.py`.
 
 **Cost.** With a bucket, each commit takes one more transaction, one more mark and one more fsync on the stores. On a crowded machine, with 15 versions of 1 MB and SeaweedFS, the median
 `publish` went from 0.18 to 0.36 s. Workers now swap only after one PUT.
 A version that is prepared as the bucket fails is served only when that is back, and until then no publisher opens. A store that starts waits up to 2 s for the bucket.
-The log's record, `Replicate` and `Progress` each have a new field. A store of an earlier commit can drop a prepared version from the record, after which the others ask for a `restore`.
+The log's record, `Replicate` and `Progress` each have a new field. The record has format 3 while a version is prepared, and an older node that reads it just then says to upgrade.
+An older trainer doesn't prepare, so it has none of this protection, not even the first fix's.
 Losing every store's disk in mid-publish no longer needs one.
+
+**Trying to break it.** A tester found two faults in this fix, both mended and tested. A prepared mark's name didn't tell of its version, so once that mark was damaged the number
+was used again. And one store of the build before took every prepared version for a lost commit, and failed the publish.
 
 **What is left** is [W3's limit](bug-w3-step-back.md): while the bucket is out of reach too, old disks sign the old head. They publish nothing on it.

@@ -23,6 +23,7 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadLog, Fenced, NoSpace
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.client import Client
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.restore import restore
@@ -417,9 +418,9 @@ def refuse_marks(gate: Gate, ending: str = "") -> None:
 
 
 def publish_and_give_up(lab: Lab) -> None:
-    """As when no store confirms it, but without the wait."""
+    """As when no store answers, but without the wait."""
     with (
-        patch.object(Stores, "confirm", side_effect=weightrelay.Unavailable("no mark")),
+        patch.object(Stores, "commit_prepared", side_effect=weightrelay.Unavailable("no mark")),
         pytest.raises(weightrelay.Uncertain),
     ):
         lab.trainer.publish()
@@ -450,6 +451,40 @@ def test_a_number_that_was_served_while_the_bucket_took_no_mark_is_not_used_agai
     assert restored.stdout.split()[-2:] == ["3", served], restored.stderr
     lab.trainer.restart()
     lab.trainer.assert_served(lab.trainer.publish().number)
+
+
+def test_the_name_of_a_damaged_mark_tells_that_a_version_was_prepared(lab: Lab, gate: Gate) -> None:
+    lab.back_up(*MEMBERS)
+    refuse_marks(gate, f"-{2:019}")
+    publish_and_give_up(lab)
+    served_hash(lab, 2)
+
+    lab.lose(*STORES, *MEMBERS)
+    gate.refuses = lambda *_: False
+    newest, marks = f"seen/{max(lab.bucket.sizes_in('seen'))}", BucketHighWaterMarks(lab.bucket)
+    lab.bucket.put(newest, b"rot")
+    fenced = replace(lab.mark(), revision=99, fence=99)
+    with (
+        patch.object(lab.bucket, "get", side_effect=weightrelay.Unavailable("no answer")),
+        pytest.raises(weightrelay.Unavailable),
+    ):
+        marks.newest(fenced)  # New fences don't entitle a store to replace it.
+    lab.put_back(*MEMBERS)
+    lab.start(*MEMBERS, *STORES)
+    lab.wait_for_stores("reason", "gone backwards")
+
+
+def test_a_store_that_cannot_read_a_prepared_version_does_not_fail_the_publish(lab: Lab) -> None:
+    """One of the release before can't."""
+    request, older = Client.request, lab.local.address(STORES[0])
+
+    async def refuse(client: Client, at: str, verb: str, path: str, *body: Any, **more: Any) -> Any:
+        if path == "/confirm?disk" and at == older:
+            raise BadLog("the log is in a newer format")
+        return await request(client, at, verb, path, *body, **more)
+
+    with patch.object(Client, "request", refuse):
+        assert lab.trainer.publish().number == 1
 
 
 def test_new_fences_do_not_hide_a_commit_that_was_lost_while_the_bucket_was_down(
@@ -501,7 +536,10 @@ def test_a_restore_s_number_is_not_used_again_though_the_bucket_took_no_mark_of_
 ) -> None:
     lab.back_up(*MEMBERS, *STORES)
     refuse_marks(gate, f"-{2:019}")
-    with patch.object(Stores, "confirm"):
+    with (
+        patch.object(Stores, "confirm", side_effect=weightrelay.Unavailable("no mark")),
+        pytest.raises(weightrelay.Unavailable, match="no mark"),
+    ):
         asyncio.run(restore(lab.local.cluster))
     served_hash(lab, 2)
 

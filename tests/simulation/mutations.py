@@ -93,7 +93,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("an overtaken answer lowers the head", "protocol", "protocol/freshness.py",
      "Read(max(self.version, other.version),", "Read(other.version,"),
     ("publish doesn't check what the stores read", "amnesia", "publisher/session.py",
-     "await self.stores.confirm(entry, self._timeout_s, in_bucket=in_bucket)",
+     "await self.stores.confirm(manifest.entry, self._timeout_s)",
      "[await self.stores.quorum_read(self._timeout_s)]"),
     ("an empty store counts at once", "amnesia", "storage/high_water_mark.py",
      "loaded is not None or not of_store", "True"),

@@ -11,7 +11,13 @@ import pytest
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Unavailable
-from weightrelay.protocol.log import Keyframe, LogState, check_follows, supersede_compaction
+from weightrelay.protocol.log import (
+    Keyframe,
+    LogState,
+    Prepared,
+    check_follows,
+    supersede_compaction,
+)
 from weightrelay.protocol.manifest import Entry
 from weightrelay.storage.etcd import Log, decode_state
 
@@ -50,10 +56,16 @@ def test_what_a_restore_of_the_first_format_leaves_is_not_believed() -> None:
         decode_state(json.dumps(written(STATE)[:FIELDS_OF_THE_FIRST]).encode())
 
 
+def test_a_node_of_the_second_format_is_kept_out_only_while_a_version_is_prepared() -> None:
+    prepared = msgspec.structs.replace(STATE, prepared=Prepared(HEAD, is_keyframe=False))
+    assert [written(it)[-1]["format"] for it in (STATE, prepared)] == [2, 3]
+    assert decode_state(json.dumps(written(prepared)).encode()) == prepared
+
+
 def test_a_later_format_is_refused() -> None:
     *fields, _ = written(STATE)
     with pytest.raises(BadLog, match="upgrade weightrelay"):
-        decode_state(json.dumps([*fields, {"format": 3, "state": "anything"}]).encode())
+        decode_state(json.dumps([*fields, {"format": 4, "state": "anything"}]).encode())
 
 
 def test_lone_members_that_ran_with_the_same_defaults_are_no_cluster() -> None:

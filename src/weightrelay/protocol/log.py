@@ -68,6 +68,10 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
         return self.head.version if self.head else 0
 
     @property
+    def decided_version(self) -> int:
+        return self.prepared.entry.version if self.prepared else self.version
+
+    @property
     def floor(self) -> int:
         """The oldest version that can still be rebuilt."""
         return self.keyframes[0].version if self.keyframes else 0

@@ -96,7 +96,8 @@ class Session:
         self.mark("interval")
         await self._commit(manifest, state.epoch)
         if self._has_bucket:  # It is only prepared, until a store has left its mark there.
-            await self._confirm(manifest, state.epoch, in_bucket=False)
+            with _uncertainty(manifest):
+                await self.stores.commit_prepared(manifest.entry)
         self.mark("commit")
         self._changed_at_s, self._fence_is_spent = now_s(), False
         await self._confirm(manifest, state.epoch)
@@ -157,11 +158,10 @@ class Session:
         except Unavailable as error:
             raise _uncertain(manifest, error) from None
 
-    async def _confirm(self, manifest: Manifest, epoch: int, *, in_bucket: bool = True) -> None:
+    async def _confirm(self, manifest: Manifest, epoch: int) -> None:
         """Until two stores have saved the commit, a log that went back could lose it unnoticed."""
-        entry = manifest.entry
         with _uncertainty(manifest):
-            for state in await self.stores.confirm(entry, self._timeout_s, in_bucket=in_bucket):
+            for state in await self.stores.confirm(manifest.entry, self._timeout_s):
                 _check_epoch(state, epoch)  # No more is believed of it, as it is not signed.
 
 

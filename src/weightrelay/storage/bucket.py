@@ -1,7 +1,7 @@
 """Pieces, manifests and word of the log in an S3 bucket, which all of a cluster's stores share.
 
     PREFIX/CLUSTER/attempts/ATTEMPT/{manifest,p0,k0,...}
-    PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION
+    PREFIX/CLUSTER/seen/EPOCH-REVISION-VERSION[-prepared]    if the next version is
     PREFIX/CLUSTER/trials/NAME
 
 An object appears whole, by one PUT, and no answer is remembered. Every method blocks, and may be
@@ -32,7 +32,7 @@ _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _MARKS_KEPT = 8
 # The release before left out the version.
-_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})(?:-([0-9]{19}))?")
+_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})(?:-([0-9]{19})(-prepared)?)?")
 
 
 class Bucket:
@@ -201,7 +201,7 @@ class BucketHighWaterMarks:
         """
         keys = self._keys()
         names = list(filter(None, map(_MARK_KEY.fullmatch, keys)))
-        self.highest_version = max((int(name[3] or 0) for name in names), default=0)
+        self.highest_version = max(map(_decided_version, names), default=0)
         self.highest_epoch = max((int(name[1]) for name in names), default=0)
         for key in keys:
             try:
@@ -244,13 +244,20 @@ class BucketHighWaterMarks:
 
 
 def _mark_key(state: LogState) -> str:
-    return f"seen/{state.epoch:019}-{state.revision:019}-{state.version:019}"
+    ending = "-prepared" if state.prepared else ""
+    return f"seen/{state.epoch:019}-{state.revision:019}-{state.version:019}{ending}"
+
+
+def _decided_version(name: re.Match[str]) -> int:
+    return int(name[3] or 0) + bool(name[4])
 
 
 def _has_reached(seen: LogState, key: str) -> bool:
     """A log that has gone back makes up its revisions with new fences, but can't commit."""
     name = _MARK_KEY.fullmatch(key)
-    return bool(name and name[3] and seen.version >= int(name[3]) and _mark_key(seen) >= key)
+    if not (name and name[3]):
+        return False
+    return seen.decided_version >= _decided_version(name) and _mark_key(seen) >= key
 
 
 def try_bucket(cluster: Cluster) -> None:

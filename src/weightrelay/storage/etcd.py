@@ -34,7 +34,8 @@ _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
-_FORMAT = 2
+# The third is written only while a version is prepared, which a node of the second would drop.
+_FORMAT, _FORMAT_BEFORE = 3, 2
 # A node of the first format reads up to thirteen fields of a record, and would act on them though
 # it ignores the rest. So those are a log that it refuses, under a name that tells its operator why.
 _NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
@@ -171,7 +172,8 @@ class Log:
         return (await self._call("kv/range", {"key": self._key(key)}, _Range)).kvs
 
     async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
-        writes = [self._put("state", [*_STAND_IN, {"format": _FORMAT, "state": new}])]
+        record = {"format": _FORMAT if new.prepared else _FORMAT_BEFORE, "state": new}
+        writes = [self._put("state", [*_STAND_IN, record])]
         if new.head != old.head:
             expired = {
                 "key": self._key(_history_key(0)),

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Unavailable
 from weightrelay.protocol import messages
-from weightrelay.protocol.log import LogState, Prepared, check_follows, gone_backwards
+from weightrelay.protocol.log import LogState, check_follows, gone_backwards
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import Trouble
 from weightrelay.runtime.threads import DaemonThread, in_thread
@@ -60,15 +60,14 @@ class HighWaterMark:
                 self.changes.announce()
 
     def note_bucket_mark(self, mark: LogState, version: int) -> None:
-        """`version` is above the mark's own if a later mark is damaged."""
+        """`version` is the highest that was decided, of which only a damaged mark may tell."""
         self._bucket_mark, self._marked_version = mark, version
         self._has_bucket_answered = True
         self.changes.announce()
 
-    @property
-    def marked(self) -> Prepared | None:
-        """The commit that is prepared in the bucket's mark, as far as that is known."""
-        return self._bucket_mark.prepared if self._bucket_mark else None
+    def is_marked(self, version: int) -> bool:
+        """Whether the bucket is known to have a mark, even a damaged one, that it was prepared."""
+        return version <= self._marked_version
 
     async def look_for_bucket_mark(self) -> None:
         """Unlike an empty disk, one that may be old does without a bucket that is out of reach."""
@@ -90,7 +89,7 @@ class HighWaterMark:
         def accept(state: LogState) -> LogState:
             check_follows(state, before)
             check_follows(state, mark or before)
-            if state.version < marked_version:
+            if state.decided_version < marked_version:
                 raise gone_backwards(state, marked_version)
             if state.is_after(self.seen):
                 check_follows(state, self.seen)

@@ -184,6 +184,17 @@ class Stores:
         await self._on_two(lambda address: retry(lambda: ask(address), timeout_s))
         return list(states)
 
+    async def commit_prepared(self, entry: Entry) -> None:
+        """Any one store will do. One of the release before can't, and its refusal is no verdict."""
+
+        def ask(at: str) -> Awaitable[bytearray]:
+            body = messages.encode(entry)
+            return self._client.request(
+                at, "POST", "/confirm?disk", body, timeout_s=self._timeout_s
+            )
+
+        await retry(lambda: self._sources.hedged(ask, hedge_s=0.5), self._timeout_s)
+
     async def all_marks(self, *, but: str) -> list[Mark]:
         """Of every store but the one of that name."""
         marks: list[Mark] = []

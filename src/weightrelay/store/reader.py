@@ -169,7 +169,7 @@ class Reader:
     async def _read_past_the_mark(self) -> LogState:
         """A version that is prepared and marked may have been served before this store started."""
         state = await self._read()
-        if state.prepared and state.prepared == self._high_water.marked:
+        if state.prepared and self._high_water.is_marked(state.decided_version):
             await self._log.change(partial(commit_prepared, marked=state.prepared))
             state = await self._read()
         return state
