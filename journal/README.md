@@ -250,3 +250,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-copy-lost-before-commit](bug-x-copy-lost-before-commit.md): `publish` returned with one copy
 - [bug-x-etcd-procedures](bug-x-etcd-procedures.md): an old member undid a restore, and a replacement couldn't be run again
 - [bug-x-region-not-starting](bug-x-region-not-starting.md): no critical alert for a region that never got started
+- [bug-x-operators-leads](bug-x-operators-leads.md): an old key after `retire`'s check, and what `wait` overlooked
+- [bug-h15-starved-stores](bug-h15-starved-stores.md): H15, a store that was short of CPU was given handshakes to do

@@ -181,6 +181,11 @@ class Cluster(_Section, frozen=True, kw_only=True):
         return zlib.crc32(msgspec.json.encode([self.etcd, stores, relays]))
 
     @property
+    def addresses_tag(self) -> int:
+        """What the release before reports in place of `members_tag`."""
+        return zlib.crc32(" ".join(self.members).encode())
+
+    @property
     def keys_dir(self) -> Path | None:
         return Path(self.root_dir, self.security.keys_dir) if self.security.keys_dir else None
 

@@ -1,13 +1,14 @@
 """Whether a cluster has got over the last change, so that the next machine may be taken away."""
 
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 
 from weightrelay.monitor.fleet import FleetStatus, NodeReport
 from weightrelay.monitor.history import VersionRecord
 from weightrelay.storage.stores import COPIES
 
 _SILENT = ("unreachable", "unknown")
-_TRAINER_GONE_S = 300.0
+_TRAINER_GONE_S, _TRAINER_GONE_STEPS = 300.0, 3  # whichever is longer
+_LONGEST_STEP_S = 3600.0  # A longer gap between two versions was a pause.
 _RECORDING_S = 3.0  # The trainer's account of a version reaches the stores after the commit.
 
 
@@ -40,29 +41,35 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
 
 
 def unaware(
-    fleet_status: FleetStatus, records: list[VersionRecord], members_tag: int, lost_workers: int = 0
+    fleet_status: FleetStatus,
+    records: list[VersionRecord],
+    tags: Collection[int],
+    lost_workers: int = 0,
 ) -> Iterator[str]:
-    """Those whom an edit of `cluster.toml` is not known to have reached.
+    """Those whom an edit of `cluster.toml` is not known to have reached. It has these `tags`.
 
     A silent worker may be running, and silent for that very reason. `lost_workers` may be left out.
     """
     workers = [it for it in fleet_status.workers if it.state not in ("stopped", "draining")]
     heard: list[NodeReport] = [it for it in workers if it.state not in _SILENT]
     for node in [*fleet_status.stores, *fleet_status.relays, *heard]:
-        if node.members_tag not in (None, members_tag):
+        if node.members_tag not in (None, *tags):
             yield f"{node.name} goes by a cluster.toml with other members"
-    silent = [it for it in workers if it.state in _SILENT and it.members_tag != members_tag]
+    silent = [it for it in workers if it.state in _SILENT and it.members_tag not in tags]
     if len(silent) > lost_workers:
         advice = f"start it, or give --lost-workers {len(silent)}"
         yield from (f"{it.name} is silent, and may lack this file: {advice}" for it in silent)
-    if _tag_of_trainer(fleet_status, records) not in (None, members_tag):
-        yield "the trainer's last version, under 5 minutes ago, went by other members"
+    if _tag_of_trainer(fleet_status, records) not in (None, *tags):
+        yield "the trainer's last version went by other members, and it may still be running"
 
 
 def _tag_of_trainer(fleet_status: FleetStatus, records: list[VersionRecord]) -> int | None:
     """A trainer has no address to ask, so its tag is the one recorded with a recent head."""
     age_s = fleet_status.head_age_s
-    if fleet_status.head is None or age_s is None or age_s > _TRAINER_GONE_S:
+    times = [it.published_at for it in records if it.published_at is not None]
+    step_s = min(max(times, default=0.0) - min(times, default=0.0), _LONGEST_STEP_S)
+    gone_s = max(_TRAINER_GONE_S, _TRAINER_GONE_STEPS * step_s)
+    if fleet_status.head is None or age_s is None or age_s > gone_s:
         return None
     current = [
         it for it in records if it.version >= fleet_status.head.version or age_s < _RECORDING_S

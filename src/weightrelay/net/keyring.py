@@ -154,6 +154,15 @@ class Keyring:
     def verify_trainer(self, message: bytes, signature: bytes) -> None:
         self._verify(Role.TRAINER, message, signature)
 
+    @property
+    def is_rotating(self) -> bool:
+        return self._loaded is not None and len(self._loaded.public_keys[Role.TRAINER]) > 1
+
+    def generation_of(self, message: bytes, signature: bytes) -> int:
+        """Of the trainer's key that made this signature: higher is newer, and 0 is not trusted."""
+        keys = enumerate(self._loaded.public_keys[Role.TRAINER] if self._loaded else [], 1)
+        return next((number for number, key in keys if is_signed_by([key], message, signature)), 0)
+
     def verify_store(self, message: bytes, signature: bytes) -> None:
         self._verify(Role.STORE, message, signature)
 

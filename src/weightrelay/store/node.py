@@ -388,7 +388,8 @@ class Store:
     async def _put_manifest(self, request: web.Request) -> web.Response:
         attempt = Attempt.parse(request.match_info["attempt"])
         data = await read_body(request, MAX_MANIFEST_BYTES)
-        await in_thread(None, open_manifest, self._keys, attempt, data)
+        manifest = await in_thread(None, open_manifest, self._keys, attempt, data)
+        await self._replicator.check_key(manifest, self._high_water.seen.head)
         await self._keep(attempt, data)
         return web.Response(text=self._name)
 

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
 from weightrelay.config import Cluster
-from weightrelay.errors import Missing, NoSpace, Unavailable
+from weightrelay.errors import Corrupt, Forbidden, Missing, NoSpace, Unavailable
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
@@ -17,6 +17,7 @@ from weightrelay.protocol.log import (
     release_older_chain,
     supersede_compaction,
 )
+from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Progress, Replicate
 from weightrelay.protocol.retention import compaction_bytes, older_chain_bytes
 from weightrelay.runtime.logging import logger
@@ -49,6 +50,7 @@ class Replicator:
         self._name = name
         self._settings = cluster.settings
         self._stores = Stores(cluster, client)
+        self._keys = client.keys
         self._cache = cache
         self._blobs = cache.blobs
         self._log = log
@@ -95,11 +97,28 @@ class Replicator:
             return await find_route(self._cache, wish.keyframe, target)
         # Read for a keyframe too: that refuses a log that has gone back, and marks the bucket.
         state = await self._durables[-1].read_log()
+        await self.check_key(target, state.head)  # A store that lagged may have let it in.
         if target.base is None:
             return Route(None, (Step(target),))
         if not state.keyframes:
             raise Missing("the log names no keyframe for this delta")
         return await find_route(self._cache, state.keyframes[-1], target)
+
+    async def check_key(self, new: Manifest, head: Entry | None) -> None:
+        """Once no kept version has an old signature, `rotate retire` may drop that key. A version
+        that it signed after all could then never be read again."""
+        if head is None or new.version <= head.version or not self._keys.is_rotating:
+            return
+        with contextlib.suppress(
+            Missing, Corrupt
+        ):  # A keyframe may be replacing a head that is lost.
+            sealed = new.sealed, (await named_manifest(self._cache, head)).sealed
+            own, last = (self._keys.generation_of(it.body_hash, it.signature) for it in sealed)
+            if own < last:
+                raise Forbidden(
+                    f"version {new.version} is signed with an older key than version"
+                    f" {head.version}: copy keys/trainer to the machine that publishes"
+                )
 
     async def collect(self, durable: DurableStore, state: LogState) -> None:
         """A store that has lagged can't tell alone that the log went back, so a second is asked."""

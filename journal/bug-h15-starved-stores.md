@@ -1,0 +1,22 @@
+# H15: a store that was short of CPU was given handshakes to do
+
+**How it showed.** On starved cores, stores fell silent for longer than the fault campaign's lease of 4 s, and [it was not known](last-store.md#starved-stores-still-open)
+whether they prolonged that themselves. In one such silence, etcd's log was full of handshakes that the stores had begun and dropped.
+
+**Cause.** Reads of etcd, and relays' reads of the head, are raced across nodes. Giving up the losers closed their connections, so the later a node was, the more handshakes it had to do.
+
+**Fix.** The answer to a read that has been given up is still taken, for up to 5 s more, which keeps the connection.
+
+It shows at will if each store is let run for only a sliver of the time. Each figure is one run of 20 s, on a crowded machine, with a lease of 4 s:
+
+| A store runs for | New connections, before | After | Share of the time that the worker refused, before | After |
+|---|---|---|---|---|
+| 20 ms in 320 | 241 | 92 | 0% | 0% |
+| 15 ms in 515 | 163 | 54 | 7% | 10% |
+| 15 ms in 815 | 170 | 58 | 81% | 42% |
+
+So the handshakes were a part of it. With all three stores on 3% of a core or less, workers still refuse at that lease, as they must when no store answers in time.
+
+**Test.** `test_a_node_that_is_late_with_a_read_is_given_no_handshake_to_do`.
+
+**Cost.** A client keeps up to 16 more connections to nodes that are frozen. These reads now carry the mark of control traffic.
