@@ -18,3 +18,7 @@ review of weakened promises, and by the audit.
 twice. `status` takes 1.2 s longer beside a frozen store. Ranks must be of one release.
 
 **Trying to break it.** `wait` settled after every replacement and restore, also from 300 ms away.
+
+**A silent worker was forgotten with its relay.** Found by a tester of the operator's tools. A worker that no file lists was known only to the relay that it was asking. If it was frozen while both relays
+were replaced, `wait` settled, and it woke knowing only the old addresses. Each relay now copies the others' registries every 2 s, and reports a copy once nobody has heard from that worker for 5 s
+(`test_a_silent_worker_is_remembered_while_the_relays_restart_in_turn`). That costs a report between the relays every 2 s, and nothing on the link while workers are heard. Relays that all stop together still forget.

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import signal
 import ssl
 from pathlib import Path
 from urllib.request import HTTPSHandler, ProxyHandler, build_opener
@@ -15,12 +16,14 @@ import weightrelay
 from tests.cluster.kit import Train, assert_one_clear_line, cli, flatten, joined, send
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.codec import packing
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.keyring import Role
+from weightrelay.protocol.reports import MAX_REPORT_BYTES
 from weightrelay.trust import WORKER_HOST_NAME
 from weightrelay.unlisted import default_name, find_worker
 
@@ -151,3 +154,24 @@ def test_clients_can_verify_a_worker_that_no_certificate_names(launch: Launch) -
     relay = Probe(local.address("us-relay-1"), tls)
     with pytest.raises(ssl.SSLCertVerificationError):
         send(relay, "GET", "/healthz")
+
+
+def test_a_silent_worker_is_remembered_while_the_relays_restart_in_turn(launch: Launch) -> None:
+    local, relays = launch(workers=0), ("us-relay-1", "us-relay-2")
+
+    def knows_it(relay: str) -> bool:
+        reply = memoryview(local.probe(relay).ask("/report"))
+        return b"sleeper" in bytes(packing.unpack(reply, MAX_REPORT_BYTES, "a report"))
+
+    with joined(local, "--name=sleeper") as (worker, _):
+        wait_until(lambda: any(map(knows_it, relays)), "a relay to hear from it")
+        worker.send_signal(signal.SIGSTOP)
+        try:
+            for relay in relays:
+                wait_until(lambda: all(map(knows_it, relays)), "both relays to know of it")
+                local.kill(relay)
+                local.start(relay)
+                wait_until(local.probe(relay).listens, "the relay")
+            assert states(local) == {"sleeper": "unreachable"}
+        finally:
+            worker.send_signal(signal.SIGCONT)

@@ -709,3 +709,15 @@ def test_a_piece_that_was_only_held_up_does_not_set_the_pace(kind: Kind, size_by
     node.learn_pace("store", MB)
     node.learn_pace("store", size_bytes)
     assert node.scheduler.link_bytes_per_s() == pytest.approx(MB)
+
+
+def test_in_a_hurry_a_relay_is_asked_for_one_item_at_a_time_and_last_for_what_a_peer_owes() -> None:
+    node = Node()
+    node.connect("peer", PEER)
+    node.want(bits(1, 2, 3, 4))
+    assert node.requests() == [("peer", 1), ("peer", 2)]
+    node.scheduler.hurry(V1)
+    node.connect("relay", SERVER)
+    for position in (3, 4, 1, 2):
+        assert node.requests() == [("relay", position)]
+        node.deliver("relay", position)

@@ -4,10 +4,11 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 import pytest
+from msgspec.structs import replace
 
 from weightrelay.errors import Corrupt
 from weightrelay.protocol import messages
-from weightrelay.protocol.reports import Condition, Report, Spread
+from weightrelay.protocol.reports import Condition, Report, Row, Spread
 from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
@@ -62,3 +63,16 @@ def test_new_workers_and_those_counted_before_are_not_counted(tmp_path: Path) ->
 def test_a_time_that_would_spoil_the_history_is_refused(ago_s: float) -> None:
     with pytest.raises(Corrupt):
         messages.decode(messages.encode(served("liar", 3, ago_s)), Report)
+
+
+def test_another_relay_s_row_is_given_once_it_is_silent_and_until_it_is_forgotten(
+    tmp_path: Path,
+) -> None:
+    registry = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
+    silences_s = {"heard": 0, "silent": 60, "stopped": 60, "forgotten": 900}
+    rows = [Row(served(it, 3, 0).condition, "w:1", s, None, None) for it, s in silences_s.items()]
+    registry.take_copies(rows)
+    registry.take_goodbye(replace(rows[2].condition, state="stopped"))
+    registry.take_copies(registry._silent_copies()[:1])  # as the other would give it back
+    given = [(it.condition.name, it.condition.state) for it in registry._silent_copies()]
+    assert given == [("silent", "serving"), ("stopped", "stopped")]

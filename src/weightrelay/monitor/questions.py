@@ -15,7 +15,7 @@ from weightrelay.monitor.fleet import NodeReport
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.manifest import Natural
-from weightrelay.protocol.reports import MAX_WORD, Condition
+from weightrelay.protocol.reports import MAX_REPORT_BYTES, MAX_WORD, Condition
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
@@ -26,7 +26,6 @@ R = TypeVar("R", bound=NodeReport)
 N = TypeVar("N", bound=Node)
 
 TIMEOUT_S = 2.0
-_REPORT_BYTES = 32 << 20
 _SLOW_S = 1.0
 _LATE_S = 0.5
 _BRIEFLY_S = 0.2
@@ -135,7 +134,7 @@ class Questions:
 
         async def get(address: str) -> T:
             reply = await self._client.request(address, "GET", path, timeout_s=timeout_s)
-            return messages.decode(packing.unpack(memoryview(reply), _REPORT_BYTES, path), kind)
+            return messages.decode(packing.unpack(memoryview(reply), MAX_REPORT_BYTES, path), kind)
 
         answers = await asyncio.gather(
             *(self.cache.get((node.address, path), partial(get, node.address)) for node in nodes)

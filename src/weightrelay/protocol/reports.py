@@ -15,6 +15,7 @@ from weightrelay.protocol.tracker import MAX_WORKERS
 
 MAX_TEXT = 300
 MAX_WORD = 64
+MAX_REPORT_BYTES = 32 << 20
 MEMBER_TIMEOUT_S = 1.2  # for which a store that is asked for its report waits for a member of etcd
 ALARMED = "it takes no write, and may be full: see `etcdctl alarm list`"
 NO_MAJORITY = "it answers, but has no majority"

@@ -93,6 +93,7 @@ class Relay:
             forever("announce to relays", self._for_siblings.send_announcements),
             forever("announce to workers", self._seeder.send_announcements),
             forever("time the versions", self._registry.follow),
+            forever("copy the other relays' registries", self._copy_registries),
             forever("save the history", self._registry.history.save_changes),
             self._prefetcher.run(),
         )
@@ -131,6 +132,10 @@ class Relay:
                 web.get(HISTORY_PATH, self._registry.get_history),
             ],
         }
+
+    async def _copy_registries(self) -> None:
+        relays = self._client.cluster.relays_of(self._node.region)
+        await self._registry.copy_from(self._client, addresses_of(relays, but=self._node))
 
     async def _keep(self, item: Item, data: bytearray, has_crossed: bool) -> None:
         await self._cache.accept(item, data)

@@ -1,6 +1,11 @@
 """The workers that ask this relay for the head, what they say of themselves, and from that, how
-long each version took to reach them. It remembers those that fall silent."""
+long each version took to reach them. It remembers those that fall silent.
 
+A worker asks only one relay at a time, and a silent one can't ask another. So each relay keeps a
+copy of the others' rows, or stopping a relay would erase all trace of its silent workers.
+"""
+
+import asyncio
 import contextlib
 import math
 from collections.abc import Iterator
@@ -10,8 +15,13 @@ from pathlib import Path
 from aiohttp import web
 from msgspec.structs import replace
 
+from weightrelay.codec import packing
+from weightrelay.errors import WeightRelayError
+from weightrelay.net.client import Client
+from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.reports import (
+    MAX_REPORT_BYTES,
     MAX_TEXT,
     OPEN_VERSIONS,
     SILENT_S,
@@ -32,6 +42,8 @@ from weightrelay.runtime.recent import Recent
 from weightrelay.storage.history import VersionHistory, check_asker, packed
 
 _FORGET_S = 900.0
+_COPY_EVERY_S = 2.0
+_VOUCHED_S = 2 * _COPY_EVERY_S + 1  # While a copy is newer, its own relay is there to speak for it.
 
 
 @dataclass(slots=True)
@@ -69,6 +81,7 @@ class WorkerRegistry:
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
+        self._copies: dict[tuple[str, str], tuple[Row, float]] = {}  # with when each was last heard
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the history's copies count from the commit.
         self._open = Recent[int, Spread](OPEN_VERSIONS)
@@ -98,6 +111,24 @@ class WorkerRegistry:
             self._record(spread)
         await watcher.changes.until(lambda: (watcher.state, watcher.committed_at_s) != known)
 
+    async def copy_from(self, client: Client, siblings: list[str]) -> None:
+        for sibling in siblings:
+            with contextlib.suppress(WeightRelayError):
+                reply = await client.request(sibling, "GET", "/report", timeout_s=_COPY_EVERY_S)
+                data = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
+                self.take_copies(messages.decode(data, RegistryReport).rows)
+        await asyncio.sleep(_COPY_EVERY_S)
+
+    def take_copies(self, rows: list[Row]) -> None:
+        """Rounding makes a copy older, so one that goes to and fro is still forgotten."""
+        now = now_s()
+        self._copies = {key: it for key, it in self._copies.items() if now - it[1] < _FORGET_S}
+        for row in rows:
+            key, heard_at_s = (row.condition.name, row.address), now - row.silent_s - 1
+            known = self._copies.get(key)
+            if heard_at_s > known[1] if known else len(self._copies) < MAX_WORKERS:
+                self._copies[key] = row, heard_at_s
+
     def has_fresh_worker(self) -> bool:
         oldest = max(self._watcher.state.version - MAX_BEHIND, 1)
         return any(
@@ -107,6 +138,9 @@ class WorkerRegistry:
     def take_goodbye(self, condition: Condition) -> None:
         """It is taken for the worker last heard from under that name. If that is another worker,
         its next question puts the registry right."""
+        for key, (row, _) in self._copies.items():
+            if key[0] == condition.name:
+                self._copies[key] = replace(row, condition=condition), now_s() - _VOUCHED_S - 1
         for (name, _), entry in reversed(self._entries.items()):
             if name == condition.name:
                 entry.condition, entry.heard_at_s = condition, now_s()
@@ -114,6 +148,7 @@ class WorkerRegistry:
 
     async def get_report(self, _: web.Request) -> web.Response:
         rows = [self._row(entry) for entry in self._entries.values()]
+        rows += self._silent_copies()[: MAX_WORKERS - len(rows)]
         head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
@@ -151,6 +186,15 @@ class WorkerRegistry:
             if len(self._entries) < MAX_WORKERS and oldest.silent_s < _FORGET_S:
                 return
             del self._entries[key]
+
+    def _silent_copies(self) -> list[Row]:
+        """Those for whom no relay may be speaking, unless this one has heard from them since."""
+        now, rows = now_s(), []
+        for key, (row, heard_at_s) in self._copies.items():
+            own_s = self._entries[key].silent_s if key in self._entries else math.inf
+            if _VOUCHED_S <= now - heard_at_s < min(own_s, _FORGET_S):
+                rows.append(replace(row, silent_s=int(now - heard_at_s)))
+        return rows
 
     def _row(self, entry: _Entry) -> Row:
         version, took_s, slowest = entry.report.condition.version, None, None
