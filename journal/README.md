@@ -199,7 +199,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t16-slow-compaction](bug-t16-slow-compaction.md): T16, a relay that compacted slowly lost its keyframe
 - [bug-t12-peers-trickle](bug-t12-peers-trickle.md): T12, a new worker whose peers all trickled
 - [bug-t17-joining-at-a-compaction](bug-t17-joining-at-a-compaction.md): T17, refuted: no peer had the pieces that a relay sent
-- [bug-t10-starved-workers](bug-t10-starved-workers.md): T10, open: a relay sends over 4 copies to workers that are short of CPU
+- [bug-t10-starved-workers](bug-t10-starved-workers.md): T10, impossible: a relay sends over 4 copies to workers that are short of CPU
 - [bug-x-restore-without-witness](bug-x-restore-without-witness.md): three more ways in which a restore lost versions or reused numbers
 - [bug-x-stray-etcd](bug-x-stray-etcd.md): an etcd that never joined counted as a member
 - [bug-x-slow-store-reads](bug-x-slow-store-reads.md): one slow store held up a restarted trainer

@@ -13,3 +13,7 @@ prefers that wherever it is offered. It can't tell slow peers from its own slow 
 twice at most, and prefers the keyframe only if that alone would be quick enough (`test_a_new_worker_whose_own_nic_is_slow_…`).
 
 **Cost.** A worker that is slow for a reason of its own may take a keyframe from a relay. Many that join together and stay slow are helped as if they had stalled. Not measured.
+
+**Failovers of 10 s** were listed with this bug. [Two runs](transport.md) on an overloaded machine took 8.8 and 10.3 s, before the relays' sharing was rewritten. We could not make it happen again.
+In the rig of `make bench-link ARGS=failover` we froze a relay 18 times and a store 6 times, early, midway and late in a delta. From the call of `publish`, the relays had it after 4.6 to 7.2 s, which is
+the 3 s of a missed heartbeat and the transfer.

@@ -13,6 +13,18 @@ We also tried taking a sibling for down once it had been silent through two comm
 4 or 5 behind with three seeds in eight. Crossing the link and the region takes about half of that second, and a worker waits a whole one for a reply from the frozen relay. Every deadline would have to
 shrink with the lease, to where a busy node looks frozen. We didn't keep it.
 
+We then did shrink them: the tick, the relays' heartbeat and every deadline. This is the most that a worker fell behind, on virtual time, with a round trip of about 100 ms. At 4 it refuses.
+
+| Lease | No fault | A relay is killed | Frozen | With the deadlines halved | Quartered |
+|---|---|---|---|---|---|
+| 2 s | | | 3, in 20 seeds | | |
+| 1.5 s | 2 | 2 | 7 | 4 | |
+| 1 s | 2 | 3 | 9 | 6 | 4 |
+| 0.75 s | 6 | 9 | | | |
+
+Below 1 s no fix is possible, as workers fall behind with no fault. At 1 s a killed relay, which is noticed at once, already uses up the allowance, and leaves no time for noticing a frozen one.
+Between 1 and 2 s it would take calling a relay dead after about 0.4 s of silence. We didn't keep that, and refusing such a lease would only weaken the promise.
+
 **Test.** `test_a_frozen_relay_is_replaced_within_a_short_lease`.
 
 **Cost.** Under a lease shorter than 5 s, a relay that is short of CPU is taken for frozen sooner, and its share may then cross twice. Not measured.
