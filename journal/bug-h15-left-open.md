@@ -10,7 +10,7 @@ The review of weakened promises listed seven things that no one had followed up.
 | A hung vLLM seems ready for 60 s | Real, and [now fixed](bug-h15-vllm.md). |
 | A killed vLLM leaks shared memory | Real, with several ranks on a CPU, and [now fixed](bug-h15-vllm.md). |
 | A container's memory limit is ignored | Real, and [fixed](bug-h15-container-limit.md). |
-| Starved stores | They did prolong it, which is [now fixed](bug-h15-starved-stores.md). |
+| Starved stores | They did prolong it, and [that part is fixed](bug-h15-starved-stores.md). |
 
 **Trying to break it.** There is no fix to attack. The four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
 and each fails. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.

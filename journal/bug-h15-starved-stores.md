@@ -16,6 +16,8 @@ It shows at will if each store is let run for only a sliver of the time. Each fi
 | 15 ms in 815 | 170 | 58 | 81% | 42% |
 
 So the handshakes were a part of it. With all three stores on 3% of a core or less, workers still refuse at that lease, as they must when no store answers in time.
+After the fix, three clusters of the fault campaign on three cores still had 117 refusals in 12,417 rollouts, and no other violation. One cluster on those cores had none.
+No store logged a traceback (H16), and none asked etcd's leader to hand over.
 
 **Test.** `test_a_node_that_is_late_with_a_read_is_given_no_handshake_to_do`.
 
