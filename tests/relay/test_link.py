@@ -1,6 +1,7 @@
 """A relay's share of the link, as the other relays of its region come and go."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 from typing import Any
 from unittest.mock import AsyncMock
@@ -47,11 +48,15 @@ def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
     assert len(crossed) == crossings
 
 
-@pytest.mark.parametrize("relays", [1, 2, 3])
+@pytest.mark.parametrize(
+    ("relays", "is_distrusted"), [(1, False), (2, False), (3, False), (2, True)]
+)
 def test_relays_share_the_limit_and_save_none_of_it_up(
-    monkeypatch: pytest.MonkeyPatch, relays: int
+    monkeypatch: pytest.MonkeyPatch, relays: int, is_distrusted: bool
 ) -> None:
     link, clock = first_of_relays(relays), SimpleNamespace(now_s=1000.0)
+    if is_distrusted:
+        link._distrusted_until_s["r1:1"] = math.inf
 
     async def sleep(duration_s: float) -> None:
         clock.now_s += max(duration_s, 0)

@@ -392,9 +392,9 @@ def _peerless_worker_s_lag_s() -> float:
         return fleet.outcome().worst_lag_s
 
 
-def test_a_worker_with_no_peers_has_a_keyframe_that_fits_the_link_within_30_seconds() -> None:
+def test_a_worker_with_no_peers_has_a_keyframe_that_fits_the_link_soon_after_it() -> None:
     with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
-        assert pool.apply(_peerless_worker_s_lag_s) < 30
+        assert pool.apply(_peerless_worker_s_lag_s) < 20 + TIMING.stall_s
 
 
 def _relay_misses_deltas(fleet: Linked, does_sibling_die: bool) -> None:

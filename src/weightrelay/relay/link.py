@@ -205,11 +205,14 @@ class Link:
     def _parted_siblings(self) -> list[str]:
         return [it for it in self._unheard_siblings() if self._noted.get(it, _Noted()).fresh()]
 
+    def _running_relays(self) -> set[str]:
+        """One that is distrusted may well be downloading."""
+        failed = set(self._unheard_siblings()) - set(self._parted_siblings())
+        return {self._node.address, *self._siblings(self._client.cluster)} - failed
+
     def _living_relays(self) -> list[str]:
         """Sorted, since their cluster files may list them in different orders."""
-        failed = set(self._unheard_siblings()) - set(self._parted_siblings())
-        failed |= self._distrusted_until_s.keys()
-        return sorted({self._node.address, *self._siblings(self._client.cluster)} - failed)
+        return sorted(self._running_relays() - self._distrusted_until_s.keys())
 
     def _owned(self, series: Series) -> int:
         """Until the others know that this relay is up, they take its share themselves."""
@@ -351,7 +354,7 @@ class Link:
         can be spent on the round trip for the next.
         """
         if self._limit_bits_per_s < math.inf:
-            share_bits_per_s = self._limit_bits_per_s / len(self._living_relays())
+            share_bits_per_s = self._limit_bits_per_s / len(self._running_relays())
             cost_s = size_bytes * _WIRE_BITS_PER_BYTE / share_bits_per_s
             turn_s = max(self._paid_until_s, now_s())
             self._paid_until_s = turn_s + cost_s
