@@ -219,6 +219,7 @@ class RealFleet(Fleet):
         keys = SimpleNamespace(
             role=role,
             is_secure=False,
+            is_rotating=False,
             client_context=lambda _: None,
             sign=partial(self.sign, role),
             verify_store=partial(self.verify, "store"),
