@@ -304,9 +304,16 @@ class TestSglang(Contract):
     ) -> None:
         load = driver.load(version := driver.subject.versions[0])
         dead_ends: list[Json] = [{"regex": "a", "min_tokens": 5}, {"ebnf": 'root ::= "a" []'}]
+
+        async def read(options: Json, chunks: list[Json]) -> None:
+            async for chunk in driver.engine.generate(driver.request(load, **options)):
+                chunks.append(chunk)
+
         for options in dead_ends:
-            with pytest.raises(Unavailable, match="Grammar"):
-                driver.ask(load, **options)
+            chunks: list[Json] = []
+            with pytest.raises(Rejected, match="Grammar"):  # Anything else passes for a cut.
+                driver.run(read(options, chunks))
+            assert len(ids(chunks)) <= 1  # the "a", and no token after it
         driver.assert_serves(load, version)
 
     def test_an_image_needs_a_server_that_keeps_no_embeddings(
@@ -377,3 +384,7 @@ def test_what_only_a_chat_gets_from_the_server_is_not_lost_with_token_ids(tmp_pa
         assert ask()[0]["sampling_defaults"]["top_k"] == 1
         with pytest.raises(Rejected, match="SGLANG_SANITIZE_NAN_LOGITS"):
             ask(return_token_ids=False, regex="a", min_tokens=5)
+        schema = {"properties": {"a": {"type": "string", "pattern": "a"}}}
+        tool = {"type": "function", "function": {"name": "f", "parameters": schema}}
+        with pytest.raises(Rejected, match="SGLANG_SANITIZE_NAN_LOGITS"):
+            ask(return_token_ids=False, tools=[tool])

@@ -188,7 +188,7 @@ class SglangEngine:
         _check_numbers(request.body, self._vocabulary_size)
         if self._dies_of_dead_ends and _may_bar_every_token(request.body, self._vocabulary_size):
             raise Rejected(
-                "a grammar, a forced or strict tool, or min_tokens may leave no token to pick, and"
+                "a grammar, a constrained tool, or min_tokens may leave no token to pick, and"
                 f" SGLang would die: start it with {_SANITIZE}=1 and SGLANG_EXPOSE_OWN_ENV_VARS=1"
             )
         async with contextlib.aclosing(self._ask(request)) as chunks:
@@ -315,7 +315,10 @@ class SglangEngine:
 
     async def _stream(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
         async with posting(_NAME, self._session, f"/v1/{route}", streamed(body)) as reply:
-            async for chunk in read_chunks(_NAME, reply):
+            chunks = read_chunks(_NAME, reply)
+            if _callable_tools(body) or _may_bar_every_token(body, self._vocabulary_size):
+                chunks = _without_dead_end(chunks)
+            async for chunk in chunks:
                 yield chunk
 
     async def _chat_by_ids(self, chat: Json) -> AsyncGenerator[Json, None]:
@@ -397,15 +400,31 @@ def _may_bar_every_token(body: Json, vocabulary_size: float) -> bool:
     kind = form.get("type") if isinstance(form, dict) else None
     if any(map(body.get, _GRAMMARS)) or kind not in (None, "text", "json_object"):
         return True
-    if tools and (body.get("tool_choice") not in (None, "auto") or any(map(_is_strict, tools))):
+    if tools and (body.get("tool_choice") not in (None, "auto") or any(map(_has_grammar, tools))):
         return True
     bars_most = len(body.get("stop_token_ids") or ()) > vocabulary_size / 2
     return bool(body.get("min_tokens") and (tools or kind == "json_object" or bars_most))
 
 
-def _is_strict(tool: object) -> bool:
+def _has_grammar(tool: object) -> bool:
+    """Some servers make a grammar even of a tool that is not strict, its patterns included."""
     function = tool.get("function") if isinstance(tool, dict) else None
-    return isinstance(function, dict) and bool(function.get("strict"))
+    is_strict = isinstance(function, dict) and bool(function.get("strict"))
+    return is_strict or b'"pattern":"' in msgspec.json.encode(tool)
+
+
+async def _without_dead_end(chunks: Chunks) -> Chunks:
+    """At a grammar's dead end SGLang streams a random token, and only then says so."""
+    held: list[Json] = []
+    try:
+        async for chunk in chunks:
+            if held:
+                yield held.pop()
+            held.append(chunk)
+    except Unavailable as error:
+        raise Rejected(str(error)) if "Grammar" in str(error) else error from None
+    for chunk in held:
+        yield chunk
 
 
 def _has_media(body: Json) -> bool:
