@@ -50,3 +50,6 @@ Losing every store's disk in mid-publish no longer needs one.
 was used again. And one store of the build before took every prepared version for a lost commit, and failed the publish.
 
 **What is left** is [W3's limit](bug-w3-step-back.md): while the bucket is out of reach too, old disks sign the old head. They publish nothing on it.
+
+**Trying to break the two steps** found that a damaged prepared mark let a number be used again, and that one older store failed every publish. Both are fixed. Otherwise it held
+through 83 rounds of kills, pauses, wipes, new trainers, rollbacks and restores between the steps.

@@ -17,3 +17,5 @@ has failed to, or needs the room. It then goes straight to the newest.
 **After a restart** a relay had forgotten its own keyframe, and deleted it. It now looks for it before it deletes anything, by following the manifests on its disk back from a keyframe that the
 log names. That needs no new file, and can't find one that a restore has left behind. It costs a starting relay the reading of those manifests
 (`test_a_relay_that_restarts_while_it_is_behind_…`: 8 pieces crossed before, and none now).
+
+**Trying to break the restart.** After 13 restarts of both relays, among rot and restores, new workers got exact bits. That run did not count the link's bytes.

@@ -10,3 +10,5 @@ then gave version 3's weights. The stores deleted 4 and 5.
 **Test.** `test_what_an_interrupted_restore_leaves_does_not_accept_a_loss_for_the_next`.
 
 **Cost.** None.
+
+**Trying to break it.** Five minutes of random restores, rollbacks and faults, with a bucket, found nothing.

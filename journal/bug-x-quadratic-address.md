@@ -9,3 +9,5 @@ Found by a tester of the threat model. 20,000 rows of 300 colons stopped the mon
 **Test.** `test_no_text_costs_much_more_to_show_than_plain_words`.
 
 **Cost.** None.
+
+**Trying to break it.** 20,000 rows of 75 addresses each made a scrape take 4.8 s on busy cores, which is within its 10.

@@ -25,3 +25,5 @@ A third buffer would end the wait, but the memory that a worker may use has room
 
 **Cost.** Requests that waited through a load, whose version has been replaced meanwhile, may be cut sooner: with loads of 9 s after 3.6 s and not 10, and at once with loads of nearly 15 s.
 With an engine that maps its buffer, a swap that has had a long drain may pause for as long again if the head is still on its way.
+
+**Trying to break it.** On real processes, with loads of 12 and 14 s and rollouts that never end, the longest of 24 versions waited 29.8 s. None was cut early.

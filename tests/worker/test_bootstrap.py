@@ -10,6 +10,7 @@ from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
 from weightrelay.errors import Missing
 from weightrelay.protocol.catchup import Route
+from weightrelay.protocol.detour import Detour
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.runtime.retries import forever, retry
@@ -34,7 +35,7 @@ class Region:
         self.taken = Counter[int]()  # whole, by span
         self.starts: list[int] = []  # the version that each of those was taken at
         self.peers_hold: Callable[[int], bool] = lambda version: version >= self.version - 1
-        self.changes = Notifier()
+        self.changes, self.detour = Notifier(), Detour()
         self.commit()
 
     @property
