@@ -21,3 +21,5 @@ those of its version, with no error. Found by a tester of clients and connectors
 `test_limits_on_the_length_are_of_the_whole_rollout`. Only the first row was also run against an engine.
 
 **Cost.** Those that end with `abort` used to finish, wrongly.
+
+**Trying to break it.** Chats on vLLM crossed two swaps with these options, and logprobs and lengths were exact. Going on by text was only read.

@@ -11,3 +11,5 @@ Otherwise `publish` raises `Uncertain`. Workers don't wait for this.
 **Test.** `test_publish_does_not_return_if_one_of_its_two_copies_is_lost_before_the_commit`.
 
 **Cost.** One more request to each store, which lists the chain on its disk and in any bucket. Not measured.
+
+**Trying to break it.** The first case now raises `Uncertain`. Nothing else was tried.

@@ -16,3 +16,5 @@ Since the text of such a reply lacks an unfinished call and its logprobs don't, 
 **Cost.** A swap waits for those replies: for one step of SGLang's as a rule, and 3 s at most. If SGLang dies, such a chat gets a 503 in place of its tokens so far.
 **Cost.** A swap waits for those replies: for 0.1 to 0.2 s and a step of SGLang's as a rule, and 3 s at most. If SGLang dies, such a chat gets a 503 in place of its tokens so far.
 A chat with both `return_token_ids` and `return_meta_info`, which used to ignore the second, is a 400.
+
+**Trying to break it.** Ten clients sent such chats across six swaps. All 81 replies were sound, and their logprobs matched their tags.

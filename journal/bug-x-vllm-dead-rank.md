@@ -9,3 +9,5 @@
 **Test.** `test_a_ranks_death_is_told_before_vllm_knows_of_it`.
 
 **Cost.** A read of `/proc` for each rank each second.
+
+**Trying to break it.** With one rank, its death was noticed in 0.9 s. Several ranks were not tried again.

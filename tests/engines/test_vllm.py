@@ -19,6 +19,7 @@ from typing import Any, ClassVar
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec import structs
 from safetensors.torch import load_file, save_file
 
 from tests.engines import models
@@ -520,11 +521,12 @@ class TestFailures:
         driver.assert_serves(held, first)
 
     def test_a_new_configuration_gets_a_new_server(self, driver: Driver, tmp_path: Path) -> None:
-        driver.load(driver.subject.versions[0])
+        before = shutil.copytree(driver.subject.versions[0], tmp_path / "before")
         # The shapes are the same, so the old server would take it.
-        version = models.save(models.tiny_model(1, rms_norm_eps=0.5), tmp_path)
-        # The warm-up's requests for several choices must not take this default.
-        (version / "generation_config.json").write_text('{"temperature": 0.0}')
+        version = models.save(models.tiny_model(1, rms_norm_eps=0.5), tmp_path / "after")
+        for folder in (before, version):  # The warm-up must not take this default.
+            (folder / "generation_config.json").write_text('{"temperature": 0.0}')
+        driver.load(before)
         prompt = driver.subject.prompt
         assert models.greedy(version, prompt, 8) != models.greedy(
             driver.subject.versions[0], prompt, 8
@@ -587,7 +589,7 @@ def test_a_server_that_hangs_behind_its_api_is_replaced(tmp_path: Path, part: st
 def test_a_server_that_freezes_in_a_load_is_replaced(
     tmp_path: Path, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    options = kit.options("--dtype", "float32", "--enforce-eager") | {"step_timeout_s": 3}
+    options = kit.options("--dtype", "float32", "--enforce-eager") | {"step_timeout_s": 600}
     subject = subject_in(tmp_path, options)
     with driving(subject, tmp_path) as driver:
         driver.load(version := subject.versions[0])
@@ -596,7 +598,10 @@ def test_a_server_that_freezes_in_a_load_is_replaced(
         driver.run(driver.engine.load(load))
         assert load.path.parent.stat().st_mtime_ns != before_ns  # as a slow load shows progress
         kit.processes_under(os.getpid())["core"].suspend()
-        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="no progress"):
+        with monkeypatch.context() as patch, pytest.raises(Unavailable, match="load made no"):
+            # Only the worker's own limit is short, so the server's watch of its core can't help.
+            own = vars(driver.engine)
+            patch.setitem(own, "_options", structs.replace(own["_options"], step_timeout_s=3))
             patch.setattr(vllm_engine, "_LEAST_LOAD_STEP_S", 0, raising=False)
             driver.run(asyncio.wait_for(driver.engine.load(load), 60))
         driver.assert_serves(driver.load(version), version)
