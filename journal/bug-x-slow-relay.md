@@ -16,7 +16,11 @@ The tests are `test_a_relay_whose_nic_crawls_…` and `tests/protocol/test_yield
 **A relay that ran for 50 ms in every 2 s** was never taken for frozen, and deltas crossed up to 1.6 times. Found by the audit's `stutters`. A relay now also yields while its ticks are late twice in a row,
 and the same case cost 1.06 copies (`test_a_relay_that_runs_only_in_bursts_…`).
 
-**Still open.** In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it with one, by 1%.
+A tester then found that a region's only relay yielded too, as it sends its only worker one copy and not two. A relay now yields only to one that it hears and trusts, and owes no more copies than it has workers.
+
+**Still open.** Under a link limit no relay yields, so a slow one made a delta of 17 s take 36 to 42, at 1.8 copies. The limit would have to be divided among those that are downloading, which we haven't tried.
+
+In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it in two runs of four, with 1.3 copies.
 Such a relay no longer hears its sibling, and downloads as if that were dead.
 
 **Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late, and that includes the first after it has recovered. If both yield, one version stalls. A relay reads each subscriber's count four times a second.

@@ -32,6 +32,12 @@ BUGS = [
     bug("T1", "parted_relays_fetch_a_keyframe_that_one_has", always_shows=False, needs_root=True),
     bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
     bug("T14", "a_crawling_relay_makes_deltas_cross_twice", always_shows=False, needs_root=True),
+    bug(
+        "T14",
+        "under_a_link_limit_one_slow_relay_still_makes_a_dense_delta_late",
+        always_shows=False,
+        needs_root=True,
+    ),
     bug("T22", "deltas_cross_a_very_slow_link_twice", always_shows=False, needs_root=True),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
 ]

@@ -22,9 +22,7 @@ class Relay:
         for _ in range(round(duration_s / TIMING.tick_s)):
             self.now_s += TIMING.tick_s
             self.sent_bytes += bytes_per_s * TIMING.tick_s
-            self.yielding.tick(
-                self.now_s, round(self.sent_bytes), LINK_BYTES_PER_S, lambda _: False
-            )
+            self.yielding.tick(self.now_s, round(self.sent_bytes), LINK_BYTES_PER_S, lambda _: 2)
 
 
 @pytest.mark.parametrize(

@@ -69,3 +69,14 @@ def test_relays_share_the_limit_and_save_none_of_it_up(
     monkeypatch.setattr(asyncio, "sleep", sleep)
     asyncio.run(cross_a_gigabyte())
     assert 75e6 < relays * 8e9 / (clock.now_s - 1000) < 80e6 / 1.045
+
+
+@pytest.mark.parametrize("relays", [1, 2])
+def test_a_relay_gives_up_its_share_only_if_another_can_take_it(
+    monkeypatch: pytest.MonkeyPatch, relays: int
+) -> None:
+    monkeypatch.setattr(Fetcher, "presence_of", lambda *_: Presence.UP)
+    monkeypatch.setattr("weightrelay.protocol.yielding.Yielding.is_on", True)
+    link = first_of_relays(relays)
+    link.count_followers = lambda: relays - 1
+    assert bool(link._owned(SERIES)) == (relays == 1)

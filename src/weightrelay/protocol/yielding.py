@@ -53,10 +53,9 @@ class Yielding:
         now_s: float,
         sent_bytes: int,
         link_bytes_per_s: float,
-        is_with_sibling: Callable[[Item], bool],
+        copies_due: Callable[[Item], int],
     ) -> None:
-        """A piece should have been sent once at least, and twice if no other relay has it yet. But
-        one that needs seconds on the link may need as long on a sound NIC."""
+        """A piece that needs seconds on the link doesn't count: a sound NIC may need as long."""
         is_late, self._ticked_at_s = now_s - self._ticked_at_s > TIMING.deadline_s, now_s
         self._pauses = self._pauses + 1 if is_late else 0
         sent, crossed = self._sent_bytes, self._crossed
@@ -64,7 +63,7 @@ class Yielding:
         while crossed and crossed[0][0] < now_s - TIMING.stall_s + TIMING.deadline_s:
             crossed.popleft()
         owed_bytes = sum(
-            size_bytes * (1 if is_with_sibling(piece) else 2)
+            size_bytes * copies_due(piece)
             for at_s, piece, size_bytes in crossed
             if at_s < now_s - TIMING.link_deadline_s and size_bytes < 2 * link_bytes_per_s
         )

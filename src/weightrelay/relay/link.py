@@ -41,7 +41,7 @@ from weightrelay.protocol.scheduler import (
     Scheduler,
     sibling_silence_s,
 )
-from weightrelay.protocol.tracker import owned_by
+from weightrelay.protocol.tracker import OWNER_SEEDS, owned_by
 from weightrelay.protocol.yielding import Yielding
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime import metrics
@@ -112,6 +112,7 @@ class Link:
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
         self.fetcher.on_note = self._on_note
         self.has_workers: Callable[[], bool] = lambda: True
+        self.count_workers: Callable[[], int] = lambda: 0
         self.count_sent_bytes: Callable[[], int] = lambda: 0  # to workers and relays
         self.held = ItemSet()  # what this relay announces
         self.left_version = 0  # the newest delta that it has left to the other relays
@@ -219,7 +220,7 @@ class Link:
         living = self._living_relays()
         followers = self.count_followers() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
-        is_yielding = self._yielding.is_on and not self._unheard_siblings()
+        is_yielding = self._yielding.is_on and self._can_yield()
         is_isolated = bool(self._parted_siblings()) and not self.has_workers()
         if is_yielding or is_isolated or not is_agreed:
             return self._unshared[series]
@@ -228,6 +229,10 @@ class Link:
             share = ALL if living[0] == self._node.address else 0
         manifest = 1 if not series.compacted and self._parted_siblings() else 0
         return share | manifest | self._unshared[series]
+
+    def _can_yield(self) -> bool:
+        """Only to other relays that are heard and trusted."""
+        return len(self._living_relays()) > 1 and not self._unheard_siblings()
 
     def _is_needed(self, series: Series) -> bool:
         since_s = now_s() - TIMING.link_deadline_s
@@ -279,13 +284,17 @@ class Link:
             return
         siblings, was_on = self._siblings(self._client.cluster), self._yielding.is_on
 
-        def is_with_sibling(piece: Item) -> bool:
+        def copies_due(piece: Item) -> int:
+            """One has gone if another relay has it. If none has, its two seeds should have."""
             series, position = locate(piece)
-            return any(self.scheduler.announced_by(it, series) >> position & 1 for it in siblings)
+            if any(self.scheduler.announced_by(it, series) >> position & 1 for it in siblings):
+                return 1
+            return min(OWNER_SEEDS, self.count_workers())
+
 
         link_bytes_per_s = self.scheduler.link_bytes_per_s()
-        self._yielding.tick(now_s(), self.count_sent_bytes(), link_bytes_per_s, is_with_sibling)
-        if self._yielding.is_on and not was_on:
+        self._yielding.tick(now_s(), self.count_sent_bytes(), link_bytes_per_s, copies_due)
+        if self._yielding.is_on and not was_on and self._can_yield():
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
 
     # Notes.
@@ -343,7 +352,7 @@ class Link:
             self.traffic.add(item, len(data))
             await self._keep_to_limit(len(data))
         await self._keep(item, data, has_crossed)
-        is_wanted = self.has_workers() and not self._unheard_siblings()
+        is_wanted = self.has_workers() and self.knows_siblings() and self._can_yield()
         if has_crossed and is_wanted and locate(item)[0] in self._new_deltas:
             self._yielding.crossed(item, len(data), now_s())
 

@@ -76,6 +76,7 @@ class Relay:
         stall_s = worker_timing(settings.min_publish_interval_s).stall_s
         self._seeder = Seeder(held, read, stall_s, self._on_lacking)
         self._link.has_workers = self._seeder.hears_anyone
+        self._link.count_workers = self._seeder.count_settled
         self._link.count_sent_bytes = lambda: (
             self._seeder.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         )
