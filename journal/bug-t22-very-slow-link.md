@@ -29,7 +29,8 @@ so a delta that needs 22 s took 33 (`deltas_cross_a_very_slow_link_twice.py`).
 **Trying to break it.** Under `link_limit_mbit_per_s`, a tester saw one tiny piece that had waited its turn reset the pace for good, so a slow sibling made deltas a minute late.
 A small piece no longer resets the pace, nor any under a limit. And a relay that yielded kept its half of the limit, so none now yields under one: there a slow relay's share crosses twice (T14).
 
-**Tests.** The last six in `tests/protocol/test_scheduler.py`, and `tests/cluster/test_slow_link.py` on real processes.
+**Tests.** The last six in `tests/protocol/test_scheduler.py` and `test_on_a_very_slow_link_a_sibling_may_…` fail without the fixes. One case of that is still expected to fail: a sibling that is 2.5 times slower than the link is given up, as T5 asks.
+`tests/cluster/test_slow_link.py` holds the 30 s and once over the link on real processes at 600 kbit/s, but it passed before too.
 
 **Cost.** Below about 1.6 Mbit/s a frozen store is noticed later, in up to 15 s. Below about 550 kbit/s so is a frozen relay, in up to 5.5 s. A relay that withholds a piece is given twice that piece's time on the link
 beyond the 5 s of a stall, which is no longer capped at 10 s if pieces have really been taking over 5 s.

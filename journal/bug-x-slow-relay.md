@@ -20,7 +20,7 @@ A tester then found that a region's only relay yielded too, as it sends its only
 
 **Still open.** Under a link limit no relay yields, so a slow one made a delta of 17 s take 36 to 42, at 1.8 copies. The limit would have to be divided among those that are downloading, which we haven't tried.
 
-In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it in two runs of four, with 1.3 copies.
+In the first half of the audit's `slow_relay`, a NIC that crawls outwards held B13 with three seeds. One that crawls both ways broke it in two runs of four, with 1.3 copies. A tester saw 1.66 in the audit, and 1.8 with three relays.
 Such a relay no longer hears its sibling, and downloads as if that were dead.
 
 **Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late, and that includes the first after it has recovered. If both yield, one version stalls. A relay reads each subscriber's count four times a second.

@@ -544,7 +544,10 @@ def test_a_sibling_is_waited_for_as_long_as_the_link_explains_it() -> None:
     assert seconds_until_it_crosses(MB // 10, every_s=160) is None
 
 
-@pytest.mark.parametrize("every_s", [176, 200])
+_FURTHER_BEHIND = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T22: two at most")
+
+
+@pytest.mark.parametrize("every_s", [176, 200, pytest.param(400, marks=_FURTHER_BEHIND)])
 def test_on_a_very_slow_link_a_sibling_may_fall_two_pieces_behind_its_pace(every_s: int) -> None:
     assert seconds_until_it_crosses(MB // 10, every_s, is_sized=True) is None
 

@@ -291,7 +291,6 @@ class Link:
                 return 1
             return min(OWNER_SEEDS, self.count_workers())
 
-
         link_bytes_per_s = self.scheduler.link_bytes_per_s()
         self._yielding.tick(now_s(), self.count_sent_bytes(), link_bytes_per_s, copies_due)
         if self._yielding.is_on and not was_on and self._can_yield():
