@@ -21,3 +21,8 @@ Every row above then held, and the bits were exact. An unchanged model of 16 GB 
 
 **Trying to break it.** A tester found that a worker's cache kept those pieces opened without counting them: 1.2 GB for a model of 128 MiB. That is worse than
 the bug, so it stays out until the cache and `Rebuilder` count the opened size. Older nodes would refuse such a piece.
+
+**A third attempt** is commit 4939a49, also in the history alone. A piece is opened only while it is decoded, and the worker took 104 MiB.
+
+**Trying to break that** found no wrong bit in 710,000 chunks of every dtype. But each span of a piece now opens all of its chunks, in Python. With 65,536 small tensors, a worker that
+had missed 19 deltas took 113 s where it takes 19, and so missed its 90. That is worse than the bug too. `Pool.open` would have to build only the chunks that are wanted.

@@ -24,3 +24,6 @@ The simulator gives 213 and 105 s. That is no overestimate, so we left its costs
 at 0.34 s for each GB on four threads, or 95 s for the two. That would have to go on beside the fetching.
 
 [An added tensor](bug-t11-added-tensor.md) no longer makes versions late.
+
+**Trying to break the reuse of a buffer.** Two kinds of reader died of SIGBUS when a layout shrank, and both are fixed. 238 layouts that grew and shrank, among paused and
+killed readers, gave no wrong bit in 546 pins.

@@ -34,3 +34,6 @@ A small piece no longer resets the pace, nor any under a limit. And a relay that
 
 **Cost.** Below about 1.6 Mbit/s a frozen store is noticed later, in up to 15 s. Below about 550 kbit/s so is a frozen relay, in up to 5.5 s. A relay that withholds a piece is given twice that piece's time on the link
 beyond the 5 s of a stall, which is no longer capped at 10 s if pieces have really been taking over 5 s.
+
+**Trying to break it.** At 300 kbit/s a frozen store or relay left deltas in time, and a drop to 240 kbit/s cost up to 1.11 copies. Under a link limit one tiny piece could set the pace for good, which is fixed.
+One drop to 160 kbit/s in mid-transfer took 43 s where 29 are ideal, at 2.7 copies, and was not followed up.

@@ -10,3 +10,5 @@ had been sent. The trainer could not learn which.
 **Test.** `test_a_version_that_is_on_its_way_is_never_said_to_be_cancelled`.
 
 **Cost.** A submitted version can't be called back. No document said that it could.
+
+**Trying to break it.** It held under `asyncio.wait_for` with stuck stores, a callback that raises, fencing and `close`.

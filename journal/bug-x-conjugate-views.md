@@ -9,3 +9,5 @@ Found by a tester of the core, by reading. Of `{"a": z, "b": z.conj()}`, only `a
 **Test.** `test_a_conjugate_or_negated_view_is_not_tied`.
 
 **Cost.** None.
+
+**Trying to break it.** Conjugate, negated, combined and 0-d views were served exactly, and true ties are still sent once.

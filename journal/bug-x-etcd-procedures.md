@@ -8,3 +8,5 @@ Both were found by a tester of the operator's tools.
 | Replacing a member looped for ever when it was run again after an interruption. | The new member had been added, and never started. | Such a member is removed before each `add`. | `test_replacing_a_member_can_be_run_again_after_an_interruption` |
 
 **Cost.** A member that missed a restore must be added again by hand. On Kubernetes the operator has to edit the token, which has not been run.
+
+**Trying to break it.** A reader ran both tests, and found no flaw.

@@ -9,3 +9,5 @@
 **Test.** A case in `tests/deploy/alerts_test.yml`.
 
 **Cost.** It is slower than `RegionStale`, since a keyframe and an engine's first load take minutes. A start that rightly takes longer than ten fires it.
+
+**Trying to break it.** It was only read. A worker that crashes again and again may reset the timers of both alerts, which was not tried.

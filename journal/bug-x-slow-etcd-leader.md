@@ -24,3 +24,5 @@ up a handover whose successor hasn't caught up within a second.
 The leader was replaced 2 to 13 s after it was slowed, against a lease of 15 s. A shorter lease may still run out.
 
 **Cost.** A store now changes etcd's leader, which holds up writes for up to a second each time that it asks. An etcd with users and roles lets only root do so, and the store then logs the refusal.
+
+**Trying to break the handover.** One stuttering or slow store caused no election in five runs. Three that stuttered caused one needless handover, which failed no publish.

@@ -9,3 +9,5 @@ Found by a tester of the core, by reading. A row of bytes named `__file__/x` was
 **Test.** `test_a_tensor_cannot_pass_for_a_small_file`.
 
 **Cost.** None.
+
+**Trying to break it.** Such names are refused for numpy, torch and `Rows`, and behind a wrapper.

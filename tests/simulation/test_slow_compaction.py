@@ -13,7 +13,7 @@ from weightrelay.storage.compaction import Compactor
 _EVERY = 3
 
 
-def _pieces_that_cross_for_new_workers(restart_after: int = 0) -> int:
+def _pieces_that_cross_for_new_workers(restart_after: int, burst: int) -> int:
     with (
         patch("weightrelay.relay.prefetch.is_sent", return_value=False),
         patch("weightrelay.relay.node.is_sent", return_value=False),
@@ -27,12 +27,12 @@ def _pieces_that_cross_for_new_workers(restart_after: int = 0) -> int:
             await compact(*arguments)
 
         with patch.object(Compactor, "compact", compact_slowly):
-            for count in range(1, 4 * _EVERY + 1):
-                fleet.lag_s(fleet.publish())
+            for count in range(burst, 4 * _EVERY + 1, burst):
+                fleet.lag_s(fleet.publish(burst))
                 for relay in fleet.relays if count == restart_after else ():
                     fleet.kill(relay)
                     fleet.start(relay)
-                world.run(3)
+                world.run(3 if burst == 1 else 0)
             is_slow = False
             world.run(10)
         for relay in fleet.relays:  # They keep nothing old for longer than they need it.
@@ -43,10 +43,15 @@ def _pieces_that_cross_for_new_workers(restart_after: int = 0) -> int:
         return len(fleet.crossed)
 
 
-def test_a_relay_that_falls_several_compactions_behind_still_has_a_keyframe() -> None:
-    assert _apart(_pieces_that_cross_for_new_workers) == 0
+@pytest.mark.parametrize("burst", [1, 4 * _EVERY])
+def test_a_relay_that_falls_several_compactions_behind_still_has_a_keyframe(burst: int) -> None:
+    assert _apart(_pieces_that_cross_for_new_workers, 0, burst) == 0
 
 
-@pytest.mark.parametrize("restart_after", [_EVERY + 1, 4 * _EVERY])
-def test_a_relay_that_restarts_while_it_is_behind_still_has_a_keyframe(restart_after: int) -> None:
-    assert _apart(_pieces_that_cross_for_new_workers, restart_after) == 0
+@pytest.mark.parametrize(
+    ("restart_after", "burst"), [(_EVERY + 1, 1), (4 * _EVERY, 1), (4 * _EVERY, 4 * _EVERY)]
+)
+def test_a_relay_that_restarts_while_it_is_behind_still_has_a_keyframe(
+    restart_after: int, burst: int
+) -> None:
+    assert _apart(_pieces_that_cross_for_new_workers, restart_after, burst) == 0

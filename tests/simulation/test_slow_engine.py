@@ -19,7 +19,7 @@ from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.engine import Load
-from weightrelay.worker.serving.loader import Loader
+from weightrelay.worker.serving.loader import _DUE_S, Loader
 from weightrelay.worker.timeline import Timeline
 
 _LAYOUT = Layout([Tensor("w", DTYPES["U8"], (8,))])
@@ -138,6 +138,17 @@ def test_a_version_that_is_due_does_not_wait_for_a_later_one_that_is_slow_to_com
     worker.arrives_s[4] = 100
     worker.longest_wait_s([60, 71, 83])
     assert worker.served_s[3] <= 71 + 30
+
+
+@pytest.mark.parametrize(
+    ("ages_s", "spare_s"), [((12, 10), 5), ((20, 10), 7), ((20, 19), math.inf)]
+)
+def test_it_hurries_for_the_oldest_version_that_can_still_be_in_time(
+    ages_s: tuple[float, float], spare_s: float
+) -> None:
+    loader = Mock(version=0, _load_s=_DUE_S - 17)
+    loader._watcher.timeline.since_s = lambda version, _: ages_s[version - 1]
+    assert Loader._time_to_spare_s(loader, 2) == pytest.approx(spare_s)
 
 
 def test_a_drain_is_whole_if_no_shorter_one_would_keep_the_30_seconds(tmp_path: Path) -> None:
