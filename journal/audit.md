@@ -130,6 +130,19 @@ B19 was **not checked**: `make bench-fleet` needs more than six cores.
 The tests of the known issues were run too. T1, T6, T8, T10, T11, T13, T14, T16, T18, T21, T22, S6, B17, H8, H15 and W9 still show. H19 didn't this time, in its script or in `ailing_leader`,
 though nothing has fixed it. L7's test was not run. The longer checker gives run 18's records the same verdicts.
 
+## Run 21: the link, at e3f4ea9
+
+Seed 684503, 16 scenarios that bear on the link, and `steady` twice: 86 faults, 275 publishes and 22,868 rollouts, on six cores of a busy machine.
+
+| Promise | Cases | Verdict |
+|---|---|---|
+| B8 | 1,156 | 2 unsure in `dense_row`, at 31 s on starved cores. The same seed held on quiet ones. |
+| B12; D15; D46 | 208; 14; 228 | Held |
+| B13 | 208 | **Broken in 2**, at 1.66 and 1.21 copies: `slow_relay` with a NIC that crawls both ways (T14) |
+| D14 | 23,843 | 62 unsure on starved cores. 60 were in `steady`, which held on quiet ones. `partial_partitions` was not run again. |
+
+An earlier start at 6f44068 was given up, as its cores were overloaded. Its four scenarios broke nothing, but left 515 cases of D14 and one of D38 unsure.
+
 ## What it doesn't reach
 
 - `replaced_trainer` has not yet hit the race in which a worker mixes a failed attempt with its retry, in four runs of 24 rounds. A clean run proves no fix of that.
