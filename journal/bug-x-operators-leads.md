@@ -11,3 +11,8 @@ Testers of the operator's tools saw these by reading.
 
 **Cost.** During a rotation, a second trainer's machine that lacks the new key gets `Forbidden` once the first has used it. The tag has changed, so `wait` takes the old one too,
 from nodes of an earlier build. After a slow trainer has stopped with an old file, `wait` holds out for longer.
+
+**A bug in the first fix,** found by a tester. During a rotation, with one store down and the head's manifest lost on the others, the check of the key
+refused the keyframe that would replace that head. A keyframe now passes if the manifest is out of reach. Were it not lost, one of the two stores that
+take the keyframe would hold it, and judge. That publish is slower by the searches that fail.
+Test: `test_in_a_rotation_only_a_keyframe_does_without_a_head_that_is_out_of_reach`.

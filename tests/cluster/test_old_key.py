@@ -1,6 +1,7 @@
 """A trainer whose machine was left out when the new keys were copied."""
 
 import asyncio
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -8,8 +9,9 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from tests.cluster.kit import QUICK, Train
 from tests.conftest import Launch
 from tests.waiting import wait_until
-from weightrelay.errors import Forbidden
+from weightrelay.errors import Forbidden, Unavailable
 from weightrelay.publisher.restore import restore
+from weightrelay.store.replicator import Replicator
 
 STORES = ("store-1", "store-2", "store-3")
 
@@ -42,3 +44,12 @@ def test_no_version_is_signed_with_an_older_key_than_the_one_before(
 
     key.write_text(new.private_bytes_raw().hex())
     assert asyncio.run(restore(local.cluster)).labels["restored_from"] == "2"
+
+
+def test_in_a_rotation_only_a_keyframe_does_without_a_head_that_is_out_of_reach() -> None:
+    """It may be replacing a head that is lost, while the third store is down."""
+    store, head = Mock(_keys=Mock(is_rotating=True)), Mock(version=1)
+    store._cache.manifest = AsyncMock(side_effect=Unavailable("out of reach"))
+    asyncio.run(Replicator.check_key(store, Mock(version=2, base=None), head))
+    with pytest.raises(Unavailable):
+        asyncio.run(Replicator.check_key(store, Mock(version=2, base=head), head))

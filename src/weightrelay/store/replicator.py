@@ -109,9 +109,10 @@ class Replicator:
         that it signed after all could then never be read again."""
         if head is None or new.version <= head.version or not self._keys.is_rotating:
             return
-        with contextlib.suppress(
-            Missing, Corrupt
-        ):  # A keyframe may be replacing a head that is lost.
+        # A keyframe may be replacing a head that is lost. If it isn't lost, then one of the two
+        # stores that must take the new version has it, and needs no other store to judge.
+        out_of_reach = [Unavailable] if new.base is None else []
+        with contextlib.suppress(Missing, Corrupt, *out_of_reach):
             sealed = new.sealed, (await named_manifest(self._cache, head)).sealed
             own, last = (self._keys.generation_of(it.body_hash, it.signature) for it in sealed)
             if own < last:
