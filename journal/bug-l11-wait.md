@@ -22,3 +22,8 @@ twice. `status` takes 1.2 s longer beside a frozen store. Ranks must be of one r
 **A silent worker was forgotten with its relay.** Found by a tester of the operator's tools. A worker that no file lists was known only to the relay that it was asking. If it was frozen while both relays
 were replaced, `wait` settled, and it woke knowing only the old addresses. Each relay now copies the others' registries every 2 s, and reports a copy once nobody has heard from that worker for 5 s
 (`test_a_silent_worker_is_remembered_while_the_relays_restart_in_turn`). That costs a report between the relays every 2 s, and nothing on the link while workers are heard. Relays that all stop together still forget.
+
+**That fix let a lying relay blind `status`.** Found by a reader of the documents. Invented rows made the honest relay's own report too long to be read, for 15 minutes, and a region with no report counted as healthy.
+Copies now drop their free texts and take at most 2 MB of a report, the earliest first, and a region whose relays are up but give no report is at risk (`test_another_relay_s_lies_leave_the_report_readable_…`,
+`test_a_region_whose_relays_are_up_but_give_no_report_is_a_risk`). The cost is that the invented workers are listed as silent until they are forgotten, and may crowd out later copies: a relay can't tell them from true ones,
+which it also knows only on the other's word. Stopping the region's relays together clears them.

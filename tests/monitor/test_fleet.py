@@ -14,6 +14,7 @@ from weightrelay.monitor.fleet import (
     WorkerReport,
 )
 from weightrelay.monitor.metrics import gauges
+from weightrelay.monitor.settling import unaware
 from weightrelay.protocol.reports import charged
 
 REGIONS = ("us", "eu", "ap")
@@ -83,6 +84,13 @@ def test_every_kept_version_must_be_on_two_machines(
         for field, value in stores.items():
             setattr(store, field, value)
     assert at_risk(found, head_age_s) == expected
+
+
+def test_a_region_whose_relays_are_up_but_give_no_report_is_a_risk() -> None:
+    found = healthy()
+    found.regions[0].is_known = False
+    assert at_risk(found, 1) == {"timely"}
+    assert list(unaware(found, [], [])) == [found.risks[0].detail]
 
 
 def test_a_store_is_able_to_take_a_version_only_if_it_is_up_and_can_use_the_bucket() -> None:

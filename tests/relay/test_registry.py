@@ -1,5 +1,6 @@
 import asyncio
 from pathlib import Path
+from random import Random
 from types import SimpleNamespace
 from typing import Any, cast
 
@@ -7,13 +8,16 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.errors import Corrupt
+from weightrelay.net.client import _SMALL_REPLY_BYTES
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Row, Spread
+from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.waiting import Notifier
+from weightrelay.storage.history import packed
 
 EVERYTHING: Any = SimpleNamespace(match_info={"up_to": "99", "count": "99"})
 
@@ -76,3 +80,19 @@ def test_another_relay_s_row_is_given_once_it_is_silent_and_until_it_is_forgotte
     registry.take_copies(registry._silent_copies()[:1])  # as the other would give it back
     given = [(it.condition.name, it.condition.state) for it in registry._silent_copies()]
     assert given == [("silent", "serving"), ("stopped", "stopped")]
+
+
+def test_another_relay_s_lies_leave_the_report_readable_and_earlier_copies_in_it(
+    tmp_path: Path,
+) -> None:
+    registry, rng = WorkerRegistry(tmp_path, cast(Any, None), Traffic()), Random(0)
+
+    def noise() -> str:
+        return rng.randbytes(128).decode("utf-16", "replace")[:64]
+
+    true = Row(served("true", 3, 0).condition, "w:1", 60, None, None)
+    lies = (Condition(noise(), 1, noise(), noise(), noise(), False, 1) for _ in range(MAX_WORKERS))
+    registry.take_copies([true, *(Row(it, "w:2", 60, None, noise()) for it in lies)])
+    given = registry._silent_copies()
+    assert given[0].condition.name == "true"
+    assert len(cast(bytes, packed(given).body)) < _SMALL_REPLY_BYTES / 2

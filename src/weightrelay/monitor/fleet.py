@@ -240,6 +240,8 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
             yield Risk("fresh", f"{region.name} has no relay that works, so it is being cut off")
         elif down:
             yield Risk("timely", f"{region.name} is short of a relay: {_names(down)}")
+        if not region.is_known and len(down) < len(relays):
+            yield Risk("timely", f"no relay of {region.name} says how its workers stand")
     troubles: list[tuple[Promise, str, Iterable[WorkerReport]]] = [
         ("fresh", "stale, and refusing", (w for w in fleet_status.workers if w.state == "stale")),
         ("timely", "not answering", (w for w in fleet_status.workers if w.state == "unreachable")),

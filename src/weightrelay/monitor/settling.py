@@ -55,6 +55,9 @@ def unaware(
     for node in [*fleet_status.stores, *fleet_status.relays, *heard]:
         if node.members_tag not in (None, *tags):
             yield f"{node.name} goes by a cluster.toml with other members"
+    for region in fleet_status.regions:
+        if not region.is_known:
+            yield f"no relay of {region.name} says how its workers stand"
     silent = [it for it in workers if it.state in _SILENT and it.members_tag not in tags]
     if len(silent) > lost_workers:
         advice = f"start it, or give --lost-workers {len(silent)}"

@@ -44,6 +44,8 @@ from weightrelay.storage.history import VersionHistory, check_asker, packed
 _FORGET_S = 900.0
 _COPY_EVERY_S = 2.0
 _VOUCHED_S = 2 * _COPY_EVERY_S + 1  # While a copy is newer, its own relay is there to speak for it.
+# Half of the longest reply that is read, so another relay's lies can't make this one's unreadable.
+_COPIES_BYTES = 2 << 20
 
 
 @dataclass(slots=True)
@@ -127,7 +129,7 @@ class WorkerRegistry:
             key, heard_at_s = (row.condition.name, row.address), now - row.silent_s - 1
             known = self._copies.get(key)
             if heard_at_s > known[1] if known else len(self._copies) < MAX_WORKERS:
-                self._copies[key] = row, heard_at_s
+                self._copies[key] = _bare(row), heard_at_s
 
     def has_fresh_worker(self) -> bool:
         oldest = max(self._watcher.state.version - MAX_BEHIND, 1)
@@ -189,10 +191,13 @@ class WorkerRegistry:
 
     def _silent_copies(self) -> list[Row]:
         """Those for whom no relay may be speaking, unless this one has heard from them since."""
-        now, rows = now_s(), []
+        now, rows, room_bytes = now_s(), [], _COPIES_BYTES
         for key, (row, heard_at_s) in self._copies.items():
             own_s = self._entries[key].silent_s if key in self._entries else math.inf
             if _VOUCHED_S <= now - heard_at_s < min(own_s, _FORGET_S):
+                room_bytes -= len(messages.encode(row))
+                if room_bytes < 0:
+                    break
                 rows.append(replace(row, silent_s=int(now - heard_at_s)))
         return rows
 
@@ -238,3 +243,8 @@ class WorkerRegistry:
             for times in (spread.relay_s, spread.worker_s)
         )
         self.history.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
+
+
+def _bare(row: Row) -> Row:
+    """Without its free texts. All that will be said of a silent worker is that it is silent."""
+    return replace(row, condition=replace(row.condition, reason=None), slowest=None)
