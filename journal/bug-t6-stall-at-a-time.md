@@ -39,4 +39,7 @@ A relay now says so (`Lacking`, a new message), and the worker turns to the snap
 The test is `test_nothing_old_crosses_the_link_for_a_woken_…`. A worker that does need the deltas has them 15 s sooner than before.
 
 **What is impossible.** The region then holds the version only as whole weights. If the NIC can't carry those in time, either the 90 s or the link must give way, and the 90 s come first.
-The line is at 75 s, since two stalls go by before the worker knows what is gone, and it needs some seconds to hash and swap.
+That is shown for a NIC that needs 90 s or more.
+
+**Still open.** The line is at 75 s, since two stalls of 5 s go by before the worker knows what is gone, and it needs some seconds to hash and swap. The stalls are our own: a relay says `Lacking` only when
+it is told of one, though it knows at once. Saying it sooner was not tried. `test_nothing_old_crosses_the_link_for_a_nic_that_is_only_just_fast_enough` is expected to fail. Found by a reader of the documents.

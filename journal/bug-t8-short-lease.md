@@ -22,8 +22,14 @@ We then did shrink them: the tick, the relays' heartbeat and every deadline. Thi
 | 1 s | 2 | 3 | 9 | 6 | 4 |
 | 0.75 s | 6 | 9 | | | |
 
-Below 1 s no fix is possible, as workers fall behind with no fault. At 1 s a killed relay, which is noticed at once, already uses up the allowance, and leaves no time for noticing a frozen one.
-Between 1 and 2 s it would take calling a relay dead after about 0.4 s of silence. We didn't keep that, and refusing such a lease would only weaken the promise.
+So shorter deadlines alone would take calling a relay dead after about 0.4 s of silence, and do nothing below 1 s. We didn't keep them, and refusing such a lease would only weaken the promise.
+
+A reader of the documents saw that workers fall 4 behind only because we space commits by a third of the lease. With a floor of 0.8 s in `earliest_commit_s`, workers beside a frozen relay were at most 2 behind
+under leases of 0.75, 1 and 1.5 s, on virtual time and in a few seeds each. A floor of 0.67 s left one 4 behind. Workers need no change, and must not count on a floor, since an older trainer has none.
+Under 0.75 s one of two seeds still let the lease run out for a moment, as a worker waits at least 0.3 s before it asks its other relay.
+The floor is not in yet: it slows every test that uses a lease of 1 s to publish quickly, and those have not been run with it.
+
+**What is impossible** is only a lease that is shorter than a read of the head takes.
 
 **Test.** `test_a_frozen_relay_is_replaced_within_a_short_lease`.
 

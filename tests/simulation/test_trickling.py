@@ -109,6 +109,12 @@ def test_nothing_old_crosses_the_link_for_a_woken_worker_whose_nic_is_slow(weigh
     assert (old_pieces, lag_s < 90) == (0, True)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T6: two stalls come first")
+def test_nothing_old_crosses_the_link_for_a_nic_that_is_only_just_fast_enough() -> None:
+    old_pieces, lag_s = _apart(_old_pieces_and_slow_lag_s, 78)
+    assert (old_pieces, lag_s < 90) == (0, True)
+
+
 @pytest.mark.parametrize("weights_s", [75, 100])
 def test_a_woken_worker_has_deltas_fetched_if_its_nic_is_too_slow_for_snapshots(
     weights_s: int,
