@@ -724,3 +724,35 @@ def test_in_a_hurry_a_relay_is_asked_for_one_item_at_a_time_and_last_for_what_a_
     for position in (3, 4, 1, 2):
         assert node.requests() == [("relay", position)]
         node.deliver("relay", position)
+
+
+@pytest.mark.parametrize(
+    ("peer_bytes", "least_s", "most_s"),
+    [([2 * MB] * 20, 15, 16), ([2 * MB] * 4 + [1000] * 16, 5, 8), ([MB // 2] * 20, 0, 0)],
+    ids=["the NIC is full", "the peer slows down", "the relay is quicker"],
+)
+def test_in_a_hurry_a_relay_is_left_alone_while_peers_are_quicker(
+    peer_bytes: list[int], least_s: int, most_s: int
+) -> None:
+    node = Node()
+    node.connect("peer", PEER)
+    node.want(bits(*range(1, 40)))
+    sizes = iter([peer_bytes[0]] * 5 + peer_bytes)
+
+    def one_second() -> None:
+        node.wait(1, peer=MB)
+        owed = next(iter(node.scheduler._sources["peer"].requested_at_s))
+        node.deliver("peer", locate(owed)[1], size_bytes=next(sizes))
+
+    for _ in range(4):
+        node.requests()
+        one_second()
+    node.scheduler.hurry(V1)
+    node.connect("relay", SERVER)
+    position = dict(node.requests())["relay"]
+    one_second()
+    node.deliver("relay", position)
+    delivered_at_s = node.now_s
+    while "relay" not in dict(node.requests()):
+        one_second()
+    assert least_s <= node.now_s - delivered_at_s <= most_s

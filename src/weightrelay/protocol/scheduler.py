@@ -206,6 +206,7 @@ class _Source:
     replied_at_s: float = -math.inf
     reply_began_s: float = 0.0
     reply_bytes: int = 0  # that have arrived since then
+    last_bytes_per_s: float = math.inf  # of its last reply, unless that was old, small or brief
 
     @property
     def owed(self) -> int:
@@ -278,6 +279,7 @@ class Scheduler:
         self.distrusted: Collection[str] = ()  # relays whose claims have proved empty
         self._wants: dict[Series, _Want] = {}
         self._region_pace, self._link_pace = _Pace(), _Pace()
+        self._from_peers = deque[tuple[float, int]]()  # in the last `stall_s`: when, and the bytes
         self._former_s_per_byte = math.inf  # the link's pace when no store last owed anything
         self._overtaken_store = ""  # the last one, which is used last
         self.crossing = ItemSet()  # what has been requested over the link, for other relays to know
@@ -360,6 +362,8 @@ class Scheduler:
         took_s = now_s - min(source.reply_began_s, max(since_s, source.replied_at_s))
         if not source.kind.is_across_link:
             self._region_pace.add(size_bytes, took_s)
+            is_telling = size_bytes >= _TELLING_BYTES and took_s > self._timing.tick_s
+            source.last_bytes_per_s = size_bytes / took_s if is_telling else math.inf
         elif position and self._times_the_link(source, took_s):
             # Under a limit a piece waits for the one before it, so it says little by itself.
             if took_s >= self._timing.deadline_s and source.kind == ACROSS_LINK:
@@ -370,6 +374,7 @@ class Scheduler:
         # A peer earns time only for its bytes, so small replies can't keep renewing its deadline.
         if source.kind is PEER:
             source.deadline_s = min(source.deadline_s, earned_until_s)
+            self._from_peers.append((now_s, size_bytes))
         source.refusals = source.silent_ticks = 0
         if source.kind.is_across_link:
             source.sent.append((now_s, size_bytes))
@@ -392,6 +397,7 @@ class Scheduler:
 
     def tick(self, now_s: float) -> TickResult:
         self._age_the_link(now_s)
+        self._age_the_region(now_s)
         return TickResult(self._check_deadlines(now_s), *self._check_stalls(now_s))
 
     # Decisions.
@@ -567,7 +573,11 @@ class Scheduler:
 
     def _may_ask_in_a_hurry(self, relay: _Source, series: Series, unrequested: int) -> int:
         """It may be this worker's own NIC that is slow, and the relay may be serving hundreds. So
-        beside peers it is asked for one item at a time, and only last for what they owe."""
+        beside peers it is asked for one item at a time, and only last for what they owe. It is
+        left alone while they deliver more quickly than it last did, as it then can't help."""
+        peers_bytes_per_s = sum(size for _, size in self._from_peers) / self._timing.stall_s
+        if peers_bytes_per_s > relay.last_bytes_per_s:
+            return 0
         offered = relay.announced[series]
         if relay.owed:
             has_peers = any(it.kind is PEER and it.is_reliable for it in self._sources.values())
@@ -654,6 +664,13 @@ class Scheduler:
 
         series = min((series for series in offered if offered[series]), key=urgency, default=None)
         return series.item_at(lowest(offered[series])) if series else None
+
+    def _age_the_region(self, now_s: float) -> None:
+        while self._from_peers and self._from_peers[0][0] < now_s - self._timing.stall_s:
+            self._from_peers.popleft()
+        for source in self._sources.values():
+            if source.replied_at_s < now_s - self._timing.disconnect_s:
+                source.last_bytes_per_s = math.inf
 
     def _age_the_link(self, now_s: float) -> None:
         timing, stores = self._timing, self._stores
