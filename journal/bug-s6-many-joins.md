@@ -28,7 +28,7 @@ The wait now lasts for as long as the stalls do, and 12 seeds gave 9 to 16 s. On
 A tester then had the attacker pass on one true piece every 3 s, so that nobody stalled: a delta took 107 s. One name was enough against a worker that had been paused. A worker that is mostly idle
 now tells its relays every 5 s what no peer has, though it hasn't stalled. That counts only towards a rescue (`test_a_peer_that_drips_pieces_…`: 15 s, and 92 before).
 
-Honest workers with slow NICs or a slow link were not late, and drew at most 2.2 copies from a relay.
+At that stage, honest workers with slow NICs or a slow link were not late, and drew at most 2.2 copies from a relay. The next rule [changed that](#honest-workers-with-slow-nics).
 
 A review found that a relay unpacked the bitmap of every waiting connection, of up to 64 kB, for each piece that arrived. It now does so once
 (`test_a_waiting_worker_s_bitmap_…`).
@@ -47,8 +47,29 @@ So the relay waits until it has all that the worker lacks. And at first a late w
 Such a region draws more copies than before ([T10](bug-t10-starved-workers.md)). The worker's clock stands still while it is short of CPU, so [such workers](bug-t10-starved-workers.md) draw little more.
 
 A worker whose peers are all the attacker's needs a copy from a relay, like one that reaches no peer. The relays' NICs bound how many of those can be served in time.
+**That is still open.** In the model, 100 workers with no usable peer took 216 s over a delta of 5% (`test_workers_are_in_time_though_none_has_an_honest_peer`). Before the rule for lateness they took 157 s (one run each). The NICs alone would need about 30, and we have not traced the rest.
 
 **Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, `test_a_worker_is_in_time_though_the_only_seed_…`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
 
 **Cost.** `Stalled` has three more fields, which may be left out. A host with few workers is seeded as often as one with many. In eight simulated regions of 100, part 2 changed little:
 a cold one with empty relays took 247 s and not 293, and one whose loops were 600 times slower drew 6.9 copies and not 5.6.
+
+## Honest workers with slow NICs
+
+**How it showed.** Found by a tester of the rule for lateness. Real workers whose own NICs were full were all late, so a relay sent each what it lacked, and none was the earlier for it.
+With 12 workers, a delta of 22% and NICs that needed 12 or 18 s were as before the rule. NICs of 24 s drew 3.3 copies there, and 1.9 before.
+
+**Fix.** A late worker leaves a relay alone while its peers, over the last 5 s, have delivered more bytes a second than that relay's last reply did. Only checked pieces count, so an attacker can keep
+a victim from a relay only by being the quicker. The relay is tried again as soon as the peers slow down, or after 15 s (`test_in_a_hurry_a_relay_is_left_alone_…`). The 8 real workers that send at 8 kB/s take 20 to 21 s.
+
+| 20 real workers, whose NICs need 24 s for the delta | Copies from the busier relay | Served after |
+|---|---|---|
+| Before the rule for lateness | 3.0 | 39 s |
+| With it, four runs | 4.5 to 7.0 | 42 to 49 s |
+| Trying a relay again after 5 s, two runs | 3.1 and 3.7 | 44 to 45 s |
+| After 15 s, two runs | 3.0 and 3.3 | 43 s |
+
+**Cost.** A relay that was slow over one piece may go unused for 15 s, if peers keep above that pace. They need only beat each relay, and not both together.
+
+**Still open (T24).** Each late worker tries each relay, so the copies still grow with the workers. And in the model of `benchmarks/fanout` the fix changes little: with 100 workers and NICs 16 times slower, a relay
+sends 10 to 14 copies, and 11 to 15 without it (`test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow`). [A hard limit](bug-t10-starved-workers.md) shows that 3.5 would have done there, but it makes slower regions late.

@@ -1,10 +1,12 @@
 """The README's known issues that show on virtual time."""
 
 from dataclasses import replace
+from unittest.mock import patch
 
 import pytest
 
 from benchmarks.fanout.jobs import FLEET900
+from benchmarks.fanout.roles import Worker
 from benchmarks.fanout.simulation import simulate
 
 
@@ -17,3 +19,20 @@ def test_a_relay_sends_four_copies_at_most_to_workers_that_are_short_of_cpu() ->
     outcome = simulate(replace(FLEET900, workers=100, versions=2, loop_slowdown=600))
     if outcome.relay_copies > 4:
         raise BugShows(f"it sent {outcome.relay_copies:.1f}")
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="T24: relays help those that might make it")
+def test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow() -> None:
+    with patch.object(Worker, "nic_per_link", Worker.nic_per_link / 16):
+        outcome = simulate(replace(FLEET900, workers=100, versions=1))
+    if outcome.relay_copies > 4:
+        raise BugShows(f"it sent {outcome.relay_copies:.1f}")
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="S6: the relays can't serve them all")
+def test_workers_are_in_time_though_none_has_an_honest_peer() -> None:
+    """Peers that are all an attacker's are at best as good as none."""
+    job = replace(FLEET900, workers=100, versions=1, delta_share=0.05)
+    outcome = simulate(replace(job, fault="no peer", victims=100))
+    if outcome.worst_s > 30:
+        raise BugShows(f"it took {outcome.worst_s:.0f} s")
