@@ -47,7 +47,8 @@ So the relay waits until it has all that the worker lacks. And at first a late w
 Such a region draws more copies than before ([T10](bug-t10-starved-workers.md)). The worker's clock stands still while it is short of CPU, so [such workers](bug-t10-starved-workers.md) draw little more.
 
 A worker whose peers are all the attacker's needs a copy from a relay, like one that reaches no peer. The relays' NICs bound how many of those can be served in time.
-**That is still open.** In the model, 100 workers with no usable peer took 216 s over a delta of 5% (`test_workers_are_in_time_though_none_has_an_honest_peer`). Before the rule for lateness they took 157 s (one run each). The NICs alone would need about 30, and we have not traced the rest.
+**That is still open.** In the model, 100 workers with no usable peer took 216 s over a delta of 5% (`test_workers_are_in_time_though_none_has_an_honest_peer`). The rule for lateness made that worse: with two seeds, 158 and 154 s became 207 and 218 at that very commit, and a relay's 62 copies became 89.
+The NICs alone would need about 30 s, and we have not traced the rest.
 
 **Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, `test_a_worker_is_in_time_though_the_only_seed_…`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
 
