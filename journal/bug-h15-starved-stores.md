@@ -22,3 +22,6 @@ No store logged a traceback (H16), and none asked etcd's leader to hand over.
 **Test.** `test_a_node_that_is_late_with_a_read_is_given_no_handshake_to_do`.
 
 **Cost.** A client keeps up to 16 more connections to nodes that are frozen. These reads now carry the mark of control traffic.
+
+**Seen again.** The campaign with a bucket (seed 1, two clusters) had 105 violations on three cores that other work shared, and 1,256 on cores that were busier still. The 16 of the 105 that were
+read were refusals. The same seed had none when it was given every core and a higher priority.
