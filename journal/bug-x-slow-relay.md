@@ -26,3 +26,6 @@ Such a relay no longer hears its sibling, and downloads as if that were dead.
 **Cost.** While a relay yields, its half of each usual delta begins to cross 1.5 s late, and that includes the first after it has recovered. If both yield, one version stalls. A relay reads each subscriber's count four times a second.
 
 **Trying to break it.** A tester slowed each relay in turn. Deltas of 9.5 s took 16 to 17 s, and 1.4 to 1.6 copies, which was T14.
+
+**Trying to break the yielding** found a relay that gave up its share with no sibling, and a sound one that did so for good after one freeze: nobody asked it for the pieces that it
+read on waking. Those no longer count (`test_what_a_relay_reads_on_waking_…`).

@@ -59,3 +59,15 @@ def test_a_relay_that_runs_only_in_bursts_yields_until_it_runs_steadily() -> Non
         relay.send(TIMING.tick_s, 0)
         yielded.append(relay.yielding.is_on)
     assert yielded == [False, False, True, True, False]
+
+
+@pytest.mark.parametrize("ticks_first", [False, True])
+def test_what_a_relay_reads_on_waking_is_not_held_against_its_nic(ticks_first: bool) -> None:
+    """Its sibling has fetched that meanwhile, so nobody asks for it."""
+    relay = Relay()
+    relay.send(1, 0)
+    relay.now_s += 5
+    relay.send(TIMING.tick_s * ticks_first, 0)
+    relay.download(500_000)
+    relay.send(10, 0)
+    assert not relay.yielding.is_on
