@@ -19,6 +19,9 @@ So the handshakes were a part of it. With all three stores on 3% of a core or le
 After the fix, three clusters of the fault campaign on three cores still had 117 refusals in 12,417 rollouts, and no other violation. One cluster on those cores had none.
 No store logged a traceback (H16), and none asked etcd's leader to hand over.
 
+That fix at first covered relays too, as in the table. They then kept more connections over the link, and `test_a_relay_crosses_its_link_on_few_connections` failed on a busy machine.
+So a relay gives up a late read's connection as before, and only reads of etcd and between stores keep theirs. The table was not measured again.
+
 **Test.** `test_a_node_that_is_late_with_a_read_is_given_no_handshake_to_do`.
 
 **Cost.** A client keeps up to 16 more connections to nodes that are frozen. These reads now carry the mark of control traffic.

@@ -23,9 +23,7 @@ def test_a_relay_whose_store_has_died_looks_for_another_before_its_next_read_is_
 
     async def lose_the_store() -> None:
         watcher = HeadWatcher(
-            cluster,
-            relay,
-            cast(Any, SimpleNamespace(cluster=cluster, request=request, ask=request)),
+            cluster, relay, cast(Any, SimpleNamespace(cluster=cluster, request=request))
         )
         watcher._read_at_s, watcher._all_due_at_s = now_s(), now_s() + 3600  # It has just read.
         for step in (watcher._listen("/notifications/0"), watcher.read_once()):

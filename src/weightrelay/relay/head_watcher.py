@@ -179,7 +179,9 @@ class HeadWatcher:
     async def _ask(self, store: str, root: bytes) -> tuple[SignedHead, LogState]:
         before, asked_at_s = self.state, now_s()
         known = messages.encode(before)
-        head, state = await ask_head(self._client, store, root, self._timeout_s, known=known)
+        head, state = await ask_head(
+            self._client, store, root, self._timeout_s, known=known, over_link=True
+        )
         check_follows(state, before)
         self._round_trips_s.append(now_s() - asked_at_s)
         return head, state
