@@ -6,7 +6,7 @@
 
 **Fix.** That wait is at most half of the lease, down to 1 s.
 
-**Still open.** With the heartbeat's own 0.5 s, a takeover needs over 1.5 s, which is too long for a lease of 1 s. A shorter wait would take
+**Leases under 2 s.** With the heartbeat's own 0.5 s, a takeover needs over 1.5 s, which is too long for a lease of 1 s. A shorter wait would take
 any busy relay for frozen. The wait for a frozen store is not scaled, and was not tried with a short lease.
 
 We also tried taking a sibling for down once it had been silent through two commits, which needs no heartbeat. With a lease of 1 s that noticed it after 0.7 to 1.0 s, and workers still fell
@@ -27,7 +27,7 @@ So shorter deadlines alone would take calling a relay dead after about 0.4 s of 
 A reader of the documents saw that workers fall 4 behind only because we space commits by a third of the lease. With a floor of 0.8 s in `earliest_commit_s`, workers beside a frozen relay were at most 2 behind
 under leases of 0.75, 1 and 1.5 s, on virtual time and in a few seeds each. A floor of 0.67 s left one 4 behind. Workers need no change, and must not count on a floor, since an older trainer has none.
 Under 0.75 s one of two seeds still let the lease run out for a moment, as a worker waits at least 0.3 s before it asks its other relay.
-The floor is not in yet: it slows every test that uses a lease of 1 s to publish quickly, and those have not been run with it.
+That part is still open. The floor is `LEAST_INTERVAL_S`, and its test is `test_a_frozen_relay_is_replaced_within_a_lease_of_one_second`. Its cost is that no lease allows more than a version every 0.8 s.
 
 **What is impossible** is only a lease that is shorter than a read of the head takes.
 

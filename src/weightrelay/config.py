@@ -14,6 +14,7 @@ import tomli_w
 
 from weightrelay.errors import BadConfig
 from weightrelay.protocol.address import Address
+from weightrelay.protocol.freshness import LEAST_INTERVAL_S, MAX_BEHIND
 
 Name = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9_.-]{0,39}\Z")]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=86_400)]
@@ -29,7 +30,7 @@ class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
 
 class Settings(_Section, frozen=True):
     # A worker that has not heard the head for this long is cut off. Versions are committed at
-    # least a third of it apart.
+    # least a third of it apart, and never less than 0.8 s.
     # The key is `lease_s`, as is the property. Scripts still pass the argument by its old name.
     cutoff_s: Seconds = msgspec.field(default=15.0, name="lease_s")
     # A pin on a replaced version lasts this long,
@@ -61,7 +62,7 @@ class Settings(_Section, frozen=True):
 
     @property
     def min_publish_interval_s(self) -> float:
-        return self.lease_s / 3
+        return max(self.lease_s / MAX_BEHIND, LEAST_INTERVAL_S)
 
 
 class Security(_Section, frozen=True):

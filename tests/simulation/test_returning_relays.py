@@ -222,6 +222,24 @@ def test_a_frozen_relay_is_replaced_within_a_short_lease(seed: int) -> None:
     assert _apart(_most_behind_beside_a_frozen_relay, seed, 2) <= MAX_BEHIND
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T8: a takeover needs over 1.5 s")
 def test_a_frozen_relay_is_replaced_within_a_lease_of_one_second() -> None:
     assert _apart(_most_behind_beside_a_frozen_relay, 0, 1) <= MAX_BEHIND
+
+
+def _is_cut_off_beside_a_frozen_relay(lease_s: float) -> bool:
+    with Crowd.running(world := World(0), replace(_SHAPE, lease_s=lease_s)) as fleet:
+        fleet.has_rollouts = False
+        Schedule(fleet).settle()
+        fleet.processes[fleet.relays[0]].freezes += 1
+        for _ in range(100):
+            world.run(0.02)
+            for name, node in fleet._workers.items():
+                with patch.object(world, "current", fleet.processes[name]):
+                    if node.admission._watcher.is_cut_off:
+                        return True
+        return False
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T8: a worker waits 0.3 s to hedge")
+def test_a_lease_of_half_a_second_outlasts_a_frozen_relay() -> None:
+    assert not _apart(_is_cut_off_beside_a_frozen_relay, 0.5)

@@ -13,6 +13,9 @@ from weightrelay.protocol.log import LogState
 MAX_BEHIND = 3
 # Allows for the publisher's clock running fast beside a worker's. Real clocks differ by 0.01%.
 DRIFT_MARGIN = 1.02
+# However short the lease, a relay must have time to take over from a frozen one before workers are
+# 4 behind. `judge` doesn't count on this, since an older publisher doesn't keep to it.
+LEAST_INTERVAL_S = 0.8
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,7 +64,8 @@ def earliest_commit_s(last_change_s: float, state: LogState) -> float:
     """`last_change_s` is when the last commit, or the taking of the fence, was acknowledged."""
     if state.head is None and state.fence == 1:  # Nobody has served, or tried to commit, anything.
         return last_change_s
-    return last_change_s + max(state.lease_s / MAX_BEHIND, state.former_lease_s) * DRIFT_MARGIN
+    wait_s = max(state.lease_s / MAX_BEHIND, state.former_lease_s)
+    return last_change_s + max(wait_s, LEAST_INTERVAL_S) * DRIFT_MARGIN
 
 
 def read_period_s(lease_s: float) -> float:
