@@ -22,10 +22,7 @@ A note is believed no further than an announcement. A worker tells its relays ea
 - With half of each delta, neither relay could compact, and a region whose workers all started cold needed a keyframe over the link: 96 to 111 s. Of two parted relays, the first now owns everything.
   The other still helps with a dense delta. Once they have been parted for 30 s, the first fetches that part again when it compacts (`test_a_region_whose_relays_are_parted_still_has_a_keyframe_for_new_workers`).
 
-**The keyframe.** Those workers then served after 24 s, from the first relay. But they asked the second too, which fetched the keyframe. It now does so only for a worker that still complains 12.5 s after
-its first stall (`test_a_keyframe_that_a_parted_relay_has_…`). That is how much later a worker gets the keyframe if the first relay lies, or is out of its reach and not yet distrusted.
-
-**Still open.** In five runs of six no keyframe crossed. In the sixth, on busy cores, the workers took 32 s and half of one did. The second relay can't tell a first that is slow from one that drips, and waiting longer would risk the 90 s.
+**Still open.** Those workers now serve after 24 s, from the first relay. But they ask the second too, which then fetches the keyframe. It can't tell that the first is supplying them, and not just dripping.
 
 The other tests are `test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never_come` and `test_a_relay_that_reaches_nobody_in_its_region_leaves_the_link_alone`.
 
@@ -33,3 +30,6 @@ The other tests are `test_stalls_do_not_add_up_beside_a_relay_whose_pieces_never
 Only the first of two keeps a keyframe until they meet again, and of three or more perhaps none. What the other took of a dense delta crosses again at the next compaction.
 
 After those fixes, a second tester struck 13 brief faults. Deltas were back to 1.05 to 1.08 copies after each, but for 1.12 after 25 s apart.
+
+**An attempt that was undone** (c23548c) had the second relay wait 12.5 s before it fetched a keyframe. None then crossed in five runs of six. But a tester split a region, and a cold
+worker that needed that relay took 99 and 113 s where it had taken 86. Missing the 90 s is the worse bug.

@@ -14,6 +14,7 @@ import pytest
 
 ROOT = Path(__file__).parents[2]
 SCRIPTS = Path(__file__).parent / "scripts"
+NEEDS_ROOT = pytest.mark.skipif(os.geteuid() != 0, reason="shaping a link needs root")
 
 
 class BugShows(Exception):
@@ -21,17 +22,16 @@ class BugShows(Exception):
 
 
 def bug(name: str, script: str, *, always_shows: bool = True, needs_root: bool = False) -> Any:
-    marks = [
-        pytest.mark.xfail(strict=always_shows, raises=BugShows, reason=name),
-        pytest.mark.skipif(needs_root and os.geteuid() != 0, reason="shaping a link needs root"),
-    ]
+    marks = [pytest.mark.xfail(strict=always_shows, raises=BugShows, reason=name)]
+    marks += [NEEDS_ROOT] * needs_root
     return pytest.param(script, id=f"{name}-{script}", marks=marks)
 
 
 BUGS = [
     bug("T1", "parted_relays_fetch_a_keyframe_that_one_has", always_shows=False, needs_root=True),
     bug("T13", "a_frozen_relay_makes_a_dense_delta_late", always_shows=False, needs_root=True),
-    bug("T14", "a_crawling_relay_makes_deltas_cross_twice", always_shows=False, needs_root=True),
+    bug("T14", "a_crawling_relay_makes_deltas_cross_twice 1", always_shows=False, needs_root=True),
+    bug("T14", "a_crawling_relay_makes_deltas_cross_twice 3", always_shows=False, needs_root=True),
     bug(
         "T14",
         "under_a_link_limit_one_slow_relay_still_makes_a_dense_delta_late",
@@ -39,6 +39,8 @@ BUGS = [
         needs_root=True,
     ),
     bug("T22", "deltas_cross_a_very_slow_link_twice", always_shows=False, needs_root=True),
+    # The case that first showed T22, which is fixed.
+    pytest.param("deltas_cross_a_very_slow_link_twice --300", marks=NEEDS_ROOT),
     bug("T11", "at_full_size_a_returning_worker_misses_its_90_s"),
 ]
 
@@ -46,7 +48,8 @@ BUGS = [
 @pytest.mark.timeout(900)
 @pytest.mark.parametrize("script", BUGS)
 def test_the_system_keeps_its_promise(script: str) -> None:
-    command = [sys.executable, f"{SCRIPTS}/{script}.py"]
+    name, *arguments = script.split()
+    command = [sys.executable, f"{SCRIPTS}/{name}.py", *arguments]
     done = subprocess.run(command, cwd=ROOT, capture_output=True, text=True, check=False)
     # Python itself exits with 1 if a script can't even be imported, but then nothing is printed.
     if done.returncode == 1 and done.stdout:

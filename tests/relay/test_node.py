@@ -170,18 +170,3 @@ def test_a_waiting_worker_s_bitmap_is_not_read_again_for_each_piece(relay: Relay
         relay._cache.held.add(PieceName(attempt, last))
     assert PeerList in worker.outbox
     assert read.call_count == 1
-
-
-@pytest.mark.parametrize("is_dripping", [False, True])
-def test_a_keyframe_that_a_parted_relay_has_crosses_only_for_a_worker_that_goes_on_complaining(
-    relay: Relay, monkeypatch: pytest.MonkeyPatch, is_dripping: bool
-) -> None:
-    prefetcher, seeder, keyframe = Mock(), relay._seeder, Series(Attempt(2, 1, 1), compacted=True)
-    relay._prefetcher, seeder.leaves_keyframe_to_sibling = prefetcher, lambda: True
-    first, second, clock = Subscriber(), Subscriber(), Mock()
-    monkeypatch.setattr("weightrelay.relay.seeder.now_s", clock)
-    for clock.return_value, worker in [(0, first), (5, first), (10, first), (15, second)]:
-        seeder._on_message(worker, Stalled(keyframe, b"\2"))
-    prefetcher.fetch_for_worker.assert_not_called()
-    seeder._on_message(first, Stalled(keyframe, b"\2", is_dripping=is_dripping))
-    prefetcher.fetch_for_worker.assert_called_once()

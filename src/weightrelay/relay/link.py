@@ -166,10 +166,6 @@ class Link:
         is_first = self._living_relays()[0] == self._node.address
         return is_first and now_s() - self._unparted_at_s > 2 * TIMING.disconnect_s
 
-    def leaves_keyframe_to_sibling(self) -> bool:
-        """To the first of parted relays, which is the one that compacts."""
-        return self._living_relays()[0] in self._parted_siblings()
-
     def knows_siblings(self) -> bool:
         """Whether each has said what it holds, or is known to be down."""
         siblings = self._siblings(self._client.cluster)

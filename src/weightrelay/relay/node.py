@@ -80,7 +80,6 @@ class Relay:
         self._link.count_sent_bytes = lambda: (
             self._seeder.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         )
-        self._seeder.leaves_keyframe_to_sibling = self._link.leaves_keyframe_to_sibling
         self._seeder.on_waiting = self._prefetcher.on_waiting_worker
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores

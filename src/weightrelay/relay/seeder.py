@@ -26,10 +26,6 @@ from weightrelay.protocol.tracker import Tracker, spreading_s
 from weightrelay.runtime.clock import now_s
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
 
-# The other relay helps two workers at their first stall, and they feed the rest by their third.
-# A complaint that comes after the 90 s in which a new worker is due is a first one again.
-_PUT_OFF_S, _PUT_OFF_UNTIL_S = 2.5 * TIMING.stall_s, 90.0
-
 
 class Seeder(Uploader):
     def __init__(
@@ -45,8 +41,6 @@ class Seeder(Uploader):
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
         self._on_lacking = on_lacking
         self.on_waiting: Callable[[Waiting], None] = lambda _: None
-        self.leaves_keyframe_to_sibling: Callable[[], bool] = lambda: False
-        self._put_off_at_s: dict[Subscriber, float] = {}  # see `_report_lacking`
         # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
         # once: comparing it then costs no more than the length of what is really held.
         self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
@@ -103,7 +97,6 @@ class Seeder(Uploader):
         elif isinstance(message, Stalled) and message.is_dripping:
             if held := unpack(message.needed) & self._held[message.series]:
                 self._rescue(subscriber, message, held)
-            self._report_lacking(subscriber, message, unpack(message.needed))
         elif isinstance(message, Stalled):
             series, needed = message.series, unpack(message.needed)
             self._waiting_for[subscriber] = replace(message, needed=b""), needed
@@ -111,22 +104,9 @@ class Seeder(Uploader):
             self._help_if_held(subscriber, message, needed)
             if message.only_if_held and not needed & self._held[series]:
                 subscriber.send(Lacking(series))
-            self._report_lacking(subscriber, message, needed)
-
-    def _report_lacking(self, subscriber: Subscriber, stalled: Stalled, needed: int) -> None:
-        """A worker tells every relay of a stall. If another that this one can't reach should have
-        the keyframe, it crosses only for a worker that goes on complaining, in whatever way."""
-        series, is_firm = stalled.series, not (stalled.only_if_held or stalled.is_dripping)
-        if not (lacking := needed & ~self._held[series]):
-            return
-        if series.compacted and self.leaves_keyframe_to_sibling():
-            waited_s = now_s() - self._put_off_at_s.get(subscriber, -math.inf)
-            if is_firm and waited_s > _PUT_OFF_UNTIL_S:
-                self._put_off_at_s[subscriber] = now_s()
-            is_firm = _PUT_OFF_S < waited_s <= _PUT_OFF_UNTIL_S
-        if is_firm:
-            needs_later = stalled.needs_later and self._do_most_await(series.version)
-            self._on_lacking(series, lacking, needs_later)
+            if not message.only_if_held and (lacking := needed & ~self._held[series]):
+                needs_later = message.needs_later and self._do_most_await(series.version)
+                self._on_lacking(series, lacking, needs_later)
 
     def _note_awaited(self, subscriber: Subscriber, series: Series) -> None:
         if not series.compacted:
@@ -160,7 +140,6 @@ class Seeder(Uploader):
         self._tracker.leave(subscriber)
         self._waiting_for.pop(subscriber, None)
         self._awaited.pop(subscriber, None)
-        self._put_off_at_s.pop(subscriber, None)
         self._refresh_if_few()
 
     def _refresh_if_few(self) -> None:

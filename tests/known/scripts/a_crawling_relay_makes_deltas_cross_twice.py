@@ -1,6 +1,6 @@
 """B13: while a relay's NIC has a twentieth of the link's rate, both ways, it may take its sibling for dead.
 
-It is the first half of the audit's `slow_relay`. It needs root, and takes about 90 s.
+It is the first half of the audit's `slow_relay`. It takes a seed, needs root, and takes about 90 s.
 """
 
 import asyncio
@@ -28,7 +28,7 @@ async def play(r):
 
 def main():
     with tempfile.TemporaryDirectory() as tmp, tempfile.TemporaryDirectory() as out:
-        rig = Rig("crawling_relay", 3, tmp, Path(out), 1, regions=2, workers=3, megabytes=42)
+        rig = Rig("crawling_relay", int(sys.argv[1]), tmp, Path(out), 1, regions=2, workers=3, megabytes=42)
         asyncio.run(rig.run(play))
         record = check.load(Path(out, "record.jsonl"))
         verdict = check.judge(record)
