@@ -18,7 +18,7 @@ import numpy as np
 from benchmarks.codec.pairs import BF16, Pair, chunks_of
 from benchmarks.codec.race import WrongBytes
 from benchmarks.codec.results import Scaling
-from weightrelay.codec.chunk import encode_chunk
+from weightrelay.codec.chunk import encode_chunk, split_draft
 from weightrelay.codec.piece import MAX_SPAN_BYTES
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.ranks.ownership import make_plan
@@ -76,7 +76,8 @@ def _jobs(pair: Pair) -> dict[str, Job]:
 
     def publish(span: range) -> bool:
         part = slice(span.start, span.stop)
-        return held.advance(weights, chunks[part], delta=True) == (sent[part], hashes[part])
+        drafts, made = held.advance(weights, chunks[part], delta=True)
+        return ([split_draft(it)[0] for it in drafts], made) == (sent[part], hashes[part])
 
     def hold_base() -> None:
         for chunk, base, base_hash in zip(chunks, bases, base_hashes, strict=True):

@@ -21,7 +21,7 @@ from benchmarks.fleet.conditions import Conditions, Skipped
 from benchmarks.fleet.cores import borrowing
 from benchmarks.fleet.report import Figures
 from benchmarks.fleet.weights import SharedWeights, tensors_of
-from weightrelay.codec.chunk import Decoding
+from weightrelay.codec.chunk import Decoding, split_draft
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece, plan_spans
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.local.namespaces import Namespaces
@@ -131,8 +131,9 @@ class Encoder:
 
     def encode(self, span: range) -> bytes:
         chunks = self._layout.chunks[span.start : span.stop]
-        coded, _ = self._base.advance(self._arrays, chunks, delta=True)
-        return encode_piece(PieceName(Attempt(1, 1, 1), span.start), span.start, coded)
+        drafts, _ = self._base.advance(self._arrays, chunks, delta=True)
+        coded, steps = zip(*map(split_draft, drafts), strict=True)
+        return encode_piece(PieceName(Attempt(1, 1, 1), span.start), span.start, coded, steps=steps)
 
 
 class Applier:
@@ -149,7 +150,7 @@ class Applier:
         chunks = self._layout.chunks[piece.span.start : piece.span.stop]
         chains: Iterator[list[Decoding]] = (
             [(coded, self._active[c.in_data], self._standby[c.in_data], c.tensor.dtype)]
-            for c, coded in zip(chunks, piece.coded, strict=True)
+            for c, coded in zip(chunks, piece.opened().coded, strict=True)
         )
         return b"".join(chunk_hash or b"" for chunk_hash in make_chunks(chains))
 

@@ -168,7 +168,7 @@ def test_every_cut_and_every_damaged_byte_of_a_delta_is_caught(tmp_path: Path) -
 def test_an_intact_delta_that_gives_other_weights_is_refused(
     files: Files, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    monkeypatch.setattr(deltafile, "encode_chunk", lambda new, *_: b"\1" + bytes(len(new)))
+    monkeypatch.setattr(deltafile, "draft_chunk", lambda new, *_: b"\1" + bytes(len(new)))
     deltafile.diff(files.base, files.new, files.delta)
     refuse(files, "does not give the weights", "patch", files.base, files.delta, "-o", files.out)
 

@@ -1,5 +1,6 @@
-"""A slow decoder for chunks, written from docs/format.md, that shares no code with the package."""
+"""A slow decoder for chunks and pools, written from docs/format.md, with none of our code."""
 
+import struct
 from io import BytesIO
 
 import numpy as np
@@ -45,6 +46,36 @@ def decode(coded: bytes, base: bytes, size_bytes: int, dtype: str) -> bytes:
         words[np.cumsum(gaps + marks)[marks] - 1] += np.where(steps & 1, ~(steps >> 1), steps >> 1)
     assert not body.read()
     return words.astype(word).tobytes()
+
+
+def open_pool(pool: bytes, count: int) -> list[bytes]:
+    """The coded chunks of a pooled piece, from what follows its header."""
+    body = BytesIO(pool)
+    plain_bytes = _integer(body, 4)
+    table = [_column(body, count).read() for _ in range(16)]
+    rows = [struct.unpack("<4I", bytes(row)) for row in zip(*table, strict=True)]
+    sizes: list[list[int]] = []
+    for _, changes, skips, shape in rows:
+        sizes.append([changes + skips] if changes else [])
+        while shape:
+            shape, digit = divmod(shape, 4)
+            sizes[-1].append({1: 0, 2: changes, 3: (changes + 7) // 8}[digit])
+    places = range(max(map(len, sizes)))
+    columns = [_column(body, sum(it[k] for it in sizes if k < len(it))) for k in places]
+    chunks = []
+    for (own_bytes, changes, skips, _), streams in zip(rows, sizes, strict=True):
+        chunk = struct.pack("<BII", 3, changes, changes + skips) if changes else b""
+        for k, size in enumerate(streams):
+            chunk += struct.pack("<I", size) + columns[k].read(size)
+        plain_bytes -= len(chunk)
+        chunks.append(chunk + body.read(own_bytes))
+    assert not plain_bytes and not body.read()
+    return chunks
+
+
+def _column(body: BytesIO, size: int) -> BytesIO:
+    blocks = (_stream(body, min(1 << 20, size - start)) for start in range(0, size, 1 << 20))
+    return BytesIO(b"".join(block.astype(np.uint8).tobytes() for block in blocks))
 
 
 def _words(body: BytesIO, count: int, widths: list[int], *, keyframe: bool) -> Integers:

@@ -93,3 +93,17 @@ def test_the_first_slices_still_join_and_are_as_the_specification_says() -> None
     for index, file, part in zip((16, 17), files, (b"\1a", b"bcd"), strict=True):
         header = struct.pack("<4sQQQIBIIII", b"WRS1", 2, 1, 7, index, 0, 4, 2, 16, 2)
         assert unseal(file) == header + struct.pack("<II", 0, len(part)) + part
+
+
+def test_the_first_pool_still_opens_and_is_as_the_specification_says() -> None:
+    """Chunk `i` is 600 BF16 zeros whose word `9i` goes to `i`. The last is not pooled."""
+    file = (GOLDEN / "pooled.piece").read_bytes()
+    body = unseal(file)
+    assert struct.unpack_from("<4sQQQIBII", body) == (b"WRP2", 2, 1, 7, 16, 0, 4, 65)
+    *coded, last = reference.open_pool(body[41:], 65)
+    assert (
+        list(map(bytes, decode_piece(file).opened().coded)) == [*coded, b"\1abcd"] == [*coded, last]
+    )
+    for index, chunk in enumerate(coded):
+        expected = (bytes(18 * index) + bytes([index])).ljust(1200, b"\0")
+        assert reference.decode(chunk, bytes(1200), 1200, "BF16") == expected

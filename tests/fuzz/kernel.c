@@ -110,6 +110,12 @@ static size_t damage(byte *coded, size_t size) {
 /* The chooser's coding, or one that it might never pick. Nothing, if that can't be had. */
 static size_t encode(const Chunk *chunk, const byte *new, size_t way, byte *coded) {
     byte *written = chunk->scratch->coded;
+    if (way == 0 && seed % 2) { /* a draft's plain steps, if it has any */
+        size_t size = draft_chunk(chunk, new), start = 0;
+        if (size && written[0] == 255) start = 5 + written[1] + 256 * written[2];
+        memcpy(coded, written + start, size - start);
+        return size - start;
+    }
     if (way == 0) {
         size_t size = encode_chunk(chunk, new);
         assert(size <= chunk->size_bytes + 1);

@@ -23,7 +23,7 @@ import zstandard
 
 from tests.fuzz.mutator import Mutator
 from weightrelay.codec import envelope
-from weightrelay.codec.chunk import decode_chunk, encode_chunk
+from weightrelay.codec.chunk import decode_chunk, draft_chunk, encode_chunk, split_draft
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
@@ -226,8 +226,23 @@ def piece(fuzz: Mutator) -> None:
     sample = encode_piece(PieceName(ATTEMPT, 1), 3, coded, slices=slices)
     body = fuzz.edit(sample[: -envelope.TRAILER_BYTES])
     decoded = decode_piece(fuzz.maybe_edit(envelope.seal([body])))
+    if body.startswith(b"WRP2"):  # A pool has many spellings, and a target of its own.
+        return
     again = encode_piece(decoded.name, decoded.span.start, decoded.coded, slices=decoded.slices)
     assert again[: -envelope.TRAILER_BYTES] == body
+
+
+@raising(Corrupt)
+def pooled_piece(fuzz: Mutator) -> None:
+    dtype, base = DTYPES[fuzz.choose(["BF16", "F64", "U8"])], memoryview(bytes(800))
+    news = [(bytes(8 * gap) + b"\3").ljust(800, b"\0") for gap in range(fuzz.choose([40, 99]))]
+    drafts = [draft_chunk(exactly(new), base, dtype) for new in news]
+    coded, steps = zip(*map(split_draft, [*drafts, b"", b"\1abc"]), strict=True)
+    sample = encode_piece(PieceName(ATTEMPT, 1), 3, coded, steps=steps)
+    assert sample.startswith(b"WRP2")
+    decoded = decode_piece(envelope.seal([fuzz.edit(sample[: -envelope.TRAILER_BYTES])]))
+    limit_bytes = decoded.pool.opened_bytes if decoded.pool else len(decoded.sealed.body)
+    assert sum(map(len, decoded.opened().coded)) <= limit_bytes
 
 
 @raising(Corrupt)

@@ -131,7 +131,9 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
     other = Manifest.make(
         spare, real.base, real.layout, real.chunk_hashes, real.pieces.values(), {}
     )
-    piece = fuzz.edit(encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).coded))
+    piece = fuzz.edit(
+        encode_piece(PieceName(spare, 0), 0, decode_piece(fleet.piece).opened().coded)
+    )
     wish = Replicate(fuzz.choose([real.attempt, spare]), Keyframe(real.entry, 9, compacted=True))
     calls += [
         ("GET", "/notifications/0", b""),

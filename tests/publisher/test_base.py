@@ -3,7 +3,7 @@ from itertools import combinations_with_replacement, product
 import numpy as np
 import pytest
 
-from weightrelay.codec.chunk import UNCHANGED, checksum, decode_chunk
+from weightrelay.codec.chunk import UNCHANGED, checksum, decode_chunk, split_draft
 from weightrelay.publisher.base import Base
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Arrays
@@ -19,7 +19,8 @@ def test_a_base_that_has_rotted_is_not_coded_against(rots: bool) -> None:
     slot.out[:] = words.tobytes()
     base.close_slot(slot, head_hash)
     slot.out[77] ^= rots
-    [coded], [new_hash] = base.advance(weights, [chunk], delta=True)
+    [draft], [new_hash] = base.advance(weights, [chunk], delta=True)
+    coded, _ = split_draft(draft)
     out = memoryview(bytearray(words.nbytes))
     decode_chunk(coded, memoryview(words.tobytes()), out, chunk.tensor.dtype)
     assert (bytes(out), new_hash, coded == UNCHANGED) == (words.tobytes(), head_hash, not rots)

@@ -238,7 +238,7 @@ def test_a_store_takes_nothing_that_the_trainer_did_not_sign(local: LocalCluster
     )
     for route, body in {
         f"/manifests/{real.attempt}": forged.encoded,
-        f"/pieces/{piece.name}": encode_piece(piece.name, 0, piece.coded, sign),
+        f"/pieces/{piece.name}": encode_piece(piece.name, 0, piece.opened().coded, sign),
     }.items():
         reply = send(local.probe("store-1"), "PUT", route, body)
         assert (reply.status, "not signed" in reply.json["error"]) == (400, True)

@@ -92,7 +92,7 @@ def test_one_honest_relay_is_enough_to_keep_the_30_seconds(trainer: Trainer, lie
         assert impostor.was_asked_for_pieces
         assert impostor.asked["pieces"] or lie in (trickle, withhold)  # Those sit on a manifest.
     for path in files_of(local, "us-relay-2", version, "p*"):
-        assert any(decode_piece(path.read_bytes()).coded)
+        assert any(decode_piece(path.read_bytes()).opened().coded)
 
 
 def test_a_sibling_that_only_promises_is_not_waited_for(trainer: Trainer) -> None:

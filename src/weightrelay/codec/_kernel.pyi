@@ -21,6 +21,7 @@ class _Decoder(Protocol):
         """False, with `out` untouched, if `coded` is malformed."""
 
 encode_chunk: _Encoder
+draft_chunk: _Encoder
 decode_chunk: _Decoder
 encode_classes: _Encoder
 encode_planes: _Encoder

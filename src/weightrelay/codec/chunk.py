@@ -14,6 +14,8 @@ from weightrelay.errors import Corrupt
 from weightrelay.weights.dtypes import DType
 
 UNCHANGED = b""
+# Starts a draft that goes on with a u32 size, a coding of that size, and plain steps.
+_TWO_CODINGS = b"\xff"
 
 Decoding = tuple[bytes | memoryview, memoryview | None, memoryview, DType]
 
@@ -42,6 +44,22 @@ def encode_chunk(new: memoryview, base: memoryview | None, dtype: DType) -> byte
     return _kernel.encode_chunk(WIDTHS[dtype.name], new, base, scratch.view)
 
 
+def draft_chunk(new: memoryview, base: memoryview | None, dtype: DType) -> bytes:
+    """What `encode_chunk` gives, and for a chunk with few changes also its plain steps (pool.py).
+
+    Which is better depends on the rest of its piece, so both travel as far as `split_draft`.
+    """
+    return _kernel.draft_chunk(WIDTHS[dtype.name], new, base, scratch.view)
+
+
+def split_draft(draft: bytes) -> tuple[bytes, bytes]:
+    """The chunk's coding, and its plain steps, which are empty if it has none."""
+    if not draft.startswith(_TWO_CODINGS):
+        return draft, b""
+    end = 5 + int.from_bytes(draft[1:5], "little")
+    return draft[5:end], draft[end:]
+
+
 class Capture(NamedTuple):
     source: memoryview  # which others may be writing, or else the very same memory as `copy`
     copy: memoryview
@@ -53,8 +71,8 @@ class Capture(NamedTuple):
 def capture_chunks(jobs: Iterable[Capture]) -> list[tuple[bytes, bytes, int]]:
     """Copies each chunk in turn and encodes the copy, for one handover of the GIL.
 
-    Returns each coding, and the copy's hash and `checksum`. A base that has lost its own checksum
-    is not used.
+    Returns each `draft_chunk`, and the copy's hash and `checksum`. A base that has lost its own
+    checksum is not used.
     """
     batch = tuple((WIDTHS[job.dtype.name], *job[:4]) for job in jobs)
     return _kernel.capture_chunks(batch, scratch.view)

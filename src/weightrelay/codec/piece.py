@@ -12,10 +12,11 @@ from itertools import accumulate, pairwise, starmap
 import msgspec
 
 from weightrelay.codec import envelope
+from weightrelay.codec.pool import Pool, encode_pool
 from weightrelay.errors import Corrupt
 from weightrelay.weights.layout import CHUNK_BYTES, Layout
 
-MAGIC, _SLICE_MAGIC = b"WRP1", b"WRS1"
+_MAGICS = MAGIC, _SLICE_MAGIC, _POOLED_MAGIC = b"WRP1", b"WRS1", b"WRP2"
 # magic, attempt (version, fence, nonce), index, compacted, first chunk, chunk count
 _HEADER = struct.Struct("<4sQQQIBII")
 # A slice's header goes on: the index of the first slice, and how many there are.
@@ -38,6 +39,8 @@ _CUT_SHARE = 0.025
 # delta's piece must stay large beside the request that fetches it.
 _LEAST_SPANS, _LEAST_SPAN_BYTES = 128, CHUNK_BYTES // 2
 _LEAST_RANGES, _LEAST_RANGE_BYTES = 64, 4 * CHUNK_BYTES
+# A pool takes longer to open, and earlier releases can't. So it must save this much of its piece.
+_POOL_SAVES_SHARE, _POOL_SAVES_BYTES = 0.03, 512
 
 
 class Attempt(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -112,9 +115,14 @@ class Piece:
     coded: Sequence[memoryview]
     sealed: envelope.Opened
     slices: range  # the indexes of the pieces that hold the span: usually this one's alone
+    pool: Pool | None = None  # in place of `coded`, until it is `opened`
 
     def chunk(self, index: int) -> memoryview:
         return self.coded[index - self.span.start]
+
+    def opened(self) -> "Piece":
+        """One that has its chunks, for as long as the caller keeps it. It may raise Corrupt."""
+        return replace(self, coded=self.pool.open(), pool=None) if self.pool else self
 
 
 def encode_piece(
@@ -123,28 +131,46 @@ def encode_piece(
     coded: Sequence[bytes | memoryview],
     sign: envelope.Sign = envelope.unsigned,
     slices: Sequence[int] = (),
+    steps: Sequence[bytes] = (),
 ) -> bytes:
+    """Given each chunk's plain `steps`, it pools them if that makes the piece clearly smaller."""
     attempt = msgspec.structs.astuple(name.attempt)
     magic = _SLICE_MAGIC if len(slices) > 1 else MAGIC
+    body = [struct.pack(f"<{len(coded)}I", *map(len, coded)), *coded]
+    if magic == MAGIC and steps and (pool := _pool_if_smaller(coded, steps)):
+        magic, body = _POOLED_MAGIC, [pool]
     header = _HEADER.pack(magic, *attempt, name.index, name.compacted, first_chunk, len(coded))
     if magic == _SLICE_MAGIC:
         header += _SLICES.pack(slices[0], len(slices))
-    sizes = struct.pack(f"<{len(coded)}I", *map(len, coded))
-    return envelope.seal([header, sizes, *coded], sign)
+    return envelope.seal([header, *body], sign)
+
+
+def _pool_if_smaller(coded: Sequence[bytes | memoryview], steps: Sequence[bytes]) -> bytes | None:
+    size_bytes = sum(4 + len(it) for it in coded)
+    limit_bytes = size_bytes - max(_POOL_SAVES_SHARE * size_bytes, _POOL_SAVES_BYTES)
+    if sum(len(it) for it, plain in zip(coded, steps, strict=True) if not plain) > limit_bytes:
+        return None  # as in a usual delta
+    pool = encode_pool(coded, steps)
+    return pool if len(pool) <= limit_bytes else None
 
 
 def decode_piece(data: bytes | memoryview) -> Piece:
     """Checks the checksum and the framing. The chunks stay coded, as views of `data`."""
     sealed = envelope.unseal(data, "a piece")
     body = sealed.body
-    if len(body) < _HEADER.size or body[:4] not in (MAGIC, _SLICE_MAGIC):
+    if len(body) < _HEADER.size or body[:4] not in _MAGICS:
         raise Corrupt("not a piece, or one in a newer format: upgrade weightrelay")
     magic, version, fence, nonce, index, compacted, first, count = _HEADER.unpack_from(body)
     table_start = _HEADER.size + (_SLICES.size if magic == _SLICE_MAGIC else 0)
-    table_end = table_start + 4 * count
+    table_end = table_start + (0 if magic == _POOLED_MAGIC else 4 * count)
     if compacted > 1 or count > MAX_SPAN_CHUNKS or table_end > len(body):
         raise Corrupt("a piece has a malformed header")
-    slices = range(index, index + 1)
+    name = PieceName(Attempt(version, fence, nonce), index, bool(compacted))
+    span, slices = range(first, first + count), range(index, index + 1)
+    if magic == _POOLED_MAGIC:
+        if compacted:  # Nothing vouches for a compacted piece before it is decoded.
+            raise Corrupt("a pooled piece has a malformed header")
+        return Piece(name, span, (), sealed, slices, Pool(body[table_start:], count))
     if magic == _SLICE_MAGIC:
         first_slice, slice_count = _SLICES.unpack_from(body, _HEADER.size)
         slices = range(first_slice, first_slice + slice_count)
@@ -154,14 +180,13 @@ def decode_piece(data: bytes | memoryview) -> Piece:
     edges = list(accumulate(sizes, initial=table_end))
     if edges[-1] != len(body):
         raise Corrupt("a piece's chunks do not add up to its size")
-    name = PieceName(Attempt(version, fence, nonce), index, bool(compacted))
     coded = [body[start:end] for start, end in pairwise(edges)]
-    return Piece(name, range(first, first + count), coded, sealed, slices)
+    return Piece(name, span, coded, sealed, slices)
 
 
 def piece_named_by(start: bytes) -> PieceName | None:
     """What the first bytes of a file say that it is, if it is a piece."""
-    if len(start) < _HEADER.size or start[:4] not in (MAGIC, _SLICE_MAGIC):
+    if len(start) < _HEADER.size or start[:4] not in _MAGICS:
         return None
     _, version, fence, nonce, index, compacted, _, _ = _HEADER.unpack_from(start)
     return PieceName(Attempt(version, fence, nonce), index, bool(compacted))

@@ -3,6 +3,7 @@
 import asyncio
 
 from weightrelay.codec import envelope
+from weightrelay.codec.chunk import split_draft
 from weightrelay.codec.piece import Attempt, PieceName, cut_range, cut_slices, encode_piece
 from weightrelay.protocol.manifest import PieceInfo
 from weightrelay.runtime.tasks import gather_or_cancel
@@ -22,7 +23,7 @@ class Packer:
 
     async def put_range(self, number: int, coded: dict[int, bytes]) -> None:
         """Stores a delta's range as one piece or several. Empties `coded`, as `put_run` does."""
-        sizes_bytes = [len(coded[chunk]) for chunk in sorted(coded)]
+        sizes_bytes = [len(split_draft(coded[chunk])[0]) for chunk in sorted(coded)]
         runs = cut_range(self._layout, number, min(coded), sizes_bytes)
         await gather_or_cancel(
             *(self.put_run(indexes, chunks, coded) for indexes, chunks in runs.items())
@@ -31,12 +32,16 @@ class Packer:
     async def put_run(self, indexes: range, chunks: range, coded: dict[int, bytes]) -> None:
         """Stores the chunks as one piece, or as slices if there are several indexes. Takes them out
         of `coded`, so they aren't held twice while the stores write."""
-        slices = cut_slices([coded.pop(chunk) for chunk in chunks], len(indexes))
+        codings, steps = map(list, zip(*(split_draft(coded.pop(it)) for it in chunks), strict=True))
+        slices = cut_slices(codings, len(indexes))
+        codings.clear()
 
         async def put(index: int, parts: list[memoryview]) -> None:
             name, sign = PieceName(self._attempt, index), self._sign
             async with self._turns:
-                data = await in_thread(None, encode_piece, name, chunks.start, parts, sign, indexes)
+                data = await in_thread(
+                    None, encode_piece, name, chunks.start, parts, sign, indexes, steps
+                )
                 parts.clear()
                 await self._stores.put(name, data)
             self.stored[index] = PieceInfo.of(

@@ -5,7 +5,7 @@ from contextlib import AsyncExitStack
 from dataclasses import dataclass
 
 from weightrelay.codec import envelope
-from weightrelay.codec.chunk import UNCHANGED, encode_chunk
+from weightrelay.codec.chunk import UNCHANGED, draft_chunk
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
 from weightrelay.net.client import Client
@@ -97,7 +97,7 @@ class _Undo:
             coded = dict.fromkeys(run, UNCHANGED)
             for slot in wanted:
                 base, dtype = bases.get(slot.chunk.key), slot.chunk.tensor.dtype
-                coded[slot.chunk.index] = encode_chunk(slot.out, base.out if base else None, dtype)
+                coded[slot.chunk.index] = draft_chunk(slot.out, base.out if base else None, dtype)
             return coded
 
         return await in_thread(pool, encode)

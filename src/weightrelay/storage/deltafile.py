@@ -16,7 +16,7 @@ from pathlib import Path
 from typing import TypeVar
 
 from weightrelay.codec import envelope, packing
-from weightrelay.codec.chunk import Coding, coding_of, decode_chunk, encode_chunk
+from weightrelay.codec.chunk import Coding, coding_of, decode_chunk, draft_chunk, split_draft
 from weightrelay.codec.piece import (
     Attempt,
     Piece,
@@ -126,7 +126,7 @@ class DeltaFile:
                 or piece.span != self.manifest.piece_chunks[index]
             ):
                 raise Corrupt("a piece is not the one that its manifest names")
-        return piece
+            return piece.opened()  # here, so that the file is blamed for a malformed pool
 
     def count_codings(self) -> Counter[Coding]:
         """Reads, and so checks, every piece."""
@@ -201,11 +201,12 @@ class _Source:
 
 def _code_piece(base: _Source, new: _Source, spans: Sequence[range], index: int) -> bytes:
     span, base_buffer, new_buffer = spans[index], _chunk_buffer(), _chunk_buffer()
-    coded = []
+    drafts = []
     for chunk in new.layout.chunks[span.start : span.stop]:
         before = base.read_base_of(chunk, base_buffer)
-        coded.append(encode_chunk(new.read(chunk, new_buffer), before, chunk.tensor.dtype))
-    return encode_piece(PieceName(_ATTEMPT, index), span.start, coded)
+        drafts.append(draft_chunk(new.read(chunk, new_buffer), before, chunk.tensor.dtype))
+    coded, steps = zip(*map(split_draft, drafts), strict=True)
+    return encode_piece(PieceName(_ATTEMPT, index), span.start, coded, steps=steps)
 
 
 def _apply_piece(base: _Source, delta: DeltaFile, fd: int, index: int) -> bool:

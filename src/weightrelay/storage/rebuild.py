@@ -22,6 +22,7 @@ from weightrelay.storage.chain import Supply
 from weightrelay.weights.layout import Chunk
 
 _PIECES_IN_MEMORY_BYTES = 96 << 20
+_OPENED_POOLS_BYTES = 32 << 20
 _CHUNKS_PER_CALL = 16
 
 
@@ -55,6 +56,7 @@ class Rebuilder:
         self._supply = supply
         self._pool = pool
         self._memory = ByteSemaphore(_PIECES_IN_MEMORY_BYTES)
+        self._opened_memory = ByteSemaphore(_OPENED_POOLS_BYTES)
 
     async def fill(self, route: Route, target: Manifest, slots: Sequence[Slot]) -> list[Slot]:
         """On return, what is in every slot has been hashed, and is the target's.
@@ -69,7 +71,8 @@ class Rebuilder:
             pieces[key] = join_slices(await fetch_slices(self._supply, *key))
 
         def apply() -> list[Slot]:
-            chains = (_chain(slot, *plan, pieces) for slot, plan in zip(slots, plans, strict=True))
+            opened = {key: piece.opened() for key, piece in pieces.items()}
+            chains = (_chain(slot, *plan, opened) for slot, plan in zip(slots, plans, strict=True))
             return [
                 slot
                 for slot, made in zip(slots, make_chunks(chains), strict=True)
@@ -84,7 +87,9 @@ class Rebuilder:
         )
         async with self._memory.claim(int(size_bytes)):
             await map_bounded(wanted, fetch, width=min(4, len(wanted)))
-            bad = await in_thread(self._pool, apply)
+            opened_bytes = sum(it.pool.opened_bytes for it in pieces.values() if it.pool)
+            async with self._opened_memory.claim(opened_bytes):
+                bad = await in_thread(self._pool, apply)
             pieces.clear()
         for slot in bad:
             await self._supply.chunk(target, slot.chunk.index, slot.out)

@@ -9,6 +9,13 @@
 #define SAMPLE_ERROR 1.03 /* of the steps' estimate, where the number of changes is known */
 #define CLOSE_CALL 1.25   /* Elsewhere a sample is not trusted with a ratio below this. */
 
+#define TWO_CODINGS 255 /* the first byte of a draft that has plain steps: see chunk.py */
+#define DRAFT_HEADER_BYTES 5
+/* A longer coding gains little by sharing its tables. Those of BY_CLASS are the smallest. */
+#define FEW_CODED_BYTES(coding) ((coding) == BY_CLASS ? 1536u : 4096u)
+#define FEW_PLAIN_BYTES 16384
+#define PLAIN_GROWTH_BYTES 1024 /* The outbox counts on drafts not much larger than their chunks. */
+
 static bool is_short_float(const Chunk *chunk) {
     const byte *widths = chunk->widths;
     return chunk->plane_count >= 3 && widths[0] == 1 && widths[1] >= 5 && word_bytes(chunk) == 2;
@@ -99,6 +106,20 @@ size_t encode_chunk(const Chunk *chunk, const void *new) {
     }
     if (to == coded) coded[0] = RAW, memcpy(coded + 1, new, best);
     return 1 + best;
+}
+
+size_t draft_chunk(const Chunk *chunk, const void *new) {
+    byte *coded = chunk->scratch->coded;
+    size_t size = encode_chunk(chunk, new);
+    if (!chunk->base || size == 0 || size > FEW_CODED_BYTES(*coded)) return size;
+    byte *steps = coded + DRAFT_HEADER_BYTES + size;
+    *steps = STEPS;
+    size_t steps_size = 1 + encode_plain_planes(chunk, new, steps + 1);
+    if (steps_size > FEW_PLAIN_BYTES || steps_size > chunk->size_bytes + PLAIN_GROWTH_BYTES)
+        return size;
+    memmove(coded + DRAFT_HEADER_BYTES, coded, size);
+    *coded = TWO_CODINGS, put_u32(coded + 1, size);
+    return DRAFT_HEADER_BYTES + size + steps_size;
 }
 
 size_t encode_classes(const Chunk *chunk, const void *new) {

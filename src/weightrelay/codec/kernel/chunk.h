@@ -10,6 +10,9 @@ typedef enum { UNCHANGED, RAW, PLANES, STEPS, BY_CLASS, KEYFRAME } Coding;
  * more than one byte more than `new`. */
 size_t encode_chunk(const Chunk *chunk, const void *new);
 
+/* The same, but a chunk with few changes also gets its plain steps, for its piece to pool. */
+size_t draft_chunk(const Chunk *chunk, const void *new);
+
 /* BY_CLASS whatever it costs, without the first byte. Nothing if it can't be had. */
 size_t encode_classes(const Chunk *chunk, const void *new);
 

@@ -153,7 +153,7 @@ static void run_capture(Job *job) {
     Chunk *chunk = &job->chunk;
     digests()->survey(job->in.buf, job->out.buf, chunk->base, chunk->size_bytes, &job->found);
     if (job->found.base_checksum != job->base_checksum) chunk->base = NULL;
-    job->coded_bytes = encode_chunk(chunk, job->out.buf);
+    job->coded_bytes = draft_chunk(chunk, job->out.buf);
     if ((job->coded = malloc(job->coded_bytes + 1)))
         memcpy(job->coded, chunk->scratch->coded, job->coded_bytes);
 }
@@ -185,6 +185,7 @@ static size_t encode_planes_alone(const Chunk *chunk, const void *new) {
     }
 
 BIND(encode_chunk, encode, encode_chunk)
+BIND(draft_chunk, encode, draft_chunk)
 BIND(decode_chunk, decode, decode_chunk)
 BIND(encode_classes, encode, encode_classes)
 BIND(encode_planes, encode, encode_planes_alone)
@@ -206,6 +207,7 @@ static PyObject *use_isa(PyObject *Py_UNUSED(module), PyObject *args) {
 
 static PyMethodDef methods[] = {
     {"encode_chunk", py_encode_chunk, METH_VARARGS, NULL},
+    {"draft_chunk", py_draft_chunk, METH_VARARGS, NULL},
     {"decode_chunk", py_decode_chunk, METH_VARARGS, NULL},
     {"decode_chunks", py_decode_chunks, METH_VARARGS, NULL},
     {"hash_chunks", py_hash_chunks, METH_VARARGS, NULL},

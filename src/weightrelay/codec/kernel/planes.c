@@ -163,9 +163,9 @@ static bool is_zeros(const byte *plain, size_t size) {
     return size == 0 || (plain[0] == 0 && memcmp(plain, plain + 1, size - 1) == 0);
 }
 
-static byte *write_stream(const byte *plain, size_t size, byte *to) {
-    if (is_zeros(plain, size)) return put_u32(to, 0);
-    size_t stored_size = rans_encode(plain, size, to + 4);
+static byte *write_stream(const byte *plain, size_t size, bool stays_plain, byte *to) {
+    if (!stays_plain && is_zeros(plain, size)) return put_u32(to, 0);
+    size_t stored_size = stays_plain ? size : rans_encode(plain, size, to + 4);
     if (stored_size == size) memcpy(to + 4, plain, size);
     return put_u32(to, stored_size) + stored_size;
 }
@@ -182,7 +182,7 @@ static const byte *read_stream(Reader *coded, size_t size, byte *spare) {
 
 /* ---- Chunks ---- */
 
-size_t encode_planes(const Chunk *chunk, const void *new, byte *start) {
+static size_t write_planes(const Chunk *chunk, const void *new, bool stays_plain, byte *start) {
     const Loops *loops = loops_for(chunk);
     Scratch *scratch = chunk->scratch;
     const void *words = new;
@@ -192,7 +192,7 @@ size_t encode_planes(const Chunk *chunk, const void *new, byte *start) {
         Changes changes = loops->gather(new, chunk->base, count, scratch->gaps, scratch->words);
         if (changes.count == 0) return 0;
         to = put_u32(put_u32(to, changes.count), changes.gap_bytes);
-        to = write_stream(scratch->gaps, changes.gap_bytes, to);
+        to = write_stream(scratch->gaps, changes.gap_bytes, stays_plain, to);
         words = scratch->words, count = changes.count;
     }
     int shift = 8 * loops->word_bytes;
@@ -200,9 +200,18 @@ size_t encode_planes(const Chunk *chunk, const void *new, byte *start) {
         int width = chunk->widths[i];
         loops->extract(words, count, shift -= width, width, scratch->plane);
         pack(scratch->plane, count, width, !chunk->base);
-        to = write_stream(scratch->plane, packed_bytes(count, width, !chunk->base), to);
+        size_t size = packed_bytes(count, width, !chunk->base);
+        to = write_stream(scratch->plane, size, stays_plain && !is_zeros(scratch->plane, size), to);
     }
     return to - start;
+}
+
+size_t encode_planes(const Chunk *chunk, const void *new, byte *start) {
+    return write_planes(chunk, new, false, start);
+}
+
+size_t encode_plain_planes(const Chunk *chunk, const void *new, byte *start) {
+    return write_planes(chunk, new, true, start);
 }
 
 /* NULL unless the gaps mark just as many words as there are changes, all within the chunk. */

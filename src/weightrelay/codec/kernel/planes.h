@@ -38,5 +38,8 @@ double estimate_planes(const Chunk *chunk, const void *new, size_t stride, size_
 /* Writes within the scratch's `coded`, and returns how much: nothing if `new` is the base. */
 size_t encode_planes(const Chunk *chunk, const void *new, byte *start);
 
+/* The same, with no stream entropy-coded. Only a plane of zeros is left out. */
+size_t encode_plain_planes(const Chunk *chunk, const void *new, byte *start);
+
 /* False, with `out` untouched, if `coded` is malformed. */
 bool decode_planes(const Chunk *chunk, Reader coded, void *out);

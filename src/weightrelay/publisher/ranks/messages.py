@@ -54,8 +54,8 @@ class Order(msgspec.Struct, frozen=True, array_like=True):
     what: Compare | Recall | Upload
 
 
-class Codings(msgspec.Struct, frozen=True, array_like=True):
-    """From a helper to a packer."""
+class Codings(msgspec.Struct, frozen=True, array_like=True, tag=True):
+    """Drafts, from a helper to a packer. The tag makes a packer that knows no drafts refuse."""
 
     by_first_chunk: dict[int, list[bytes]]
 

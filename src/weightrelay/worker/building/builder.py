@@ -140,6 +140,8 @@ class Builder:
         piece = join_slices(slices)
         if not piece.span or piece.span.stop > standby.layout.chunk_count:
             raise Corrupt(f"{piece.name} does not fit the layout of its base")
+        if piece.pool:
+            piece = await in_thread(self._pool, piece.opened)
 
         def apply(span: range) -> None:
             chains: Iterator[list[Decoding]] = (
