@@ -253,3 +253,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-operators-leads](bug-x-operators-leads.md): an old key after `retire`'s check, and what `wait` overlooked
 - [bug-h15-starved-stores](bug-h15-starved-stores.md): H15, a store that was short of CPU was given handshakes to do
 - [bug-x-split-region-limit](bug-x-split-region-limit.md): a split region took twice its link limit
+- [bug-t25-slow-store](bug-t25-slow-store.md): T25, three cases of the link that held only with some seeds

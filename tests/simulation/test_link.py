@@ -305,6 +305,22 @@ def _store_is_slow(fleet: Linked, share: float, is_alone: bool, changed: float) 
 def test_a_slow_store_costs_seconds(share: float, is_alone: bool, changed: float) -> None:
     outcome = outcome_of(_store_is_slow, share, is_alone, changed)
     assert outcome.beyond_ideal_s < 7
+    assert outcome.wasted_s < 3
+
+
+_T25 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T25: both relays fetch some")
+
+
+@pytest.mark.parametrize(
+    ("share", "is_alone", "changed"),
+    [
+        pytest.param(0.03, False, _OUTLASTS_A_STEP, marks=_T25),
+        (0.03, True, _USUAL),
+        (0.3, True, _OUTLASTS_A_STEP),
+    ],
+)
+def test_a_slow_store_costs_few_bytes(share: float, is_alone: bool, changed: float) -> None:
+    outcome = outcome_of(_store_is_slow, share, is_alone, changed)
     # What the slow store had sent of a piece is lost with its connection, however small the delta.
     assert outcome.copies < 1.1 or outcome.wasted_s < 0.25
 

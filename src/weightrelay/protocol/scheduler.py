@@ -854,7 +854,8 @@ class Scheduler:
         if not want.largest_bytes:  # Its manifest may be queued behind pieces of unknown size.
             return 2 * pace.usual_reply_s if is_timed and want.bits & 1 else 0.0
         most_s = max(self._timing.stall_s, pace.usual_reply_s if is_timed else 0.0)
-        return 2 * min(pace.usual_s(want.largest_bytes), most_s)
+        both_s = 2 * min(pace.usual_s(want.largest_bytes), most_s)
+        return both_s if both_s > self._timing.deadline_s else 0.0  # A stall has room for less.
 
     def _measure_link(self, series: Series, want: _Want) -> None:
         """A relay that has never used the link can't tell whether the link is slow or another relay

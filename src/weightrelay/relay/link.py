@@ -114,6 +114,7 @@ class Link:
         self.has_workers: Callable[[], bool] = lambda: True
         self.count_workers: Callable[[], int] = lambda: 0
         self.count_sent_bytes: Callable[[], int] = lambda: 0  # to workers and relays
+        self.has_backlog: Callable[[], bool] = lambda: False  # of what workers have asked for
         self.held = ItemSet()  # what this relay announces
         self.left_version = 0  # the newest delta that it has left to the other relays
         self.traffic = Traffic()
@@ -282,6 +283,8 @@ class Link:
 
         def copies_due(piece: Item) -> int:
             """One has gone if another relay has it. If none has, its two seeds should have."""
+            if not self.has_backlog():  # No worker has asked for more than has gone.
+                return 0
             series, position = locate(piece)
             if any(self.scheduler.announced_by(it, series) >> position & 1 for it in siblings):
                 return 1

@@ -80,6 +80,7 @@ class Relay:
         self._link.count_sent_bytes = lambda: (
             self._seeder.count_sent_bytes() + self._for_siblings.count_sent_bytes()
         )
+        self._link.has_backlog = self._seeder.has_backlog
         self._seeder.on_waiting = self._prefetcher.on_waiting_worker
         self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores

@@ -67,6 +67,7 @@ class Subscriber:
         self.deltas, self.snapshots = deque[Item](), deque[Item]()  # as they were requested
         self.has_work = asyncio.Event()
         self.counted_bytes = 0
+        self.unacknowledged_bytes = 0  # of blocks, as of the last count
         self.has_pinged = self.is_leaving = False
         self.standing = ItemSet()  # what is to be sent as soon as it is held
 
@@ -143,8 +144,13 @@ class Uploader:
         for subscriber, connection in self._subscribers.items():
             new_bytes = max(0, connection.delivered_bytes() - subscriber.counted_bytes)
             subscriber.counted_bytes += new_bytes
+            subscriber.unacknowledged_bytes = max(0, subscriber.unacknowledged_bytes - new_bytes)
             self._sent_bytes += new_bytes
         return self._sent_bytes
+
+    def has_backlog(self) -> bool:
+        """As of the last count of the bytes sent."""
+        return any(it.unacknowledged_bytes for it in self._subscribers)
 
     def pass_on(self, pending: PendingVersion) -> None:
         self._pending_version = pending
@@ -279,6 +285,7 @@ class Uploader:
                 for start in range(0, len(data), _FRAME_BYTES):
                     stop = start + _FRAME_BYTES
                     block = Block(series, position, data[start:stop], is_last and stop >= len(data))
+                    subscriber.unacknowledged_bytes += len(block.data)
                     await connection.send([*subscriber.take_outbox(), block])
 
 
