@@ -29,3 +29,6 @@ Such a relay no longer hears its sibling, and downloads as if that were dead.
 
 **Trying to break the yielding** found a relay that gave up its share with no sibling, and a sound one that did so for good after one freeze: nobody asked it for the pieces that it
 read on waking. Those no longer count (`test_what_a_relay_reads_on_waking_…`).
+
+That excused all that crossed within 5 s of any pause, so a slow relay that paused every 7 s never yielded: on virtual time a dense delta was 16 s late, and 11 s of the link were wasted. Only a pause of over 2.5 s,
+after which a sibling may have taken over, now excuses anything that follows it. The same case is 2 to 3 s late (`test_short_pauses_do_not_hide_…`). A slow relay whose pauses are both that long and that frequent still keeps its share.

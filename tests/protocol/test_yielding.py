@@ -71,3 +71,18 @@ def test_what_a_relay_reads_on_waking_is_not_held_against_its_nic(ticks_first: b
     relay.download(500_000)
     relay.send(10, 0)
     assert not relay.yielding.is_on
+
+
+@pytest.mark.parametrize(("bytes_per_s", "yields"), [(50_000, True), (500_000, False)])
+def test_short_pauses_do_not_hide_a_slow_nic_or_pass_for_one(
+    bytes_per_s: int, yields: bool
+) -> None:
+    relay = Relay()
+    relay.send(1, 0)
+    for _ in range(3):
+        relay.now_s += 2
+        relay.send(1, 0)
+        relay.download(500_000)
+        relay.send(3, bytes_per_s)
+        relay.download(500_000)  # The next pause holds this up.
+    assert relay.yielding.is_on == yields

@@ -28,7 +28,7 @@ class Yielding:
         # While it yields: what it failed to send. Doing that in a second also shows recovery.
         self._failed_bytes = math.inf
         self._ticked_at_s, self._pauses = math.inf, 0  # how many ticks in a row have been late
-        self._woke_at_s = -math.inf  # What came while it was paused, nobody needs from it now.
+        self._judged_from_s = -math.inf  # A pause, and not its NIC, explains what crossed before.
         self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)  # at the last few versions
         self._crossed = deque[tuple[float, Item, int]]()  # in the last `stall_s`
         self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
@@ -57,9 +57,12 @@ class Yielding:
         copies_due: Callable[[Item], int],
     ) -> None:
         """A piece that needs seconds on the link doesn't count: a sound NIC may need as long."""
-        is_late, self._ticked_at_s = now_s - self._ticked_at_s > TIMING.deadline_s, now_s
-        self._pauses = self._pauses + 1 if is_late else 0
-        self._woke_at_s = now_s if is_late else self._woke_at_s
+        gap_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
+        self._pauses = self._pauses + 1 if gap_s > TIMING.deadline_s else 0
+        if gap_s > TIMING.link_deadline_s:  # Another may have taken over what it now reads.
+            self._judged_from_s = now_s + TIMING.stall_s
+        elif self._pauses:
+            self._judged_from_s = max(self._judged_from_s, now_s)
         sent, crossed = self._sent_bytes, self._crossed
         sent.append(sent_bytes)
         while crossed and crossed[0][0] < now_s - TIMING.stall_s + TIMING.deadline_s:
@@ -67,7 +70,7 @@ class Yielding:
         owed_bytes = sum(
             size_bytes * copies_due(piece)
             for at_s, piece, size_bytes in crossed
-            if self._woke_at_s + TIMING.stall_s < at_s < now_s - TIMING.link_deadline_s
+            if self._judged_from_s < at_s < now_s - TIMING.link_deadline_s
             and size_bytes < 2 * link_bytes_per_s
         )
         last_second_bytes = sent_bytes - sent[max(0, len(sent) - 1 - _SECOND_TICKS)]
