@@ -26,8 +26,12 @@ So shorter deadlines alone would take calling a relay dead after about 0.4 s of 
 
 A reader of the documents saw that workers fall 4 behind only because we space commits by a third of the lease. With a floor of 0.8 s in `earliest_commit_s`, workers beside a frozen relay were at most 2 behind
 under leases of 0.75, 1 and 1.5 s, on virtual time and in a few seeds each. A floor of 0.67 s left one 4 behind. Workers need no change, and must not count on a floor, since an older trainer has none.
-Under 0.75 s one of two seeds still let the lease run out for a moment, as a worker waits at least 0.3 s before it asks its other relay.
-That part is still open. The floor is `LEAST_INTERVAL_S`, and its test is `test_a_frozen_relay_is_replaced_within_a_lease_of_one_second`. Its cost is that no lease allows more than a version every 0.8 s.
+The floor is `LEAST_INTERVAL_S`, and its test is `test_a_frozen_relay_is_replaced_within_a_lease_of_one_second`. Its cost is that no lease allows more than a version every 0.8 s.
+
+**Leases under 1 s** still ran out for a moment, as a worker waited at least 0.3 s before it asked its other relay. It now waits only for what the lease leaves beyond 0.6 s. With eight seeds each, leases of 0.5 and 0.6 s
+ran out in all runs before, and none from 0.5 to 1 s does now (`test_a_lease_of_half_a_second_outlasts_a_frozen_relay`). The cost is that under a lease of about 0.8 s or less, each worker asks all of its relays for most reads.
+
+**Still open.** A lease of 0.4 s runs out now and then with no fault. It counts from the asking of one read to the answer of the next, and neither a worker's reads nor a relay's overlap. We have not tried overlapping them.
 
 **What is impossible** is only a lease that is shorter than a read of the head takes.
 

@@ -226,11 +226,11 @@ def test_a_frozen_relay_is_replaced_within_a_lease_of_one_second() -> None:
     assert _apart(_most_behind_beside_a_frozen_relay, 0, 1) <= MAX_BEHIND
 
 
-def _is_cut_off_beside_a_frozen_relay(lease_s: float) -> bool:
+def _is_ever_cut_off(lease_s: float, is_relay_frozen: bool) -> bool:
     with Crowd.running(world := World(0), replace(_SHAPE, lease_s=lease_s)) as fleet:
         fleet.has_rollouts = False
         Schedule(fleet).settle()
-        fleet.processes[fleet.relays[0]].freezes += 1
+        fleet.processes[fleet.relays[0]].freezes += is_relay_frozen
         for _ in range(100):
             world.run(0.02)
             for name, node in fleet._workers.items():
@@ -240,6 +240,10 @@ def _is_cut_off_beside_a_frozen_relay(lease_s: float) -> bool:
         return False
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T8: a worker waits 0.3 s to hedge")
 def test_a_lease_of_half_a_second_outlasts_a_frozen_relay() -> None:
-    assert not _apart(_is_cut_off_beside_a_frozen_relay, 0.5)
+    assert not _apart(_is_ever_cut_off, 0.5, True)
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="T8: reads don't overlap")
+def test_a_lease_of_0_3_s_never_runs_out_with_no_fault() -> None:
+    assert not _apart(_is_ever_cut_off, 0.3, False)

@@ -29,6 +29,9 @@ from weightrelay.worker.timeline import Timeline
 
 _GOODBYE_TIMEOUT_S = 0.5
 _FIRST_READ_S = 2.0  # for which a worker that has just started waits its turn
+# A lease runs from the asking of one read to the answer of the next. Only what it leaves beyond
+# this can be spent on waiting for a silent relay.
+_TWO_READS_S = 0.6
 
 
 class _Reply(NamedTuple):
@@ -124,6 +127,7 @@ class HeadWatcher:
         # A question that is not urgent waits for the relay's next read.
         patience_s = max(period_s * 1.5 + 0.3, self._lease_s / 4)
         hedge_s = max(0.3, period_s / 2) if urgent else patience_s
+        hedge_s = min(hedge_s, max(self._lease_s - _TWO_READS_S, 0.0))
         try:
             state, asked_at_s, is_confirmed = await self._relays.hedged(ask, hedge_s=hedge_s)
         except WeightRelayError as error:
