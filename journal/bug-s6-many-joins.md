@@ -47,8 +47,17 @@ So the relay waits until it has all that the worker lacks. And at first a late w
 Such a region draws more copies than before ([T10](bug-t10-starved-workers.md)). The worker's clock stands still while it is short of CPU, so [such workers](bug-t10-starved-workers.md) draw little more.
 
 A worker whose peers are all the attacker's needs a copy from a relay, like one that reaches no peer. The relays' NICs bound how many of those can be served in time.
-**That is still open.** In the model, 100 workers with no usable peer took 216 s over a delta of 5% (`test_workers_are_in_time_though_none_has_an_honest_peer`). The rule for lateness made that worse: with two seeds, 158 and 154 s became 207 and 218 at that very commit, and a relay's 62 copies became 89.
-The NICs alone would need about 30 s, and we have not traced the rest.
+**That is still open.** In the model, 100 workers with no usable peer take 39 s over a usual delta, for which the NICs need 25 (`test_workers_are_in_time_though_none_has_an_honest_peer`).
+The relays serve most of them only once they are late. With a delta of 5% it is impossible: 100 copies of 1.4 MB need 117 s of two NICs of 625 kB/s. The test once used that delta, and so could never have passed.
+
+**The rule for lateness made this worse at first.** A late worker with no peers still queued six requests at each relay. With 100 of them the end of each queue grew 15 s old, the relay counted as overdue,
+and the other was asked too: 1,257 of 3,114 requests. Every late worker now asks for one item at a time (`test_in_a_hurry_a_worker_with_no_peers_…`). That costs a round trip in the region for each item.
+
+| In the model, with two seeds: seconds; copies from the busier relay | Without the rule | With it, at first (one seed) | Now |
+|---|---|---|---|
+| 100 victims, a delta of 5% | 156 to 166; 61 to 65 | 216; 91 | 135; 54 |
+| 100 victims, a usual delta | 48 to 49; 70 to 72 | 47; 75 | 39; 56 |
+| 20 victims, 5% | 34 to 48; 12 to 18 | 50; 19 | 33 to 41; 12 to 15 |
 
 **Tests.** `test_one_that_joins_many_times_…` in `tests/protocol/test_tracker.py`, `tests/simulation/test_many_joins.py`, `test_a_worker_is_in_time_though_the_only_seed_…`, and `test_stalls_do_not_cost_…` in `tests/worker/test_peers.py`.
 
@@ -74,3 +83,7 @@ a victim from a relay only by being the quicker. The relay is tried again as soo
 
 **Still open (T24).** Each late worker tries each relay, so the copies still grow with the workers. And in the model of `benchmarks/fanout` the fix changes little: with 100 workers and NICs 16 times slower, a relay
 sends 10 to 14 copies, and 11 to 15 without it (`test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow`). [A hard limit](bug-t10-starved-workers.md) shows that 3.5 would have done there, but it makes slower regions late.
+
+With four seeds there, a relay sends 9.6 copies on average without the rule for lateness, and 11.7 with it. The difference is a late worker's last pieces, which it asks a relay for though a peer is sending them.
+Leaving those to the peer for 5 s gave 10.1, but a peer that trickles would gain the same 5 s, which is all that the rule has to spare. So the rule stays as it is: without it one attacker makes a delta a minute late,
+and the 30 s come before the 4 copies, which were broken there anyway.

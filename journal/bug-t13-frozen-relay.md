@@ -16,6 +16,8 @@
 Measured again after [T22](bug-t22-very-slow-link.md), the larger delta took 29.5 s with no fault and 31.0 s with the freeze. At 24.3% it would need about 30.0 s with no fault, which leaves nothing for a freeze.
 That costs at least one piece and a round trip (0.3 s), and up to 3 s if it comes at the very end. So the time would have to come from the case with no fault. We have not tried that.
 
+We did try shorter queues, of a quarter of a second and two spare pieces. The freeze then gave 30.3 and 30.9 s, against 30.6 and 30.8 without them, on a busy machine. We didn't keep them.
+
 **Test.** `test_a_relay_that_freezes_in_mid_transfer_wastes_little_of_the_link`.
 
 **Cost.** See T3.

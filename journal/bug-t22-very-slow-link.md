@@ -37,3 +37,6 @@ beyond the 5 s of a stall, which is no longer capped at 10 s if pieces have real
 
 **Trying to break it.** At 300 kbit/s a frozen store or relay left deltas in time, and a drop to 240 kbit/s cost up to 1.11 copies. Under a link limit one tiny piece could set the pace for good, which is fixed.
 One drop to 160 kbit/s in mid-transfer took 43 s where 29 are ideal, at 2.7 copies, and was not followed up.
+
+**A piece that needs over 15 s** is still open too. A relay that has not yet timed the link gives its sibling a stall and twice 5 s, and then fetches the piece itself. On virtual time, one piece of 21 s took 28, at 1.3 copies,
+with each of eight seeds (`test_a_piece_that_needs_over_15_s_on_the_link_crosses_once`). Waiting longer would give a false claim as long, so a store would have to vouch that it is sending. We have not tried that.

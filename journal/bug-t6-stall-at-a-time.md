@@ -42,4 +42,5 @@ The test is `test_nothing_old_crosses_the_link_for_a_woken_…`. A worker that d
 That is shown for a NIC that needs 90 s or more.
 
 **Still open.** The line is at 75 s, since two stalls of 5 s go by before the worker knows what is gone, and it needs some seconds to hash and swap. The stalls are our own: a relay says `Lacking` only when
-it is told of one, though it knows at once. Saying it sooner was not tried. `test_nothing_old_crosses_the_link_for_a_nic_that_is_only_just_fast_enough` is expected to fail. Found by a reader of the documents.
+it is told of one, though it knows at once. We tried saying it at the first stall, which is for a manifest that the relay does hold. The worker was then served 5 s sooner, but the line stayed at 75 s.
+It judges its pace by the whole spans of the last 14 s, of which there are five or six, and one too few makes it turn back. Rounding up would risk the 90 s, so we kept neither. `test_nothing_old_crosses_the_link_for_a_nic_that_is_only_just_fast_enough` is expected to fail. Found by a reader of the documents.

@@ -29,10 +29,10 @@ def test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow() -> N
         raise BugShows(f"it sent {outcome.relay_copies:.1f}")
 
 
-@pytest.mark.xfail(strict=True, raises=BugShows, reason="S6: the relays can't serve them all")
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="S6: the relays begin too late")
 def test_workers_are_in_time_though_none_has_an_honest_peer() -> None:
-    """Peers that are all an attacker's are at best as good as none."""
-    job = replace(FLEET900, workers=100, versions=1, delta_share=0.05)
+    """Peers that are all an attacker's are at best as good as none. The relays' NICs need 25 s."""
+    job = replace(FLEET900, workers=100, versions=1)
     outcome = simulate(replace(job, fault="no peer", victims=100))
     if outcome.worst_s > 30:
         raise BugShows(f"it took {outcome.worst_s:.0f} s")

@@ -726,6 +726,33 @@ def test_in_a_hurry_a_relay_is_asked_for_one_item_at_a_time_and_last_for_what_a_
         node.deliver("relay", position)
 
 
+def test_in_a_hurry_a_worker_with_no_peers_asks_swamped_relays_for_nothing_twice() -> None:
+    """One needs 4 s for a piece, so the end of its queue would be overdue."""
+    node, requested = Node(), []
+    node.connect("slow", SERVER)
+    node.connect("other", SERVER)
+    node.want(bits(*range(1, 41)))
+    node.scheduler.hurry(V1)
+    while node.now_s < 24:
+        requested += [position for _, position in node.requests()]
+        for relay, every_s in (("other", 1), ("slow", 4)):
+            if node.now_s and node.now_s % every_s == 0:
+                owed = next(iter(node.scheduler._sources[relay].requested_at_s))
+                node.deliver(relay, locate(owed)[1])
+        node.wait(TIMING.tick_s, slow=MB / 4, other=MB)
+    assert len(requested) == len(set(requested)) > 24
+
+
+def test_after_a_stall_what_a_sibling_has_requested_crosses_last() -> None:
+    node = Node(owned=0)
+    node.connect("store", ACROSS_LINK)
+    node.connect("sibling", SERVER, held=0, crossing=ALL)
+    node.want(bits(*range(1, 7)))
+    node.wait(3 * TIMING.stall_s)
+    node.scheduler.announced("sibling", V1, 0, bits(1, 2, 3))
+    assert [position for _, position in node.order()] == [4, 5, 6, 1, 2, 3]
+
+
 @pytest.mark.parametrize(
     ("peer_bytes", "least_s", "most_s"),
     [([2 * MB] * 20, 15, 16), ([2 * MB] * 4 + [1000] * 16, 5, 8), ([MB // 2] * 20, 0, 0)],

@@ -139,7 +139,7 @@ class Linked(Crowd):
 
 
 @contextlib.contextmanager
-def _started(shape: Shape = _SHAPE) -> Iterator[Linked]:
+def _started(shape: Shape = _SHAPE, range_tensors: int = 2) -> Iterator[Linked]:
     send = Socket.send
 
     async def send_at_the_link_s_pace(end: Socket, batch: Any) -> None:
@@ -157,7 +157,8 @@ def _started(shape: Shape = _SHAPE) -> Iterator[Linked]:
     with (
         Linked.running(world := World(1), shape) as fleet,
         patch.object(Socket, "send", send_at_the_link_s_pace),
-        patch("weightrelay.codec.piece._LEAST_RANGE_BYTES", 4 * _ELEMENTS),
+        patch("weightrelay.codec.piece._LEAST_RANGE_BYTES", 2 * range_tensors * _ELEMENTS),
+        patch("weightrelay.codec.piece.MAX_SPAN_CHUNKS", range_tensors),
     ):
         fleet.has_rollouts = False
         fleet.step()
@@ -233,6 +234,21 @@ def _relays_are_swamped(fleet: Linked) -> None:
     fleet.lie = queue
 
 
+def _relays_are_swamped_and_a_worker_is_slow(fleet: Linked) -> None:
+    """What that worker has yet to take is no sign that a relay's NIC is slow."""
+    _relays_are_swamped(fleet)
+    between_relays = fleet.lie
+
+    def queue(end: Socket, message: object) -> Iterable[object]:
+        is_for_it = end.name in fleet.relays and end.other.name == fleet.workers[0]
+        if isinstance(message, Block) and is_for_it:
+            fleet.world.after(4, end.process, fleet._forger.deliver, end, message)
+            return []
+        return between_relays(end, message)
+
+    fleet.lie = queue
+
+
 def _usual_and_dense_deltas(fleet: Linked, fault: Callable[[Linked], None]) -> None:
     fault(fleet)
     for changed in (_USUAL, _USUAL, _DENSE):
@@ -247,6 +263,7 @@ def _usual_and_dense_deltas(fleet: Linked, fault: Callable[[Linked], None]) -> N
         _relay_is_cut_from_the_stores,
         _relays_have_different_files,
         _relays_are_swamped,
+        _relays_are_swamped_and_a_worker_is_slow,
     ],
 )
 def test_a_region_whose_relays_work_badly_together_loses_no_time_and_no_bytes(
@@ -306,23 +323,25 @@ def test_a_slow_store_costs_seconds(share: float, is_alone: bool, changed: float
     outcome = outcome_of(_store_is_slow, share, is_alone, changed)
     assert outcome.beyond_ideal_s < 7
     assert outcome.wasted_s < 3
-
-
-_T25 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T25: both relays fetch some")
-
-
-@pytest.mark.parametrize(
-    ("share", "is_alone", "changed"),
-    [
-        pytest.param(0.03, False, _OUTLASTS_A_STEP, marks=_T25),
-        (0.03, True, _USUAL),
-        (0.3, True, _OUTLASTS_A_STEP),
-    ],
-)
-def test_a_slow_store_costs_few_bytes(share: float, is_alone: bool, changed: float) -> None:
-    outcome = outcome_of(_store_is_slow, share, is_alone, changed)
     # What the slow store had sent of a piece is lost with its connection, however small the delta.
     assert outcome.copies < 1.1 or outcome.wasted_s < 0.25
+
+
+def _copies_of_one_long_piece() -> float:
+    """It needs 21 s. The relays have just started, so neither has timed the link."""
+    with patch("weightrelay.codec.piece._CUT_SHARE", 1), _started(_SHAPE, _TENSORS) as fleet:
+        for relay in fleet.relays:
+            fleet.kill(relay)
+            fleet.start(relay)
+        fleet.world.run(8)
+        fleet.publish(0.25)
+        return fleet.outcome().copies
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="T22: it may be a false claim")
+def test_a_piece_that_needs_over_15_s_on_the_link_crosses_once() -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        assert pool.apply(_copies_of_one_long_piece) < 1.1
 
 
 def _slow_down_relay(fleet: Linked, share: float) -> None:

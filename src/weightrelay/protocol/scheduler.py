@@ -560,8 +560,8 @@ class Scheduler:
             return unrequested & source.announced[series]
         offered, stalled = self._offered_by(source, series), self._wants[series].stalled
         free = offered & unrequested & (self._free_to_take(series) | stalled)
-        if free:
-            return free
+        if free:  # After a stall another relay may be at work again, so its pieces come last.
+            return free & (~self._taken(series) | 1) or free if stalled else free
         # Last of all it takes over from a slow store, and from a relay that has caused a stall.
         slow = [it for it in stores if it.late[series] and self._is_slow_beside(it, source)]
         owed = _union([it.late[series] for it in slow])
@@ -573,15 +573,13 @@ class Scheduler:
 
     def _may_ask_in_a_hurry(self, relay: _Source, series: Series, unrequested: int) -> int:
         """It may be this worker's own NIC that is slow, and the relay may be serving hundreds. So
-        beside peers it is asked for one item at a time, and only last for what they owe. It is
-        left alone while they deliver more quickly than it last did, as it then can't help."""
+        it is asked for one item at a time: a queue would grow overdue, and be requested twice. It
+        is asked only last for what peers owe, and is left alone while they deliver more quickly
+        than it last did, as it then can't help."""
         peers_bytes_per_s = sum(size for _, size in self._from_peers) / self._timing.stall_s
-        if peers_bytes_per_s > relay.last_bytes_per_s:
+        if relay.owed or peers_bytes_per_s > relay.last_bytes_per_s:
             return 0
         offered = relay.announced[series]
-        if relay.owed:
-            has_peers = any(it.kind is PEER and it.is_reliable for it in self._sources.values())
-            return 0 if has_peers else offered & unrequested
         relays = (it for it in self._sources.values() if it.kind is SERVER)
         return offered & unrequested or offered & self._unrequested(series, relays)
 

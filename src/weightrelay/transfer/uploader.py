@@ -149,8 +149,9 @@ class Uploader:
         return self._sent_bytes
 
     def has_backlog(self) -> bool:
-        """As of the last count of the bytes sent."""
-        return any(it.unacknowledged_bytes for it in self._subscribers)
+        """As of the last count of the bytes sent. One alone may be slow itself."""
+        behind = sum(bool(it.unacknowledged_bytes) for it in self._subscribers)
+        return behind > (len(self._subscribers) > 1)
 
     def pass_on(self, pending: PendingVersion) -> None:
         self._pending_version = pending
