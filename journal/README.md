@@ -254,3 +254,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h15-starved-stores](bug-h15-starved-stores.md): H15, a store that was short of CPU was given handshakes to do
 - [bug-x-split-region-limit](bug-x-split-region-limit.md): a split region took twice its link limit
 - [bug-t25-slow-store](bug-t25-slow-store.md): T25, three cases of the link that held only with some seeds
+- [bug-t26-dense-successor](bug-t26-dense-successor.md): T26, a small version waited for the dense one after it
+- [bug-t27-keyframe-overtakes](bug-t27-keyframe-overtakes.md): T27, a keyframe makes the delta before it late (open)

@@ -30,6 +30,7 @@ from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.tensors import Arrays
+from weightrelay.worker.building.builder import Builder
 
 T = TypeVar("T")
 
@@ -201,6 +202,50 @@ def test_dense_deltas_in_a_row_are_in_time_however_the_link_is_shared(
     outcome = outcome_of(_dense_deltas_in_a_row, starved_weight)
     assert 20 < outcome.worst_lag_s < 30
     assert outcome.wasted_s < 2  # of 50, and headers take 5% more
+
+
+def _lag_s_before_a_long_transfer(before: Callable[[Linked], None]) -> float:
+    """Of a delta that needs little of the link. The version after it needs 40 s or more."""
+    with _started() as fleet:
+        before(fleet)
+        version = fleet.ledger.head
+        fleet.publish(0.5)
+        assert fleet.world.run_until(lambda: version in fleet.served_s, 120)
+        return fleet.served_s[version] - fleet.published[version][0]
+
+
+def _rollout_holds_the_standby(fleet: Linked) -> None:
+    fleet._workers[fleet.workers[0]]._buffers.pin()
+    fleet.publish(_USUAL)
+    fleet.publish(_USUAL)
+
+
+def _build_before_it_is_slow(fleet: Linked) -> None:
+    with patch.object(Builder, "_save_mark", lambda _: asyncio.sleep(13)):
+        fleet.publish(_USUAL)
+        fleet.world.run(4)
+    fleet.publish(_USUAL)
+
+
+def _keyframe_is_next(fleet: Linked) -> None:
+    fleet.publish(_OUTLASTS_A_STEP)
+    fleet.is_keyframe_due = True
+
+
+_T27 = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T27: the keyframe releases it")
+
+
+@pytest.mark.parametrize(
+    "before",
+    [
+        _rollout_holds_the_standby,
+        _build_before_it_is_slow,
+        pytest.param(_keyframe_is_next, marks=_T27),
+    ],
+)
+def test_a_version_does_not_wait_for_a_long_one_after_it(before: Callable[[Linked], None]) -> None:
+    with multiprocessing.get_context("fork").Pool(1, ignore_abandoned_coroutines) as pool:
+        assert pool.apply(_lag_s_before_a_long_transfer, (before,)) < 20
 
 
 def _relays_are_parted(fleet: Linked) -> None:

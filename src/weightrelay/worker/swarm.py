@@ -360,6 +360,7 @@ class Swarm:
         for series, waited_s in self._waited_s.items():
             if is_late := waited_s > TIMING.stall_s:
                 self.late_at_s = now_s()
+                self.changes.announce()
             self._tell_relays(Waiting(series, is_late))
         states = map(self._scheduler.state_of, self._fetcher.sources)
         self._was_receiving.append(State.SENDING in states)

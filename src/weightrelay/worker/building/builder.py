@@ -119,7 +119,7 @@ class Builder:
         held = self._buffers.manifest
         if self._due_before(state) or choose_keyframe(state, held.entry if held else None):
             return None
-        await self._swarm.manifest(state.head.attempt)
+        await first_of(self._swarm.manifest(state.head.attempt), self._until_earlier_is_due(state))
         return state
 
     async def _pre_apply_pending(self) -> None:
@@ -165,6 +165,20 @@ class Builder:
         state = self._watcher.state
         assert state.head is not None
         entry = state.head if gathered else await self._choose_target(state, awaited)
+        serving = partial(self._serve, state, entry, held, gathered, began_s)
+        if gathered or entry != state.head:
+            await serving()
+        else:
+            await first_of(serving(), self._until_earlier_is_due(state))
+
+    async def _serve(
+        self,
+        state: LogState,
+        entry: Entry,
+        held: Manifest | None,
+        gathered: Manifest | None,
+        began_s: float,
+    ) -> None:
         target = await named_manifest(self._swarm, entry)
         if gathered and gathered.layout == target.layout:
             held = gathered
@@ -225,6 +239,13 @@ class Builder:
                 is_fresh = state.version - earlier.version <= MAX_BEHIND
                 return earlier.head if is_dense and is_fresh else None
         return None
+
+    async def _until_earlier_is_due(self, state: LogState) -> None:
+        """Whether the link has a queue may show only once this worker has waited for the head."""
+        assert state.head is not None
+        await self._swarm.changes.until(lambda: self._due_before(state))
+        if await self._has_arrived(state.head):
+            await asyncio.Event().wait()
 
     async def _has_arrived(self, entry: Entry) -> bool:
         if not self._swarm.is_within_reach(entry.attempt):
