@@ -1,6 +1,6 @@
 # H15: what the journal had left open
 
-The review of weakened promises listed seven things that no one had followed up. Five are real, and each has a test that is expected to fail. None is fixed.
+The review of weakened promises listed seven things that no one had followed up. Six are real. Four of those are fixed, one is in part, and one has a test that is expected to fail.
 
 | What | Verdict |
 |---|---|
@@ -12,5 +12,5 @@ The review of weakened promises listed seven things that no one had followed up.
 | A container's memory limit is ignored | Real, and [fixed](bug-h15-container-limit.md). |
 | Starved stores | They did prolong it, and [that part is fixed](bug-h15-starved-stores.md). |
 
-**Trying to break it.** There is no fix to attack. The four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
-and each fails. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.
+**Trying to break it.** Each fix's page has its own attempt, and its cost. Before those fixes, the four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
+and each failed. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.

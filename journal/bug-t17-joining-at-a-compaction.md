@@ -7,4 +7,4 @@ together they were less than one copy. They went to a worker that was two versio
 
 **Test.** `test_new_workers_take_a_version_that_has_just_been_compacted_from_their_peers` now waits for a version that keeps its layout, and still allows no piece.
 `test_many_new_workers_feed_each_other_…` has the new layout. One copy is not a bound there: of 24 runs with 3 or 13 new workers, four took two to four, mostly for workers
-that were two versions behind. A relay helps two workers at once, so the test allows the two relays four copies in all, for 13 new workers.
+that were two versions behind. With 13 new workers, the test allows the two relays two copies in all.

@@ -25,6 +25,7 @@ One relay that downloads everything would be simpler. But its sibling could not 
 **Limits in tests that were changed.** `test_a_sibling_is_waited_for_as_long_as_the_link_explains_it` let a sibling be 2.5 times slower than the link, which was T5 itself. It now holds at the link's pace, and a new test gives up at half of it.
 The first limits in `test_link.py` were one seed's results, and other seeds passed them by chance or not at all. A slow store cost 6.0 to 7.6 s over ten seeds, so 7 s became two stalls. Limits of 1.05 to 1.15 copies counted
 manifests, of which one is a third of a usual delta there, and became B13's own 3 s of the link.
+All of those limits have since been put back, but for [one case](bug-t25-slow-store.md).
 
 **Trying to break it.** On real processes, dense deltas held at 1 Mbit/s, with a round trip of 0.8 s, and with changing rates. Seven lies were served in 5 to 15 s. With three relays, after a drop in the link's rate, and under a limit of 4.5 Mbit/s,
 single runs cost 1.11 to 1.13 copies. The first two [did not show again](bug-t22-very-slow-link.md), and the last has not been followed up.

@@ -13,7 +13,6 @@ Since the text of such a reply lacks an unfinished call and its logprobs don't, 
 **Tests.** `test_a_chat_has_the_calls_and_the_text_of_sglangs_whole_reply`,
 `test_a_whole_chat_that_is_hurried_has_its_tokens_so_far` and `test_a_cut_gives_a_whole_reply_a_moment_to_come`.
 
-**Cost.** A swap waits for those replies: for one step of SGLang's as a rule, and 3 s at most. If SGLang dies, such a chat gets a 503 in place of its tokens so far.
 **Cost.** A swap waits for those replies: for 0.1 to 0.2 s and a step of SGLang's as a rule, and 3 s at most. If SGLang dies, such a chat gets a 503 in place of its tokens so far.
 A chat with both `return_token_ids` and `return_meta_info`, which used to ignore the second, is a 400.
 
