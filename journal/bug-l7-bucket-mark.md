@@ -49,6 +49,10 @@ Losing every store's disk in mid-publish no longer needs one.
 **Trying to break it.** A tester found two faults in this fix, both mended and tested. A prepared mark's name didn't tell of its version, so once that mark was damaged the number
 was used again. And one store of the build before took every prepared version for a lost commit, and failed the publish.
 
+**A slow bucket.** Found by a reader of the tests. With 1.5 s for each request, stores on old disks gave up on the bucket after 2 s, and signed the head before a prepared
+version that had been served. So a worker with no disk went back a version. A store that starts while a version is prepared now waits for the bucket, and until then
+doesn't count. The test is the last case of `test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again`. Nobody has tried to break this.
+
 **What is left** is [W3's limit](bug-w3-step-back.md): while the bucket is out of reach too, old disks sign the old head. They publish nothing on it.
 
 **Trying to break the two steps** found that a damaged prepared mark let a number be used again, and that one older store failed every publish. Both are fixed. Otherwise it held

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import shutil
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -507,9 +508,9 @@ def test_new_fences_do_not_hide_a_commit_that_was_lost_while_the_bucket_was_down
     assert cli("restore", "--config", lab.local.config_path).stdout.split()[-2] == "3"
 
 
-@pytest.mark.parametrize("aged", [(), STORES])
+@pytest.mark.parametrize(("aged", "delay_s"), [((), 0), (STORES, 0), (STORES, 2)])
 def test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again(
-    lab: Lab, gate: Gate, aged: tuple[str, ...]
+    lab: Lab, gate: Gate, aged: tuple[str, ...], delay_s: float
 ) -> None:
     refuse_marks(gate)
     publish_and_give_up(lab)
@@ -522,9 +523,19 @@ def test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again(
 
     lab.lose(*STORES, *MEMBERS, "us-relay-1", WORKER)
     lab.put_back(*MEMBERS, *aged)
+    refuses, first = gate.refuses, dict[str, Any]()
+
+    def refuses_slowly(verb: str, path: str) -> bool:
+        time.sleep(delay_s)
+        return refuses(verb, path)
+
+    def serves() -> bool:
+        first.update((reply := rollout(lab.local, WORKER)).json)
+        return reply.status == 200
+
+    gate.refuses = refuses_slowly
     lab.start(*MEMBERS, *STORES, "us-relay-1", WORKER)
-    wait_until(lambda: rollout(lab.local, WORKER).status == 200, "the worker")
-    first = rollout(lab.local, WORKER).json
+    wait_until(serves, "the worker")
     assert (first["version"], first["hash"]) == (2, served)
     gate.refuses = lambda *_: False
     lab.trainer.restart()

@@ -69,9 +69,10 @@ class HighWaterMark:
         """Whether the bucket is known to have a mark, even a damaged one, that it was prepared."""
         return version <= self._marked_version
 
-    async def look_for_bucket_mark(self) -> None:
+    async def look_for_bucket_mark(self) -> bool:
         """Unlike an empty disk, one that may be old does without a bucket that is out of reach."""
         await self.changes.until(lambda: self._has_bucket_answered, _MARK_WAIT_S)
+        return self._has_bucket_answered
 
     async def until_bucket_mark_is_known(self) -> None:
         if self._bucket_mark is None and not await self.changes.until(

@@ -162,8 +162,9 @@ class Reader:
                 self._high_water.adopt(mark.seen)
             self._compared.add(mark.store)
         if self._has_bucket and not self._has_compared:
-            await self._high_water.look_for_bucket_mark()
-            await self._read_past_the_mark()
+            has_answered = await self._high_water.look_for_bucket_mark()
+            if (await self._read_past_the_mark()).prepared and not has_answered:
+                raise Unavailable("a version is prepared, and the bucket has not answered")
         self._has_compared = True
 
     async def _read_past_the_mark(self) -> LogState:
