@@ -164,6 +164,15 @@ class TestContract(Contract):
         assert any(own := rows(prompt_logprobs=0))
         assert rows() == own
 
+    def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
+        load = driver.load(version := driver.subject.versions[0])
+        asked: Json = {"structured_outputs": {"regex": "no"}, "ignore_eos": False, "prompt": "hi"}
+        assert choices(driver.ask(load, **asked))[-1]["finish_reason"] == "stop"
+        for more in {}, {"stream": True}, {"prompt_logprobs": 0}:
+            with pytest.raises(Rejected, match="grammar leaves no token"):
+                driver.ask(load, bad_words=["o"], **asked | more)
+        driver.assert_serves(load, version)
+
 
 class TestCutsWithoutTokenIds:
     """vLLM counts the tokens in each chunk, and a seed gives the same ones again."""
@@ -229,6 +238,57 @@ class TestCutsWithoutTokenIds:
         for count, message in said.items():
             assert message["content"] == answer[: max(0, count - begin)]
             assert not message.get("reasoning")
+
+
+class TestReasoning:
+    """This parser goes by the ids, and cuts the text."""
+
+    END = 299
+    ASKED: ClassVar[Json] = {
+        "messages": [{"role": "user", "content": "hi"}],
+        **{"max_tokens": 30, "temperature": 2, "seed": 1, "n": 6, "logit_bias": {"299": 1}},
+        "allowed_token_ids": [27, 32, 33, 34, 35, 36, END],  # <, and A to E
+    }
+
+    @pytest.fixture(scope="class")
+    @classmethod
+    def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
+        folder, parsing = tmp_path_factory.mktemp("vllm"), ("--reasoning-parser", "deepseek_r1")
+        subject = subject_in(folder, kit.options("--dtype=float32", "--enforce-eager", *parsing))
+        path = subject.versions[0] / "tokenizer.json"
+        path.write_text(path.read_text().replace("<298>", "<think>").replace("<299>", "</think>"))
+        with driving(subject, folder) as driver:
+            yield driver, driver.load(subject.versions[0])
+
+    @pytest.mark.parametrize("stop", [None, "\nObservation:", "AB", "</think>"])
+    def test_a_stop_string_moves_no_reasoning_into_the_answer_wherever_a_cut_falls(
+        self, served: tuple[Driver, Load], stop: str | None
+    ) -> None:
+        def parts(choice: Json) -> tuple[str, str]:
+            return choice["message"].get("reasoning") or "", choice["message"]["content"] or ""
+
+        (driver, load), whole = served, dict[str, Any]()
+        request = driver.request(load, "chat/completions", stop=stop, **self.ASKED)
+        [own] = driver.ask(load, "chat/completions", stop=stop, prompt_logprobs=0, **self.ASKED)
+        *chunks, last = driver.run(driver.collect(request))
+        assert (last["choices"], last["usage"]) == (own["choices"], own["usage"])
+        tally = Tally(request, 6)
+        for chunk in chunks if stop else ():
+            tally.note(chunk)
+            join(whole, chunk)
+            join(cut := copy.deepcopy(whole), tally.ending())
+            for choice in json.loads(encode(as_reply(cut)))["choices"]:
+                if choice["finish_reason"] != "abort":
+                    assert parts(choice) == parts(own["choices"][choice["index"]])
+                    continue
+                made = choice.get("token_ids") or ()
+                text = "".join("</think>" if it == self.END else chr(33 + it) for it in made)
+                reasoning, mark, answer = text.partition("</think>")
+                # Until an answer begins, the mark tells `segments` that the reasoning is over.
+                assert (
+                    parts(choice)
+                    in [(reasoning, answer), (reasoning + mark, "")][: 2 - bool(answer)]
+                )
 
 
 class TestToolCalls:

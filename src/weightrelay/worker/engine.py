@@ -25,6 +25,7 @@ Json = dict[str, Any]
 Route = Literal["completions", "chat/completions"]  # under /v1/
 
 WITHHELD = "withheld"  # a key of a streamed choice: see `Engine.generate`
+FINAL_MESSAGE = "final_message"  # another
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,7 +73,8 @@ class Engine(Protocol):
         that the worker always has the tokens so far. It joins them for a client that doesn't
         stream. An option that can't be streamed may be answered by one whole reply instead.
         If the client doesn't stream, a chat's chunks may be followed by one, which replaces all
-        of them but their logprobs.
+        of them but their logprobs. And a choice's last may have a `FINAL_MESSAGE`, which stands for
+        its deltas if the others are cut.
 
         Each choice ends with a `finish_reason`. A last chunk has `usage`. Choices have `token_ids`,
         and the first chunk `prompt_token_ids`, if the body says `return_token_ids`, as in vLLM.

@@ -24,7 +24,7 @@ from weightrelay.integrations.streams import (
 from weightrelay.integrations.vllm.echo import announce_echo
 from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
-from weightrelay.integrations.vllm.replay import announce_replay
+from weightrelay.integrations.vllm.replay import announce_replay, is_ahead
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.stops import announce_stops
 from weightrelay.runtime.tasks import first_of
@@ -34,6 +34,9 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 _NAME = "vLLM"
 _LOOK_S = 1.0  # for a load's progress
 _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
+_GRAMMARS = ("structured_outputs", "response_format", "tools")
+# All that it says when its scheduler ends one request. A server that dies has other words.
+_REQUEST_FAILED = f"{_NAME}: Internal server error"
 _REFUSED_OPTIONS = {
     "kv_transfer_params": "it may bring in a cache of other weights",
     "ec_transfer_params": "it may bring in a cache of other weights",
@@ -92,20 +95,29 @@ class VllmEngine:
         check_sizes(request.body)
         if self._server is None or not self._server.running:
             raise Unavailable("vLLM is not running")
-        body, headers = announce_stops(
-            _streamed_if_possible(request.body), self._first_field(request)
-        )
+        body, field = _streamed_if_possible(request.body), self._first_field(request)
+        is_chat_stream = body["stream"] and request.route == "chat/completions"
+        reasons = field == "reasoning"
+        body, headers = announce_stops(body, field, is_ahead=reasons and is_ahead(request.body))
         if body["stream"]:
             headers |= announce_echo(request.body)
-        if body["stream"] and request.route == "chat/completions":
-            headers |= announce_replay(request.body)
+        if is_chat_stream:
+            headers |= announce_replay(request.body, reasons)
         route, headers = f"/v1/{request.route}", headers | {TOKEN_HEADER: request.token}
-        async with posting(_NAME, self._server.session, route, body, headers) as reply:
-            if not body["stream"]:
-                yield msgspec.json.decode(await reply.read())
-                return
-            async for chunk in read_chunks(_NAME, reply):
-                yield chunk
+        try:
+            async with posting(_NAME, self._server.session, route, body, headers) as reply:
+                if not body["stream"]:
+                    yield msgspec.json.decode(await reply.read())
+                    return
+                async for chunk in read_chunks(_NAME, reply):
+                    yield chunk
+        except Unavailable as error:  # After a first chunk, that would pass for a cut.
+            if str(error) == _REQUEST_FAILED and any(map(body.get, _GRAMMARS)):
+                raise Rejected(
+                    "vLLM failed this request, as it does when a grammar leaves no token to pick:"
+                    " check that, bad_words, allowed_token_ids and min_tokens"
+                ) from None
+            raise
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token

@@ -11,6 +11,7 @@ from vLLM's engine, on their way to the code that makes the chunks.
 
 import contextlib
 from collections.abc import AsyncGenerator, Callable, Sequence
+from functools import partial
 from itertools import chain
 from typing import Any
 
@@ -35,27 +36,54 @@ class Stops(msgspec.Struct, frozen=True):
     echoes: bool  # A completion's first chunk then begins with its prompt.
 
 
-def announce_stops(body: Json, first_field: str) -> tuple[Json, dict[str, str]]:
-    """In the worker. Gives the body to send, and the header that goes with it."""
-    stop, wants_ids = body.get("stop"), bool(body.get("return_token_ids"))
+def lag_of(body: Json) -> int:
+    stop = body.get("stop")
     texts = [it for it in (stop if isinstance(stop, list) else [stop]) if isinstance(it, str)]
-    lag = 0 if body.get("include_stop_str_in_output") else max([1, *map(len, texts)]) - 1
+    return 0 if body.get("include_stop_str_in_output") else max([1, *map(len, texts)]) - 1
+
+
+def announce_stops(
+    body: Json, first_field: str, is_ahead: bool = False
+) -> tuple[Json, dict[str, str]]:
+    """In the worker. Gives the body to send, and the header that goes with it. If a replay spells
+    the text ahead, only the parsers hold any back."""
+    lag, wants_ids = lag_of(body), bool(body.get("return_token_ids"))
     has_tools = bool(body.get("tools")) and body.get("tool_choice") != "none"
     if not body["stream"] or not (lag or (has_tools and wants_ids)):
         return body, {}
     # A tool parser turns the skipping off.
     skips_special = body.get("skip_special_tokens") is not False and not has_tools
     echoes = first_field == "text" and bool(body.get("echo"))
-    stops = Stops(lag, skips_special, wants_ids, first_field, echoes)
+    stops = Stops(0 if is_ahead else lag, skips_special, wants_ids, first_field, echoes)
     # With ids vLLM sends a chunk even for a step that has no text, but echoes no prompt.
     body = body if echoes else body | {"return_token_ids": True}
     return body, {STOPS_HEADER: msgspec.json.encode(stops).decode()}
 
 
+class Speller:
+    """Turns one choice's tokens into text, as they come."""
+
+    def __init__(
+        self, decode: Callable[..., str], prompt_ids: list[int] | None, skips_special: bool
+    ) -> None:
+        self._decode = partial(decode, skip_special_tokens=skips_special)
+        self._spelled = (prompt_ids or [])[-_LEAD_TOKENS:]  # the last, from a character's start
+        self._unspelled: list[int] = []
+
+    def spell(self, token: int) -> str:
+        self._unspelled.append(token)
+        before, after = self._decode(self._spelled), self._decode(self._spelled + self._unspelled)
+        if len(after) > len(before) and not after.endswith(_PARTIAL):
+            self._spelled, self._unspelled = self._unspelled, []
+            return after[len(before) :]
+        if after == before and not after.endswith(_PARTIAL):  # It was skipped.
+            self._unspelled = []
+        return ""
+
+
 class _Choice(msgspec.Struct):
     field: str
-    spelled: list[int]  # the last tokens, from the start of a character
-    unspelled: list[int] = []
+    speller: Speller
     unsent: str = ""
     steps: list[Sequence[int]] = []  # the tokens that vLLM has made, until their chunk comes
     has_begun: bool = False
@@ -84,7 +112,8 @@ class Withheld:
         return noting()
 
     def note(self, index: int, prompt_ids: list[int] | None, ids: Sequence[int]) -> None:
-        new = _Choice(self._stops.first_field, (prompt_ids or [])[-_LEAD_TOKENS:])
+        speller = Speller(self._decode, prompt_ids, self._stops.skips_special)
+        new = _Choice(self._stops.first_field, speller)
         self._choices.setdefault(index, new).steps.append(list(ids))
 
     def add_to(self, event: bytes) -> bytes:
@@ -105,13 +134,14 @@ class Withheld:
         # A chat's never do, and those of a hidden reasoning have no chunk.
         count = len(choice.steps) if "delta" in part else 1
         steps, choice.steps = choice.steps[:count], choice.steps[count:]
-        for token in chain(*steps):
-            self._spell(choice, token)
+        choice.unsent += "".join(map(choice.speller.spell, chain(*steps)))
         texts = {field: made[field] for field in _TEXTS if made.get(field)}
         sent, lag = "".join(texts.values()), self._stops.lag
+        # An answer's first text may look like the start of the mark that ended the reasoning.
+        follows_mark = not lag and choice.field == "reasoning" and "content" in texts
         if made.get("tool_calls") or (self._stops.echoes and not choice.has_begun):
             choice.unsent = _last(choice.unsent, lag)
-        elif len(steps) == 1 and choice.unsent.startswith(sent):
+        elif len(steps) == 1 and choice.unsent.startswith(sent) and not follows_mark:
             choice.unsent = choice.unsent[len(sent) :]
         else:
             choice.unsent = _after(choice.unsent, next(reversed(texts.values()), ""), lag)
@@ -120,18 +150,6 @@ class Withheld:
         choice.field = "" if made.get("tool_calls") else next(reversed(texts), choice.field)
         if choice.field and choice.unsent:
             part[WITHHELD] = {choice.field: choice.unsent}
-
-    def _spell(self, choice: _Choice, token: int) -> None:
-        choice.unspelled.append(token)
-        before, after = (
-            self._decode(ids, skip_special_tokens=self._stops.skips_special)
-            for ids in (choice.spelled, choice.spelled + choice.unspelled)
-        )
-        if len(after) > len(before) and not after.endswith(_PARTIAL):
-            choice.unsent += after[len(before) :]
-            choice.spelled, choice.unspelled = choice.unspelled, []
-        elif after == before and not after.endswith(_PARTIAL):  # It was skipped.
-            choice.unspelled = []
 
 
 def _last(text: str, count: int) -> str:

@@ -10,7 +10,7 @@ import time
 
 import msgspec
 
-from weightrelay.worker.engine import WITHHELD, Json, Request
+from weightrelay.worker.engine import FINAL_MESSAGE, WITHHELD, Json, Request
 
 UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
 
@@ -109,6 +109,7 @@ def as_reply(whole: Json) -> Json:
         choice.setdefault("logprobs", None)
         if "delta" in choice or "message" in choice:
             message = choice.pop("delta", None) or choice.get("message") or {}
+            message = choice.pop(FINAL_MESSAGE, message)
             choice["message"] = {"role": "assistant", "content": None} | message
             if "tool_calls" in message:
                 choice["message"]["tool_calls"] = _listed(message["tool_calls"] or {})
