@@ -256,3 +256,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-t25-slow-store](bug-t25-slow-store.md): T25, three cases of the link that held only with some seeds
 - [bug-t26-dense-successor](bug-t26-dense-successor.md): T26, a small version waited for the dense one after it
 - [bug-t27-keyframe-overtakes](bug-t27-keyframe-overtakes.md): T27, a keyframe makes the delta before it late (open)
+- [bug-x-vllm-stop-and-reasoning](bug-x-vllm-stop-and-reasoning.md): a stop string moved vLLM's reasoning into the answer
+- [bug-x-vllm-dead-ends](bug-x-vllm-dead-ends.md): a grammar's dead end on vLLM passed for a cut
+- [bug-x-sglang-grammar-and-reasoning](bug-x-sglang-grammar-and-reasoning.md): with token ids, a chat with a grammar skipped its reasoning
+- [bug-x-sglang-streamed-logprobs](bug-x-sglang-streamed-logprobs.md): a streamed chat with logprobs was a 503, and ids ran ahead of logprobs

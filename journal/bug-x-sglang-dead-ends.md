@@ -17,3 +17,9 @@ and makes SGLang log a model's own NaN and sample on, where it used to die.
 
 **Trying to break it** found that the fix gave a wrong answer. At a dead end SGLang now streams a random token before its error, and the gateway took that error for a cut.
 So a request that may have a grammar is passed on one chunk behind, and that error is a 400. Some servers also make a grammar of tools that are not strict, so a `pattern` in one counts too.
+
+A tester of the clients and connectors then found that SGLang says nothing if the random token ends the request, by `max_tokens` or a stop string. That token is drawn evenly,
+so the worker now asks for the logprobs of a request that may have a dead end, and fails it if a choice's last is that of an even draw. A sound token has that logprob, to within 1e-5, only by rare chance.
+What those logprobs cost was not measured. A plain chat's stream has no logprob for a last token without text, such as a stop string: its text is then sound, and it ends with `stop`.
+Each choice is now held one chunk behind, and not only the reply, and a whole chat's dead end is a 400 too (`test_a_chat_s_dead_end_is_its_own_fault`).
+With the added logprobs, 76 of 76 streams with grammars and tools equalled SGLang's own.

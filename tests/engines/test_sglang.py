@@ -304,6 +304,10 @@ class TestSglang(Contract):
     ) -> None:
         load = driver.load(version := driver.subject.versions[0])
         dead_ends: list[Json] = [{"regex": "a", "min_tokens": 5}, {"ebnf": 'root ::= "a" []'}]
+        dead_ends += [dead_ends[0] | {"n": 3, "temperature": 1}]
+        # The random token ends these, and SGLang then says nothing.
+        dead_ends += [dead_ends[1] | it for it in ({"max_tokens": 2}, {"stop": "!"})]
+        dead_ends += [{"regex": "a", "min_tokens": 2, "max_tokens": 2, "temperature": 0.7}]
 
         async def read(options: Json, chunks: list[Json]) -> None:
             async for chunk in driver.engine.generate(driver.request(load, **options)):
@@ -313,8 +317,41 @@ class TestSglang(Contract):
             chunks: list[Json] = []
             with pytest.raises(Rejected, match="Grammar"):  # Anything else passes for a cut.
                 driver.run(read(options, chunks))
-            assert len(ids(chunks)) <= 1  # the "a", and no token after it
+            assert all(len(ids(chunks, it)) <= 1 for it in range(3))  # the "a", and no more
         driver.assert_serves(load, version)
+
+    @pytest.mark.parametrize("way", ["stream", "return_token_ids", "return_meta_info"])
+    def test_a_chat_s_dead_end_is_its_own_fault(
+        self, driver: Driver, server: Server, way: str
+    ) -> None:
+        asked: Json = {"messages": HELLO, "return_token_ids": False, way: True, "regex": "a"}
+        ask = partial(driver.ask, driver.load(driver.subject.versions[0]), "chat/completions")
+        for count in (2, 8):
+            with pytest.raises(Rejected, match="Grammar"):
+                ask(**asked, min_tokens=count, max_tokens=count)
+        parts = choices(ask(**asked))
+        said = [(it.get("delta") or it["message"]).get("content") for it in parts]
+        assert "".join(filter(None, said)) == "a"
+        assert not any(it["logprobs"] for it in parts)
+        if way == "return_meta_info":
+            [own] = server.post("/v1/chat/completions", asked)["choices"]
+            assert list(parts[0]["meta_info"]) == list(own["meta_info"])
+
+    @pytest.mark.parametrize("option", ["logprobs", "return_token_ids", "return_prompt_token_ids"])
+    def test_a_chat_that_is_run_as_a_completion_can_be_streamed(
+        self, driver: Driver, option: str
+    ) -> None:
+        def reply(**more: object) -> Json:
+            whole: Json = {}
+            for chunk in driver.ask(load, "chat/completions", **asked | more):
+                assert chunk["object"] == "chat.completion.chunk"
+                join(whole, chunk)
+            found = json.loads(encode(as_reply(whole)), parse_float=lambda it: round(float(it)))
+            return {name: found[name] for name in ("choices", "usage")}
+
+        load = driver.load(driver.subject.versions[0])
+        asked: Json = {"messages": HELLO, "return_token_ids": False, "n": 2, option: True}
+        assert reply(stream=True, stream_options={"include_usage": True}) == reply()
 
     def test_an_image_needs_a_server_that_keeps_no_embeddings(
         self, driver: Driver, server: Server
@@ -388,3 +425,28 @@ def test_what_only_a_chat_gets_from_the_server_is_not_lost_with_token_ids(tmp_pa
         tool = {"type": "function", "function": {"name": "f", "parameters": schema}}
         with pytest.raises(Rejected, match="SGLANG_SANITIZE_NAN_LOGITS"):
             ask(return_token_ids=False, tools=[tool])
+
+
+def test_a_chat_with_a_grammar_reasons_first_or_is_refused(tmp_path: Path) -> None:
+    path = (folder := save(tiny_model(1).float(), tmp_path / "model")) / "tokenizer.json"
+    path.write_text(path.read_text().replace("<298>", "<think>").replace("<299>", "</think>"))
+    (tmp_path / "key").write_text(API_KEY)
+    server = Server(folder, tmp_path / "log", "--dtype=float32", "--reasoning-parser=deepseek-r1")
+    options = {"url": server.url, "model_dir": str(folder), "api_key_file": f"{tmp_path}/key"}
+    setup = Setup("worker", MODEL, options, tmp_path)
+    with ExitStack() as stack:
+        server.start()
+        stack.callback(server.kill)
+        server.wait()
+        subject = Subject(lambda: SglangEngine(setup), (folder, folder), greedy)
+        driver = Driver(subject, stack.enter_context(asyncio.Runner()), tmp_path)
+        stack.callback(lambda: driver.run(driver.engine.close()))
+        ask = partial(driver.ask, driver.load(folder), "chat/completions", messages=HELLO)
+        assert len(ids(ask())) == TOKENS
+        for grammar in {"regex": "no"}, {"ebnf": 'root ::= "no"'}:
+            with pytest.raises(Rejected, match="after the reasoning"):
+                ask(**grammar)
+            asked = grammar | {"logit_bias": {"299": 100}, "return_token_ids": False}
+            chunks = ask(**asked)
+            assert "".join(it["delta"].get("content") or "" for it in choices(chunks)) == "no"
+            assert chunks[-1]["usage"]["completion_tokens"] > len("no") + 1  # It has reasoned.

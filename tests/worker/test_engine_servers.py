@@ -153,6 +153,39 @@ def test_an_sglang_with_a_cache_that_outlives_a_load_is_refused(
         asyncio.run(check("file"))
 
 
+def test_ids_that_sglang_sends_early_wait_for_their_logprobs(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    async def read_chunks(*_: object) -> AsyncIterator[Json]:
+        for count, ids, text, end in (
+            (1, [1, 2], "a", None),
+            (2, [], "b", None),
+            (3, [3], "c", "stop"),
+        ):
+            logprobs = {"tokens": [text], "token_logprobs": [-count]}
+            choice = {"index": 0, "text": text, "token_ids": ids, "logprobs": logprobs}
+            yield {
+                "choices": [choice | {"finish_reason": end}],
+                "usage": {"completion_tokens": count},
+            }
+
+    async def run() -> list[Json]:
+        engine = sglang.SglangEngine(Setup("worker", "policy", {"model_dir": ""}, Path()))
+        monkeypatch.setattr(engine, "_post", AsyncMock(return_value=b'{"tokens": [0]}'))
+        chat = {"max_tokens": 3, "logprobs": True, "return_token_ids": True}
+        async with engine._session:
+            return [chunk async for chunk in engine._chat_by_ids(chat)]
+
+    monkeypatch.setattr(sglang, "posting", lambda *_: contextlib.nullcontext())
+    monkeypatch.setattr(sglang, "read_chunks", read_chunks)
+    chunks = asyncio.run(run())
+    assert [
+        (it["token_ids"], [entry["logprob"] for entry in it["logprobs"]["content"]])
+        for [it] in (chunk["choices"] for chunk in chunks)
+    ] == [([1], [-1]), ([2], [-2]), ([3], [-3])]
+    assert not any(chunk["usage"] for chunk in chunks)
+
+
 TOOLS = [{"function": {"name": "f"}}]
 
 

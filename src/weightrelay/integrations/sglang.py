@@ -12,7 +12,7 @@ import contextlib
 import json
 import math
 import re
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from functools import partial
 from itertools import zip_longest
 from pathlib import Path
@@ -23,7 +23,8 @@ import msgspec
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.precision import beyond, dtype_for
-from weightrelay.integrations.sglang_choices import Chunks, as_choices
+from weightrelay.integrations.sglang_choices import Chunks, as_choices, ids_in_step
+from weightrelay.integrations.sglang_dead_ends import without_dead_ends
 from weightrelay.integrations.sglang_folder import check_unchanged
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
@@ -64,6 +65,7 @@ _HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
 _CHAT_ONLY = ("tools", "response_format", "input_ids", "return_meta_info")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
+_UNSTREAMED: Json = {"stream": False, "stream_options": None}
 # A chat's stream refuses these, or serves them badly.
 _NOT_STREAMED = ("return_token_ids", "return_prompt_token_ids", "return_meta_info", "logprobs")
 # A chat ignores these, and a completion or the tokenizing route doesn't.
@@ -125,7 +127,7 @@ class SglangEngine:
         self._abort: asyncio.Task[None] | None = None
         self._vocabulary_size = math.inf
         self._chat_defaults: Json = {}
-        self._splits_reasoning = self._template_stops = False
+        self._splits_reasoning = self._steers_reasoning = self._template_stops = False
         self._token_texts: dict[int, str] = {}
         self._caches_media = self._dies_of_dead_ends = True
         self._opening = asyncio.Semaphore(_OPENING_CHOICES)
@@ -147,6 +149,7 @@ class SglangEngine:
         config, server, folder_hash = await self._check(load)
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
+        self._steers_reasoning = bool(server.get("enable_strict_thinking"))
         self._template_stops, self._token_texts = await self._has_built_in_template(), {}
         # It keeps the embeddings of images, and neither a flush nor a load drops them.
         self._caches_media = not _has_variable(server, _MEDIA_CACHE, "0")
@@ -309,17 +312,27 @@ class SglangEngine:
             return False
         return not _is_plain(body) or self._splits_reasoning or self._template_stops
 
-    async def _whole_chat(self, chat: Json) -> AsyncGenerator[Json, None]:
-        body = chat | {"stream": False, "stream_options": None}
-        yield msgspec.json.decode(await self._post("/v1/chat/completions", body))
+    def _whole_chat(self, chat: Json) -> Chunks:
+        async def ask(body: Json) -> Chunks:
+            yield msgspec.json.decode(await self._post("/v1/chat/completions", body))
 
-    async def _stream(self, route: Route, body: Json) -> AsyncGenerator[Json, None]:
-        async with posting(_NAME, self._session, f"/v1/{route}", streamed(body)) as reply:
-            chunks = read_chunks(_NAME, reply)
-            if _callable_tools(body) or _may_bar_every_token(body, self._vocabulary_size):
-                chunks = _without_dead_end(chunks)
-            async for chunk in chunks:
-                yield chunk
+        return self._watched(ask, "chat/completions", chat | _UNSTREAMED)
+
+    def _stream(self, route: Route, body: Json) -> Chunks:
+        async def ask(body: Json) -> Chunks:
+            async with posting(_NAME, self._session, f"/v1/{route}", body) as reply:
+                async for chunk in read_chunks(_NAME, reply):
+                    yield chunk
+
+        has_ids = route == "completions" and body.get("return_token_ids")
+        return self._watched(partial(ids_in_step, ask) if has_ids else ask, route, streamed(body))
+
+    def _watched(self, ask: Callable[[Json], Chunks], route: Route, body: Json) -> Chunks:
+        if _may_bar_every_token(body, self._vocabulary_size):
+            return without_dead_ends(ask, route, body, self._vocabulary_size)
+        if _callable_tools(body):  # A server may make a grammar of any, but seldom with a dead end.
+            return without_dead_ends(ask, route, body, None)
+        return ask(body)
 
     async def _chat_by_ids(self, chat: Json) -> AsyncGenerator[Json, None]:
         """SGLang streams token ids for completions alone, so the chat is run as one."""
@@ -336,7 +349,12 @@ class SglangEngine:
                 " set return_token_ids to false, or start it with a .jinja --chat-template"
             )
         chat = {name: it for name, it in chat.items() if name not in _NOT_FOR_CHATS}
-        prompt = json.loads(await self._post("/v1/tokenize", chat))["tokens"]
+        if self._steers_reasoning or (self._splits_reasoning and any(map(chat.get, _GRAMMARS))):
+            raise Rejected(
+                "with token ids SGLang would not keep a grammar for after the reasoning, nor heed"
+                " --enable-strict-thinking: set return_token_ids to false"
+            )
+        prompt = json.loads(await self._post("/v1/tokenize", chat | _UNSTREAMED))["tokens"]
         logprobs = (chat.get("top_logprobs") or 0) if chat.get("logprobs") else None
         body = self._chat_defaults | {name: it for name, it in chat.items() if it is not None}
         body |= {"prompt": prompt, "max_tokens": _max_tokens(chat), "logprobs": logprobs}
@@ -411,20 +429,6 @@ def _has_grammar(tool: object) -> bool:
     function = tool.get("function") if isinstance(tool, dict) else None
     is_strict = isinstance(function, dict) and bool(function.get("strict"))
     return is_strict or b'"pattern":"' in msgspec.json.encode(tool)
-
-
-async def _without_dead_end(chunks: Chunks) -> Chunks:
-    """At a grammar's dead end SGLang streams a random token, and only then says so."""
-    held: list[Json] = []
-    try:
-        async for chunk in chunks:
-            if held:
-                yield held.pop()
-            held.append(chunk)
-    except Unavailable as error:
-        raise Rejected(str(error)) if "Grammar" in str(error) else error from None
-    for chunk in held:
-        yield chunk
 
 
 def _has_media(body: Json) -> bool:

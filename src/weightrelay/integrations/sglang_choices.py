@@ -1,8 +1,8 @@
-"""Several of SGLang's chat streams, of one choice each, as the stream of one reply."""
+"""SGLang's replies of several choices, so that each choice is sound wherever a cut falls."""
 
 import asyncio
 import contextlib
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.engine import Json
@@ -10,7 +10,28 @@ from weightrelay.worker.engine import Json
 Chunks = AsyncGenerator[Json, None]
 
 
+async def ids_in_step(ask: Callable[[Json], Chunks], body: Json) -> Chunks:
+    """A busy SGLang puts ids into a completion's chunk whose text and logprobs come in a later one.
+    The chunk's own `usage` says how many it should have had. `ask` sends a body to the server."""
+    options = body["stream_options"]
+    counted = body | {"stream_options": options | {"continuous_usage_stats": True}}
+    early: dict[int, list[int]] = {}  # by choice
+    sent: dict[int, int] = {}
+    async with contextlib.aclosing(ask(counted)) as chunks:
+        async for chunk in chunks:
+            for choice in chunk["choices"]:
+                if choice.get("token_ids") is not None and chunk.get("usage"):
+                    index, made = choice["index"], chunk["usage"]["completion_tokens"]
+                    ids = early.get(index, []) + choice["token_ids"]
+                    due = len(ids) if choice.get("finish_reason") else made - sent.get(index, 0)
+                    choice["token_ids"], early[index], sent[index] = ids[:due], ids[due:], made
+                if not options.get("continuous_usage_stats"):
+                    chunk["usage"] = None
+            yield chunk
+
+
 async def as_choices(streams: list[Chunks]) -> Chunks:
+    """Several chat streams, of one choice each, as the stream of one reply."""
     inbox = asyncio.Queue[Json | Exception | None](len(streams))
     totals: list[Json] = [{} for _ in streams]  # what each says after its choice
 
