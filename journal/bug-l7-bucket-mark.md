@@ -51,7 +51,8 @@ was used again. And one store of the build before took every prepared version fo
 
 **A slow bucket.** Found by a reader of the tests. With 1.5 s for each request, stores on old disks gave up on the bucket after 2 s, and signed the head before a prepared
 version that had been served. So a worker with no disk went back a version. A store that starts while a version is prepared now waits for the bucket, and until then
-doesn't count. The test is the last case of `test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again`. Nobody has tried to break this.
+doesn't count. Any other waits until the bucket has answered or failed, where it waited 2 s. Beside a frozen bucket that delays its start by 10 s. The tests are the last case of
+`test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again`, and `test_stores_on_old_disks_sign_nothing_before_a_slow_bucket_has_answered`.
 
 **What is left** is [W3's limit](bug-w3-step-back.md): while the bucket is out of reach too, old disks sign the old head. They publish nothing on it.
 

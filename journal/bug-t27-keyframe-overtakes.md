@@ -11,6 +11,6 @@ No bits were wrong. Found by a tester of the core.
   [rotation after a leak](../docs/security.md) count on the keyframe releasing it.
 - Holding a keyframe's commit until 30 s after the last. Every `publish --keyframe` would block for that long, and a delta behind a backlog would still be overtaken.
 
-It needs a keyframe sooner after a delta than that delta takes. A trainer avoids it by `weightrelay wait` before the keyframe.
+It needs a keyframe sooner after a delta than that delta takes. An operator avoids it by `weightrelay wait` before the keyframe.
 
 **Test.** `test_a_version_does_not_wait_for_a_long_one_after_it[_keyframe_is_next]` is expected to fail.

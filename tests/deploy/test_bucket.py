@@ -542,6 +542,29 @@ def test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again(
     assert lab.trainer.publish().number == 3
 
 
+def test_stores_on_old_disks_sign_nothing_before_a_slow_bucket_has_answered(
+    lab: Lab, gate: Gate
+) -> None:
+    served_hash(lab, 1)
+    lab.back_up(*MEMBERS, *STORES)
+    served_hash(lab, lab.trainer.publish().number)
+    lab.lose(*STORES, *MEMBERS, "us-relay-1", WORKER)
+    lab.put_back(*MEMBERS, *STORES)
+
+    def takes_its_time(*_: str) -> bool:
+        time.sleep(1.2)
+        return False
+
+    def has_noticed() -> bool:
+        assert rollout(lab.local, WORKER).status == 503
+        return all("gone backwards" in str(lab.local.status(it)["reason"]) for it in STORES)
+
+    lab.start(*MEMBERS, "us-relay-1", WORKER)
+    gate.refuses = takes_its_time
+    lab.start(*STORES)
+    wait_until(has_noticed, "the stores to refuse the log")
+
+
 def test_a_restore_s_number_is_not_used_again_though_the_bucket_took_no_mark_of_it(
     lab: Lab, gate: Gate
 ) -> None:

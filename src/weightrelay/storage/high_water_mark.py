@@ -42,7 +42,7 @@ class HighWaterMark:
             None if has_bucket and not self.seen.revision else LogState(cluster_name)
         )
         self._marked_version = 0
-        self._has_bucket_answered = False
+        self._has_bucket_answered = self._has_bucket_failed = False
         if self.seen.cluster != cluster_name:
             raise BadConfig(
                 f"{folder} belongs to cluster {self.seen.cluster!r}: empty it, or choose another"
@@ -65,13 +65,23 @@ class HighWaterMark:
         self._has_bucket_answered = True
         self.changes.announce()
 
+    def note_bucket_failure(self) -> None:
+        self._has_bucket_failed = True
+        self.changes.announce()
+
     def is_marked(self, version: int) -> bool:
         """Whether the bucket is known to have a mark, even a damaged one, that it was prepared."""
         return version <= self._marked_version
 
     async def look_for_bucket_mark(self) -> bool:
-        """Unlike an empty disk, one that may be old does without a bucket that is out of reach."""
-        await self.changes.until(lambda: self._has_bucket_answered, _MARK_WAIT_S)
+        """Unlike an empty disk, one that may be old does without a bucket that has failed.
+
+        Returns whether it has answered, and raises while it may only be slow.
+        """
+        if not await self.changes.until(
+            lambda: self._has_bucket_answered or self._has_bucket_failed, _MARK_WAIT_S
+        ):
+            raise Unavailable("this store has just started, and is waiting for the bucket")
         return self._has_bucket_answered
 
     async def until_bucket_mark_is_known(self) -> None:

@@ -15,7 +15,7 @@ from functools import partial
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, Item
-from weightrelay.errors import Corrupt, Missing, Unavailable
+from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
@@ -126,7 +126,11 @@ class DurableBucket(DurableStore):
         )
 
     async def read_log(self) -> LogState:
-        mark = await self.read_mark()
+        try:
+            mark = await self.read_mark()
+        except WeightRelayError:
+            self._high_water.note_bucket_failure()
+            raise
         self._high_water.note_bucket_mark(mark, self._bucket.marks.highest_version)
         state = await self._reader.read()
         # Until it has caught up, it can't tell that this log is not one that has gone back.
