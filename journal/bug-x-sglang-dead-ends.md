@@ -23,3 +23,4 @@ so the worker now asks for the logprobs of a request that may have a dead end, a
 What those logprobs cost was not measured. A plain chat's stream has no logprob for a last token without text, such as a stop string: its text is then sound, and it ends with `stop`.
 Each choice is now held one chunk behind, and not only the reply, and a whole chat's dead end is a 400 too (`test_a_chat_s_dead_end_is_its_own_fault`).
 With the added logprobs, 76 of 76 streams with grammars and tools equalled SGLang's own.
+The same tester killed such a server by a tool's `patternProperties`, which now count as a `pattern` does.

@@ -199,6 +199,7 @@ TOOLS = [{"function": {"name": "f"}}]
         ({"tools": TOOLS, "tool_choice": "required"}, True),
         ({"messages": [{"tools": [{"function": {"strict": True}}]}]}, True),
         ({"tools": TOOLS, "min_tokens": 1}, True),
+        ({"tools": [{"function": {"parameters": {"patternProperties": {"a": {}}}}}]}, True),
         ({"tools": TOOLS}, False),
         ({"stop_token_ids": [0, 1, 2], "min_tokens": 1}, True),
         ({"stop_token_ids": [0], "min_tokens": 1}, False),

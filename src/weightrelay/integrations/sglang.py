@@ -65,6 +65,7 @@ _HARMFUL = ("stop_regex", "rid")
 # For these the chat route does more than apply a template.
 _CHAT_ONLY = ("tools", "response_format", "input_ids", "return_meta_info")
 _GRAMMARS = ("regex", "ebnf", "json_schema")
+_PATTERN = re.compile(rb'"pattern":"|"patternProperties":\{')  # in a JSON schema
 _UNSTREAMED: Json = {"stream": False, "stream_options": None}
 # A chat's stream refuses these, or serves them badly.
 _NOT_STREAMED = ("return_token_ids", "return_prompt_token_ids", "return_meta_info", "logprobs")
@@ -428,7 +429,7 @@ def _has_grammar(tool: object) -> bool:
     """Some servers make a grammar even of a tool that is not strict, its patterns included."""
     function = tool.get("function") if isinstance(tool, dict) else None
     is_strict = isinstance(function, dict) and bool(function.get("strict"))
-    return is_strict or b'"pattern":"' in msgspec.json.encode(tool)
+    return is_strict or bool(_PATTERN.search(msgspec.json.encode(tool)))
 
 
 def _has_media(body: Json) -> bool:
