@@ -2,10 +2,15 @@
 
 from typing import Any
 
-from weightrelay.publisher.blocking import tensors_of
+from weightrelay.publisher.blocking import _plan_tensors
 from weightrelay.publisher.ranks.ownership import make_plan
+from weightrelay.publisher.tensors import Tensors
 
 Bits = dict[str, tuple[str, tuple[int, ...], bytes]]
+
+
+def tensors_of(weights: Any, dtype: object) -> Tensors:
+    return _plan_tensors(weights, dtype)()
 
 
 def published(weights: Any, dtype: object = None) -> Bits:

@@ -108,7 +108,7 @@ optional = "weightrelay.integrations.", "weightrelay.publisher.torch.", "weightr
 for module in pkgutil.walk_packages(weightrelay.__path__, "weightrelay."):
     if not module.name.startswith(optional):
         importlib.import_module(module.name)
-assert weightrelay.publisher.blocking.tensors_of({"w": numpy.ones(3)}, "bfloat16").holdings
+assert weightrelay.publisher.blocking._plan_tensors({"w": numpy.ones(3)}, "bfloat16")().holdings
 needs = importlib.metadata.requires("weightrelay")
 assert not [it for it in needs if "torch" in it and "extra" not in it]
 """

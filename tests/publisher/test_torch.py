@@ -4,9 +4,8 @@ from typing import Any, Self
 
 import pytest
 
-from tests.publisher.reading import bits_of, published
+from tests.publisher.reading import bits_of, published, tensors_of
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.blocking import tensors_of
 from weightrelay.publisher.ranks.ownership import make_plan
 from weightrelay.publisher.tensors import Rows
 from weightrelay.weights.layout import CHUNK_BYTES

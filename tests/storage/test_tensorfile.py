@@ -12,8 +12,8 @@ import numpy as np
 import pytest
 from safetensors.numpy import save, save_file
 
+from tests.publisher.reading import tensors_of
 from weightrelay.errors import BadWeights, Corrupt
-from weightrelay.publisher.blocking import tensors_of
 from weightrelay.publisher.files import contents_of
 from weightrelay.runtime import host
 from weightrelay.storage.tensorfile import TensorFiles

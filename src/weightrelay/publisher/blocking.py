@@ -291,10 +291,6 @@ def _threads(ranks: Ranks) -> int:
     return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
-def tensors_of(weights: Any, dtype: object) -> Tensors:
-    return _plan_tensors(weights, dtype)()
-
-
 def _plan_tensors(weights: Any, dtype: object) -> Callable[[], Tensors]:
     """It checks what this rank can check alone. Only what it returns may enter collectives."""
     if isinstance(weights, TensorFiles):

@@ -71,7 +71,7 @@ class Leader:
         )
         await self._compare_replicas(weights)
         state = await self._session.begin()
-        await self._previous.check(state.head, self._layout, options.new_layout, options.keyframe)
+        await self._previous.check(state.head, self._layout, options)
         files = await self._previous.files_for(self._layout, options)
         tensors = WithFiles(weights, files)
         holdings = [tensors.holdings, *self._offered[1:]]

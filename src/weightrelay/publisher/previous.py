@@ -58,13 +58,11 @@ class Previous:
     def remember(self, manifest: Manifest, files: Files) -> None:
         self._manifest, self._files = manifest, files
 
-    async def check(
-        self, head: Entry | None, layout: Layout, new_layout: bool, keyframe: bool = False
-    ) -> None:
+    async def check(self, head: Entry | None, layout: Layout, options: Options) -> None:
         """Raises BadWeights if weights of this layout may not follow the head."""
         if head and (self._manifest is None or self._manifest.entry != head):
-            await self._fetch_manifest(head, is_needed=not (new_layout and keyframe))
-        if self._manifest is None or new_layout:
+            await self._fetch_manifest(head, options)
+        if self._manifest is None or options.new_layout:
             return
         difference = Difference.between(self._manifest.layout.weights, layout)
         if difference.dropped or difference.reshaped or difference.retyped:
@@ -101,12 +99,17 @@ class Previous:
         if self._manifest and _keeps_files(self._manifest, layout, options):
             await self._fetch_files(self._manifest)
 
-    async def _fetch_manifest(self, head: Entry, is_needed: bool) -> None:
+    async def _fetch_manifest(self, head: Entry, options: Options) -> None:
         """A head that is lost must not stop the keyframe that would replace it."""
         try:
             manifest = await retry(lambda: named_manifest(self._supply, head), self._timeout_s)
         except (Missing, Corrupt, Unavailable) as error:
-            if isinstance(error, Unavailable) and is_needed:
+            if options.keep_files:
+                raise (Unavailable if isinstance(error, Unavailable) else Missing)(
+                    f"can't keep the files of version {head.version} ({error}): publish again, or"
+                    " give them in place of keep_files=True (--keep-files)"
+                ) from None
+            if isinstance(error, Unavailable) and not (options.new_layout and options.keyframe):
                 raise Unavailable(
                     f"can't check this against version {head.version} ({error}): publish again, or"
                     " give up every kept version with keyframe=True and new_layout=True"
@@ -152,7 +155,7 @@ async def check_without_fencing(cluster: Cluster, weights: Tensors, options: Opt
         try:
             state = await stores.quorum_read(timeout_s)
             previous = Previous(stores.supply, timeout_s)
-            await previous.check(state.head, layout, options.new_layout, options.keyframe)
+            await previous.check(state.head, layout, options)
             await previous.check_files(layout, options)
         finally:
             await stores.close()
