@@ -1,5 +1,6 @@
 """Disks that are too small for all that the stores and relays would like to keep."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -15,8 +16,10 @@ from tests.cluster.kit import Train, Trainer, cli, files_of, metric, versions_on
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.config import Settings
-from weightrelay.errors import NoSpace
+from weightrelay.errors import Missing, NoSpace
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
 
 STORES = ["store-1", "store-2", "store-3"]
 RELAYS = ["us-relay-1", "us-relay-2"]
@@ -375,3 +378,20 @@ def test_the_command_can_replace_a_head_that_only_a_store_that_is_down_may_hold(
         local.start(store)
     replaced = cli("publish", weights, "--keyframe", "--new-layout", *config)
     assert replaced.returncode == 0, replaced.stderr
+
+
+def test_a_relay_that_asks_for_keyframes_takes_none_of_a_store_s_room(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(regions=0, settings=limited(2.7, keyframe_every=20))
+    train(local).publish(2)
+    [manifest, *_] = [path for store in STORES for path in files_of(local, store, 2, "manifest")]
+    address = local.address(manifest.parents[2].name)
+
+    async def get(role: Role, path: str) -> None:
+        async with Client(local.cluster, Keyring(local.cluster, role)) as client:
+            await client.request(address, "GET", path, timeout_s=60)
+
+    with pytest.raises(Missing):
+        asyncio.run(get(Role.RELAY, f"/pieces/{manifest.parent.name}/k0"))
+    asyncio.run(get(Role.TRAINER, f"/room/{KEYFRAME_BYTES}"))

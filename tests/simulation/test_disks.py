@@ -14,7 +14,7 @@ from tests.simulation.fleet import AMPLE_BYTES, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.world import Trouble
-from weightrelay.codec.piece import Attempt
+from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.errors import Missing, NoSpace
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
@@ -334,3 +334,33 @@ def _copies_once_a_second_store_is_full(fleet: RealFleet) -> int:
 
 def test_the_older_chain_is_released_once_a_second_store_has_no_room_for_the_head() -> None:
     assert play(_copies_once_a_second_store_is_full) == 3
+
+
+def _copies_once_every_store_has_lost_the_newest_keyframe(fleet: RealFleet) -> int:
+    _stop_with_an_older_chain(fleet)
+    for store in STORES:
+        for name in fleet.ledger.chain()[0].pieces():
+            (fleet._folder(store) / "attempts" / str(name)).unlink()
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+    fleet.world.run(40)
+    return _fewest_copies(fleet)
+
+
+def test_a_keyframe_that_every_store_has_lost_is_made_again_from_the_older_chain() -> None:
+    assert play(_copies_once_every_store_has_lost_the_newest_keyframe) == 3
+
+
+def _keeps_what_a_crash_left_of_an_unrecorded_keyframe(fleet: RealFleet) -> bool:
+    """Pieces are made side by side, so the first may be the one that it lacks."""
+    _stop_with_an_older_chain(fleet)
+    store, unnamed = STORES[0], fleet.ledger.chain(0)[1].manifest.attempt
+    left = fleet._folder(store) / "attempts" / str(PieceName(unnamed, 1, compacted=True))
+    fleet.kill(store)
+    left.write_bytes(encode_piece(PieceName(unnamed, 1, compacted=True), 1, [bytes(500)]))
+    fleet.start(store)
+    fleet.world.run(10)
+    return left.exists()
+
+
+def test_a_keyframe_that_can_never_be_recorded_goes_though_it_lacks_its_first_piece() -> None:
+    assert not play(_keeps_what_a_crash_left_of_an_unrecorded_keyframe)

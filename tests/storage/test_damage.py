@@ -98,11 +98,11 @@ def test_the_last_copy_outlasts_a_passing_fault_of_the_disk(
 ) -> None:
     store = Store(folder)
     with fault():
-        asyncio.run(store.cache.scrub(0))
+        asyncio.run(store.cache.scrub())
     assert not any(map(store.counts, FILES))
     store = Store(folder) if restarts else store
     assert asyncio.run(store.serve(FIRST)) == FILES[FIRST]
-    asyncio.run(store.cache.scrub(0))
+    asyncio.run(store.cache.scrub())
     assert all(map(store.counts, FILES)) and store.blobs.used_bytes == FULL_BYTES
 
 
@@ -134,7 +134,7 @@ def test_the_scrub_finds_what_is_no_copy_and_a_full_disk_takes_a_good_one(
 ) -> None:
     Store(folder).path(item).write_bytes(data)
     store = Store(folder, elsewhere=FILES)
-    asyncio.run(store.cache.scrub(0))
+    asyncio.run(store.cache.scrub())
     assert [it for it in FILES if not store.counts(it)] == [item]
     assert asyncio.run(store.serve(item)) == FILES[item]
     assert store.counts(item) and store.blobs.used_bytes == FULL_BYTES

@@ -20,7 +20,7 @@ from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
 from weightrelay.errors import Corrupt, Missing, NoSpace
 from weightrelay.net.filler import Filler
 from weightrelay.net.keyring import Keyring
-from weightrelay.protocol.announcements import ItemSet
+from weightrelay.protocol.announcements import ItemSet, Series
 from weightrelay.protocol.catchup import Route, Step, newest_keyframe, trace
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
@@ -222,6 +222,13 @@ class PieceCache:
             size_bytes = compaction_bytes(self._state(), step.manifest)
             await in_thread(None, self.blobs.reserve, step, size_bytes)
 
+    async def compact_again(self, step: Step, name: PieceName) -> None:
+        """A piece that no other node holds, if the keyframe before it is held here.
+
+        `obtain` must not do this: compactions call that, and could all wait for each other's turn.
+        """
+        await self._compact(step, name, is_lost=True)
+
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""
         await self.remove(lambda attempt: is_garbage(attempt, state, None))
@@ -237,9 +244,8 @@ class PieceCache:
         head = await named_manifest(self, state.head)
         return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
 
-    async def scrub(self, pause_s: float) -> None:
+    async def scrub(self) -> None:
         await scrub(self.blobs, None, self.is_intact)
-        await asyncio.sleep(pause_s)
 
     async def is_intact(self, item: Item) -> bool:
         def read_through() -> None:
@@ -276,7 +282,7 @@ class PieceCache:
         blobs = self.blobs
         for attempt in blobs.attempts():
             if is_superseded(attempt, state) and (
-                blobs.is_reserved(attempt) or blobs.holds(PieceName(attempt, 0, compacted=True))
+                blobs.is_reserved(attempt) or self.held[Series(attempt, compacted=True)]
             ):
                 blobs.remove_compacted(attempt)
 
@@ -349,22 +355,22 @@ class PieceCache:
                 raise
         return await read()
 
-    async def _compact(self, step: Step, name: PieceName) -> bool:
+    async def _compact(self, step: Step, name: PieceName, is_lost: bool = False) -> bool:
         """Returns whether the piece could be made here. Either way, room is set aside for it."""
         if not self.blobs.is_reserved(name.attempt):
             # A relay that has no room passes the piece on, and keeps none.
             with contextlib.suppress(*([NoSpace] if self._spill else [])):
                 await self.reserve(step)
-        if route := await self._compaction_route(step, name.index):
+        if route := await self._compaction_route(step, name.index, is_lost):
             await self._compactor.compact(route, step, name.index, self._keep)
             self.held.add(name)
         return route is not None
 
-    async def _compaction_route(self, step: Step, index: int) -> Route | None:
+    async def _compaction_route(self, step: Step, index: int, is_lost: bool) -> Route | None:
         """The way to compact this piece from an older keyframe, if that keyframe is held here."""
         state = self._state()
         older = keyframe_before(state, step.manifest.entry)
-        if older is None or not self._may_compact(state, step.manifest.version):
+        if older is None or not (is_lost or self._may_compact(state, step.manifest.version)):
             return None
         route = await find_route(self, older, step.manifest)
         return route if all(map(self._holds, pieces_under(route, step, index))) else None

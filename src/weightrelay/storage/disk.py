@@ -256,9 +256,7 @@ class DiskBlobStore(BlobStore):
             self._reservations.pop(attempt, None)
             for name in filter(is_compacted, self.set_aside(attempt)):
                 self._unlink(self._aside(name))
-            # The first piece goes last, so that it still shows what a crash has left.
-            names = [it for it in self.items(attempt) if isinstance(it, PieceName) and it.compacted]
-            for name in sorted(names, key=lambda name: -name.index):
+            for name in filter(is_compacted, self.items(attempt)):
                 self._unlink(self._path(name))
 
     def _check_reservation(self, attempt: Attempt) -> None:

@@ -12,7 +12,7 @@ from typing import NoReturn
 from aiohttp import web
 from msgspec.structs import replace
 
-from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
+from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, is_compacted
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import BadLog, NoSpace, WeightRelayError
 from weightrelay.net.access import Routes
@@ -183,7 +183,7 @@ class Store:
         await self._history.scrub()
         rot, pause_s = self._cache.blobs.rot, self._settings.scrub_pause_s
         found_count = rot.found_count
-        await self._cache.scrub(pause_s=0)
+        await self._cache.scrub()
         await in_thread(None, rot.note_pass, found_count)
         await asyncio.sleep(min(pause_s, _RESCRUB_S) if rot.is_suspected else pause_s)
 
@@ -309,8 +309,14 @@ class Store:
     async def _get_piece(self, request: web.Request) -> web.StreamResponse:
         """For the trainer and the command line, which keep no subscription."""
         item = item_of(request)
-        await self._cache.obtain(item)
+        # To get one piece of a keyframe, room is set aside for it all. No relay may cause that.
+        if not (is_compacted(item) and self._is_from_a_relay(request)):
+            await self._cache.obtain(item)
         return await send_blocks(request, self._cache.blocks(item))
+
+    def _is_from_a_relay(self, request: web.Request) -> bool:
+        keys = self._keys
+        return keys.is_secure and keys.role_of(request.get_extra_info("peercert")) == Role.RELAY
 
     async def _fetch(self, item: Item, size_bytes: int) -> None:
         """The other stores come before the bucket, as they are nearer and cost nothing."""

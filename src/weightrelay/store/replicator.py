@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 from collections.abc import Sequence
+from functools import partial
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
 from weightrelay.config import Cluster
@@ -140,6 +141,10 @@ class Replicator:
                 if durable.blobs is not self._blobs or not await self._leave_older_to_others(state):
                     raise
                 await durable.fill(await durable.missing(route.steps))
+            except Missing:
+                if durable.blobs is self._blobs:
+                    await self._compact_again(route.steps[0])
+                raise
         await durable.sync(route.steps)
         durable.whole_version = head.version
         durable.oldest_version = durable.oldest_version or state.keyframes[-1].version
@@ -186,6 +191,13 @@ class Replicator:
             await self._stores.replicate(Replicate(state.head.attempt, keyframe, frees_others=True))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
+
+    async def _compact_again(self, step: Step) -> None:
+        """A keyframe that every store has lost can still be made from the older chain."""
+        if step.compacted:
+            missing = await in_thread(None, self._blobs.missing_pieces, step)
+            compact = partial(self._cache.compact_again, step)
+            await map_bounded(missing, compact, width=COMPACTION_THREADS)
 
     async def make_room(self) -> None:
         """Has the log release all that the head doesn't need, since a publish has found no room."""
