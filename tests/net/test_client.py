@@ -1,6 +1,9 @@
 import asyncio
 import gc
+import socket
+import threading
 from functools import partial
+from typing import Any
 from unittest.mock import patch
 
 import pytest
@@ -56,3 +59,34 @@ def test_a_question_that_fails_just_as_it_is_given_up_logs_nothing(
     asyncio.run(give_up())
     gc.collect()  # An error that nobody has seen is reported when its task is freed.
     assert "the connection broke" not in caplog.text
+
+
+@pytest.mark.parametrize(("role", "hung_count"), [(Role.RELAY, 100), (Role.WORKER, 40)])
+def test_peers_whose_names_hang_in_dns_keep_no_other_node_from_being_reached(
+    role: Role, hung_count: int
+) -> None:
+    look_up, is_over = socket.getaddrinfo, threading.Event()
+
+    def hang(host: str, *arguments: Any) -> Any:
+        if host.endswith(".hung"):
+            is_over.wait()
+            raise socket.gaierror(socket.EAI_AGAIN, "no answer")
+        return look_up("127.0.0.1", *arguments)
+
+    async def answer(_: web.BaseRequest) -> web.Response:
+        return web.Response(body=b"here")
+
+    async def call() -> bytearray:
+        async with RawTestServer(answer) as server, plain_client() as client:
+            get, address = partial(client.request, method="GET", path="/"), f"Lab:{server.port}"
+            if role is not Role.WORKER:
+                client.introduce(address, role)
+            with patch("socket.getaddrinfo", hang):
+                try:
+                    hung = (get(f"{n}.hung:1", timeout_s=0.1) for n in range(hung_count))
+                    await asyncio.gather(*hung, return_exceptions=True)
+                    return await get(address, timeout_s=20)
+                finally:
+                    is_over.set()
+
+    assert asyncio.run(call()) == b"here"

@@ -19,6 +19,7 @@ from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.liveness import Liveness
 from weightrelay.net.membership import follow
 from weightrelay.net.refusals import error_in
+from weightrelay.net.resolver import Resolver
 from weightrelay.net.transport import connect, make_control_socket, make_socket
 from weightrelay.net.upload import BlockingConnection
 from weightrelay.runtime.retries import forever
@@ -55,10 +56,11 @@ class Client:
         self.member_changes = Notifier()
         self._node = node
         self._roles = _roles_in(cluster)
-        self._pool = _ConnectionPool(make_socket)
-        self._control_pool = _ConnectionPool(make_control_socket)
+        self._resolver = resolver = Resolver(self._is_worker)
+        self._pool = _ConnectionPool(make_socket, resolver)
+        self._control_pool = _ConnectionPool(make_control_socket, resolver)
         self._pools = [self._pool, self._control_pool]
-        self._channel_session = _new_session(make_socket, middlewares=[_refuse_redirects])
+        self._channel_session = _new_session(make_socket, resolver, middlewares=[_refuse_redirects])
         probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
         self._liveness = Liveness(self._roles, probe)
         self._idle_connections: dict[str, list[BlockingConnection]] = {}
@@ -95,6 +97,10 @@ class Client:
     def role_at(self, address: str) -> Role:
         """Whose certificate it must show. Workers join without being listed."""
         return self._roles.get(address, Role.WORKER)
+
+    def _is_worker(self, host: str, port: int) -> bool:
+        """A URL's host is in lower case, however the configuration spells it."""
+        return f"{host}:{port}" not in map(str.lower, self._roles)
 
     def url(self, address: str) -> str:
         return f"{'https' if self.keys.is_secure else 'http'}://{address}"
@@ -143,7 +149,7 @@ class Client:
 
     def apart(self, address: str, sockets: aiohttp.SocketFactoryType) -> PostWithHeaders:
         """For requests that share no connection with any others, and have no timeout."""
-        self._pools.append(pool := _ConnectionPool(sockets))
+        self._pools.append(pool := _ConnectionPool(sockets, self._resolver))
         return lambda path, body, headers=None: self._send(
             pool, address, "POST", path, body, None, _SMALL_REPLY_BYTES, headers
         )
@@ -299,8 +305,8 @@ class _ConnectionPool:
     once. Here a session has at most one to each address, and the first free session is used.
     """
 
-    def __init__(self, sockets: aiohttp.SocketFactoryType) -> None:
-        self._sockets = sockets
+    def __init__(self, sockets: aiohttp.SocketFactoryType, resolver: Resolver) -> None:
+        self._sockets, self._resolver = sockets, resolver
         self._sessions: list[aiohttp.ClientSession] = []
         self._busy: set[tuple[str, int]] = set()
 
@@ -308,7 +314,7 @@ class _ConnectionPool:
     def session_for(self, address: str) -> Iterator[aiohttp.ClientSession]:
         index = next(n for n in itertools.count() if (address, n) not in self._busy)
         if index == len(self._sessions):
-            self._sessions.append(_new_session(self._sockets))
+            self._sessions.append(_new_session(self._sockets, self._resolver))
         self._busy.add((address, index))
         try:
             yield self._sessions[index]
@@ -340,11 +346,13 @@ async def _refuse_redirects(
 
 
 def _new_session(
-    sockets: aiohttp.SocketFactoryType, middlewares: Sequence[aiohttp.ClientMiddlewareType] = ()
+    sockets: aiohttp.SocketFactoryType,
+    resolver: Resolver,
+    middlewares: Sequence[aiohttp.ClientMiddlewareType] = (),
 ) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         middlewares=middlewares,
-        connector=framing.connector(sockets),
+        connector=framing.connector(sockets, resolver),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),
         auto_decompress=False,

@@ -10,6 +10,7 @@ from typing import Any
 
 import aiohttp
 from aiohttp import web
+from aiohttp.abc import AbstractResolver
 from aiohttp.client_proto import ResponseHandler
 
 _WHOLE_BINARY_FRAME = 0x82
@@ -59,8 +60,12 @@ class Caller(web.RequestHandler):
         super().set_parser(checked, *args, **kwargs)
 
 
-def connector(sockets: aiohttp.SocketFactoryType) -> aiohttp.TCPConnector:
-    made = aiohttp.TCPConnector(limit=0, keepalive_timeout=300, socket_factory=sockets)
+def connector(
+    sockets: aiohttp.SocketFactoryType, resolver: AbstractResolver
+) -> aiohttp.TCPConnector:
+    made = aiohttp.TCPConnector(
+        limit=0, keepalive_timeout=300, socket_factory=sockets, resolver=resolver
+    )
     callee: type[ResponseHandler] = _Callee
     made._factory = partial(callee, loop=asyncio.get_running_loop())  # It has no public way.
     return made

@@ -1,0 +1,46 @@
+"""Looks up the names of hosts, so that one whose DNS hangs holds up no store or relay.
+
+Any worker can have others look up a name of its choice, and a lookup can't be cancelled. The loop
+has few threads for them: uvloop's makes two at a time. So workers' names get threads of their own.
+"""
+
+import asyncio
+import socket
+from collections.abc import Callable
+
+from aiohttp import ThreadedResolver
+from aiohttp.abc import ResolveResult
+
+from weightrelay.runtime.threads import DaemonThread
+
+_MOST_THREADS = 64
+_TURN_S = 5.0  # aiohttp never gives a lookup up, so without this their queue could grow for ever.
+
+
+class Resolver(ThreadedResolver):
+    def __init__(self, is_worker: Callable[[str, int], bool]) -> None:
+        super().__init__()
+        self._is_worker = is_worker
+        self._turns = asyncio.Semaphore(_MOST_THREADS)
+
+    async def resolve(
+        self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
+    ) -> list[ResolveResult]:
+        if not self._is_worker(host, port):
+            return await super().resolve(host, port, family)
+        async with asyncio.timeout(_TURN_S):
+            await self._turns.acquire()
+        try:
+            with DaemonThread() as thread:
+                found = await thread.call(
+                    socket.getaddrinfo, host, port, family, socket.SOCK_STREAM
+                )
+        finally:
+            self._turns.release()
+        flags = socket.AI_NUMERICHOST | socket.AI_NUMERICSERV
+        return [
+            ResolveResult(
+                hostname=host, host=str(at[0]), port=port, family=kind, proto=proto, flags=flags
+            )
+            for kind, _, proto, _, at in found
+        ]
