@@ -6,6 +6,7 @@ import shutil
 import signal
 import ssl
 from pathlib import Path
+from unittest.mock import patch
 from urllib.request import HTTPSHandler, ProxyHandler, build_opener
 
 import aiohttp
@@ -16,6 +17,7 @@ import weightrelay
 from tests.cluster.kit import Train, assert_one_clear_line, cli, flatten, joined, send
 from tests.conftest import Launch
 from tests.waiting import wait_until
+from weightrelay.cli import wait
 from weightrelay.codec import packing
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
@@ -175,3 +177,17 @@ def test_a_silent_worker_is_remembered_while_the_relays_restart_in_turn(launch: 
             assert states(local) == {"sleeper": "unreachable"}
         finally:
             worker.send_signal(signal.SIGCONT)
+
+
+def test_wait_knows_of_a_worker_from_the_moment_that_its_relay_is_gone(launch: Launch) -> None:
+    """To `wait` the relay is gone. The other relay can't tell that for some seconds."""
+    local = launch(workers=0)
+
+    def knows_it(relay: RegionNode) -> bool:
+        cluster = replace(local.cluster, relays=[relay], source=None)
+        with patch.object(wait, "unsettled", return_value=[]) as unsettled:
+            asyncio.run(wait._settle(cluster, 0, checks_members=False, lost_workers=0))
+        return [it.name for it in unsettled.call_args.args[0].workers] == ["joiner"]
+
+    with joined(local, "--name=joiner"):
+        wait_until(lambda: all(map(knows_it, local.cluster.relays)), "either relay to be enough")

@@ -1,10 +1,16 @@
+import asyncio
 import time
+from typing import Any
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from weightrelay.monitor.collector import make_readable
+from weightrelay.config import Cluster, RegionNode, StoreNode
+from weightrelay.errors import Unavailable
+from weightrelay.monitor.collector import StatusCollector, make_readable
 from weightrelay.monitor.fleet import FleetStatus, StoreReport
-from weightrelay.protocol.reports import MAX_TEXT
+from weightrelay.protocol.log import LogState
+from weightrelay.protocol.reports import MAX_TEXT, Publication, Spread, Spreads
 
 
 def test_nothing_that_a_store_writes_can_command_a_terminal() -> None:
@@ -25,3 +31,22 @@ def test_no_text_costs_much_more_to_show_than_plain_words(mark: str) -> None:
 
     hostile_s, plain_s = (min(cost_s(it * MAX_TEXT) for _ in range(9)) for it in (mark, "a"))
     assert hostile_s < 5 * plain_s
+
+
+@pytest.mark.parametrize(
+    ("head", "up_to", "wanted"), [(5, None, [4, 5]), (None, None, [3, 4]), (5, 4, [3, 4])]
+)
+def test_versions_that_a_relay_invents_crowd_no_true_one_out_of_the_history(
+    head: int | None, up_to: int | None, wanted: list[int]
+) -> None:
+    """`wait` finds the trainer's tag there. No store has an account of version 5 yet."""
+    store = StoreNode(name="store", address="store:1")
+    relay = RegionNode(name="relay", region="eu", address="relay:1")
+    cluster = Cluster(cluster="test", etcd=[], stores=[store], relays=[relay])
+    published = [Publication(version, "", None, 0, False, None, 1, 1, {}) for version in (4, 3)]
+    told = Spreads([Spread(version) for version in (99, 98, 5)], {}, 99, 0)
+    collector: Any = StatusCollector(cluster, Mock(cluster=cluster))
+    collector._ask.reports = AsyncMock(side_effect=[{store: published}, {relay: told}])
+    state = Mock(LogState, version=head) if head else Unavailable("etcd is out")
+    collector._read_head = AsyncMock(side_effect=[state])
+    assert [it.version for it in asyncio.run(collector.history(2, up_to))] == wanted

@@ -7,7 +7,15 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from weightrelay.config import Cluster, Node, RegionNode, Settings, StoreNode, load_cluster
+from weightrelay.config import (
+    BucketSettings,
+    Cluster,
+    Node,
+    RegionNode,
+    Settings,
+    StoreNode,
+    load_cluster,
+)
 from weightrelay.net.membership import follow
 
 STORES = [StoreNode(name=name, address=f"{name}:1") for name in "abc"]
@@ -61,3 +69,9 @@ def test_a_bad_file_is_complained_of_once_and_the_next_good_one_is_taken(
     taken = first_taken(tmp_path, node, [*[text] * 5, *[NEW.to_toml()] * 2])
     assert taken.members == NEW.members
     assert caplog.text.count(words) == 1
+
+
+def test_the_monitor_follows_a_move_to_a_bucket_and_a_store_does_not(tmp_path: Path) -> None:
+    edited = replace(NEW, bucket=BucketSettings(url="s3://lab"))
+    assert first_taken(tmp_path, None, [edited.to_toml()] * 2).bucket == edited.bucket
+    assert first_taken(tmp_path, STORES[0], [edited.to_toml()] * 2).bucket is None

@@ -48,7 +48,8 @@ def relay(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Relay:
 async def call(relay: Relay, path: str, message: object = None) -> bytes:
     routes = {route.path: route for routes in relay.routes().values() for route in routes}
     handler: Any = routes[path].handler
-    reply = await handler(SimpleNamespace(read=AsyncMock(return_value=messages.encode(message))))
+    read = AsyncMock(return_value=messages.encode(message))
+    reply = await handler(SimpleNamespace(read=read, query={}))
     return bytes(reply.body or b"")
 
 

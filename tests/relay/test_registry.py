@@ -3,6 +3,7 @@ from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 from typing import Any, cast
+from unittest.mock import patch
 
 import pytest
 from msgspec.structs import replace
@@ -103,3 +104,15 @@ def test_a_relay_repeats_no_worker_that_another_has_invented(tmp_path: Path) -> 
     registry = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
     registry.take_copies([Row(served("invented", 3, 0).condition, "w:1", 60, None, None)])
     assert not registry._silent_copies()
+
+
+def test_a_relay_that_wakes_to_find_a_worker_gone_has_not_just_heard_from_it(
+    tmp_path: Path,
+) -> None:
+    registry, report = WorkerRegistry(tmp_path, cast(Any, None), Traffic()), served("gone", 3, 0)
+    with patch("weightrelay.relay.registry.now_s", return_value=100.0) as clock:
+        for _ in range(2):  # the question that it was holding, and one that it reads only now
+            with pytest.raises(asyncio.CancelledError), registry.attending("w:1", report):
+                clock.return_value = 130.0
+                raise asyncio.CancelledError
+        assert [entry.silent_s for entry in registry._entries.values()] == [30]

@@ -40,7 +40,7 @@ async def _settle(
     cluster: Cluster, deadline_s: float, checks_members: bool, lost_workers: int
 ) -> int:
     version = None  # The first head that is read: a busy trainer's would keep moving away.
-    async with open_collector(cluster) as collector:
+    async with open_collector(cluster, is_thorough=True) as collector:
         while True:
             fleet_status, records = await asyncio.gather(collector.collect(), collector.history(2))
             if version is None and fleet_status.head and not fleet_status.log_error:

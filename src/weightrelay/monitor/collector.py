@@ -48,13 +48,18 @@ _LATEST = (1 << 63) - 1
 
 
 @contextlib.asynccontextmanager
-async def open_collector(cluster: Cluster) -> AsyncIterator["StatusCollector"]:
+async def open_collector(
+    cluster: Cluster, *, is_thorough: bool = False
+) -> AsyncIterator["StatusCollector"]:
     async with Client(cluster, Keyring.any_of(cluster, *STATUS_READERS)) as client:
-        yield StatusCollector(cluster, client)
+        yield StatusCollector(cluster, client, is_thorough=is_thorough)
 
 
 class StatusCollector:
-    def __init__(self, cluster: Cluster, client: Client) -> None:
+    def __init__(self, cluster: Cluster, client: Client, *, is_thorough: bool = False) -> None:
+        """If it `is_thorough`, it misses no worker whose relay has only just stopped. Each relay
+        then reports the others' workers too, which is twice as much for the link."""
+        self._registry_path = "/report?all" if is_thorough else "/report"
         self._client = client
         self._stores = Stores(cluster, client)
         self._ask = Questions(client)
@@ -80,19 +85,30 @@ class StatusCollector:
     async def history(self, count: int, up_to: int | None = None) -> list[VersionRecord]:
         """The last `count` versions that are remembered, oldest first."""
         cluster, count = self._client.cluster, min(count, HISTORY_VERSIONS)
-        path = f"/history/{min(up_to or _LATEST, _LATEST)}/{count}?cluster={cluster.cluster}"
+        up_to = min(up_to or _LATEST, _LATEST)
+        path = f"/history/{up_to}/{count}?cluster={cluster.cluster}"
         lists, told = await asyncio.gather(
             self._ask.reports(cluster.stores, path, list[Publication]),
             self._ask.reports(cluster.relays, path, Spreads),
         )
         publications = {it.version: it for its in lists.values() for it in its}
         accounts = [Account(relay.name, relay.region, its) for relay, its in told.items()]
-        versions = {*publications, *(it.version for its in told.values() for it in its.spreads)}
+        timed = {it.version for its in told.values() for it in its.spreads if it.version <= up_to}
+        versions = {*publications, *await self._committed(timed, max(publications, default=None))}
         names = self._names()
         records = [tell(v, publications.get(v), accounts, names) for v in sorted(versions)[-count:]]
         for record in records:
             record.unheard = [relay.name for relay in cluster.relays if relay not in told]
         return records
+
+    async def _committed(self, versions: set[int], published: int | None) -> set[int]:
+        """A relay could invent later versions, which would crowd out the true ones. Its word alone
+        is taken only if the stores have nothing to say."""
+        if max(versions, default=0) <= (published or 0):
+            return versions
+        state = await self._ask.cache.get("head", self._read_head)
+        head = state.version if isinstance(state, LogState) else published
+        return {version for version in versions if head is None or version <= head}
 
     # The trainer's region.
 
@@ -147,7 +163,7 @@ class StatusCollector:
         relays = self._client.cluster.relays_of(region.name)
         statuses, calls = await asyncio.gather(
             asyncio.gather(*(self._ask.status(relay, fleet.RelayReport) for relay in relays)),
-            self._ask.reports(relays, "/report", RegistryReport),
+            self._ask.reports(relays, self._registry_path, RegistryReport),
         )
         for relay, status in zip(relays, statuses, strict=True):
             rows = calls[relay].rows if relay in calls else []

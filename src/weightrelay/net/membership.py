@@ -38,7 +38,8 @@ async def follow(cluster: Cluster, node: Node | None) -> AsyncIterator[Cluster]:
 
 
 def with_members(cluster: Cluster, edited: Cluster, node: Node | None) -> Cluster:
-    """Everything else in the file waits for a restart."""
+    """Everything else in the file waits for a restart. So does a node's bucket, but not the
+    monitor's, which only compares it with the stores'."""
     if edited.cluster != cluster.cluster:
         raise BadConfig(f"the file is that of cluster {edited.cluster!r}: put this one's back")
     if node and _is_member(node, cluster) and not _is_member(node, edited):
@@ -51,6 +52,7 @@ def with_members(cluster: Cluster, edited: Cluster, node: Node | None) -> Cluste
         stores=edited.stores,
         relays=edited.relays,
         workers=edited.workers,
+        bucket=cluster.bucket if node else edited.bucket,
     )
 
 

@@ -91,16 +91,26 @@ class WorkerRegistry:
 
     @contextlib.contextmanager
     def attending(self, address: str | None, report: Report | None) -> Iterator[None]:
-        """A worker that is waiting for its answer is not silent."""
+        """A worker that is waiting for its answer is not silent.
+
+        One that has hung up may have done so long ago, while this relay was frozen. If that counted
+        as hearing from it, this row would pass for newer than its goodbye to another relay.
+        """
         if address is None or report is None:
             yield
             return
         entry = self._take(address, report)
         entry.questions += 1
+        has_hung_up = False
         try:
             yield
+        except asyncio.CancelledError:
+            has_hung_up = True
+            raise
         finally:
-            entry.questions, entry.heard_at_s = entry.questions - 1, now_s()
+            entry.questions -= 1
+            if not has_hung_up:
+                entry.heard_at_s = now_s()
 
     async def follow(self) -> None:
         """Opens a spread for each new version, and keeps the history's copies up to date."""
@@ -148,9 +158,11 @@ class WorkerRegistry:
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return
 
-    async def get_report(self, _: web.Request) -> web.Response:
+    async def get_report(self, request: web.Request) -> web.Response:
+        """With `?all`, also the newest copies, whose own relay may have stopped just now."""
         rows = [self._row(entry) for entry in self._entries.values()]
-        rows += self._silent_copies()[: MAX_WORKERS - len(rows)]
+        copies = self._silent_copies(0.0 if "all" in request.query else _VOUCHED_S)
+        rows += copies[: MAX_WORKERS - len(rows)]
         head_bytes = self._traffic.crossed(self._watcher.state.version)[0]
         running_s = int(now_s() - self._began_at_s)
         return packed(RegistryReport(rows, running_s, self._traffic.bytes_per_s(), head_bytes))
@@ -189,12 +201,12 @@ class WorkerRegistry:
                 return
             del self._entries[key]
 
-    def _silent_copies(self) -> list[Row]:
+    def _silent_copies(self, least_s: float = _VOUCHED_S) -> list[Row]:
         """Those for whom no relay may be speaking, unless this one has heard from them since."""
         now, rows, room_bytes = now_s(), [], _COPIES_BYTES
         for key, (row, heard_at_s) in self._copies.items():
             own_s = self._entries[key].silent_s if key in self._entries else math.inf
-            if _VOUCHED_S <= now - heard_at_s < min(own_s, _FORGET_S):
+            if least_s <= now - heard_at_s < min(own_s, _FORGET_S):
                 room_bytes -= len(messages.encode(row))
                 if room_bytes < 0:
                     break
