@@ -10,4 +10,5 @@
 
 **Cost.** It is slower than `RegionStale`, since a keyframe and an engine's first load take minutes. A start that rightly takes longer than ten fires it.
 
-**Trying to break it.** It was only read. A worker that crashes again and again may reset the timers of both alerts, which was not tried.
+**Trying to break it.** Workers that crashed again and again went from `starting` to silent and back, which reset the timers of both alerts. It now counts those that were starting
+in the last three minutes, until nine tenths serve. The case has a second region for that. A region that serves between its crashes still resets it.

@@ -101,11 +101,14 @@ groups:
           summary: Over a tenth of the workers in {{ $labels.region }} are stale or silent.
           action: Look at its relays and its link in `weightrelay status`.
       # A keyframe and an engine's load may take minutes, and with no version no worker can start.
+      # One that crashes again and again is silent in between, but too briefly for RegionStale.
       - alert: WeightrelayRegionNotStarting
         expr: |
-          sum by (region) (weightrelay_fleet_nodes{role="worker", state="starting"})
+          sum by (region) (max_over_time(weightrelay_fleet_nodes{role="worker", state="starting"}[3m]))
             > 0.1 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
             and on () weightrelay_fleet_head_version
+            unless sum by (region) (weightrelay_fleet_nodes{role="worker", state="serving"})
+              > 0.9 * sum by (region) (weightrelay_fleet_nodes{role="worker", state!="stopped"})
         for: 10m
         labels: {severity: critical}
         annotations:

@@ -127,7 +127,7 @@ tests:
         exp_samples: [{labels: '{alertname="WeightrelayRegionStale"}', value: 1}]
       - {eval_time: 25m, expr: *firing}
 
-  # Workers wait for the first version, and then never get started.
+  # Workers wait for the first version, and then never get started. Those of `us` keep crashing.
   - interval: 1m
     input_series:
       - {series: weightrelay_fleet_head_version, values: _x20 1x39}
@@ -135,11 +135,17 @@ tests:
         values: 300x39 0x19
       - series: 'weightrelay_fleet_nodes{role="worker",region="eu",state="serving"}'
         values: 0x39 300x19
+      - series: 'weightrelay_fleet_nodes{role="worker",region="us",state="starting"}'
+        values: 9x18 9 9 0 9 9 0 9 9 0 9 9 0 9 9 0 9 9 0 9 9 0 0x19
+      - series: 'weightrelay_fleet_nodes{role="worker",region="us",state="unreachable"}'
+        values: 0x18 0 0 9 0 0 9 0 0 9 0 0 9 0 0 9 0 0 9 0 0 9 0x19
+      - series: 'weightrelay_fleet_nodes{role="worker",region="us",state="serving"}'
+        values: 0x39 9x19
     promql_expr_test:
       - {eval_time: 29m, expr: *firing}
       - eval_time: 35m
         expr: *firing
-        exp_samples: [{labels: '{alertname="WeightrelayRegionNotStarting"}', value: 1}]
+        exp_samples: [{labels: '{alertname="WeightrelayRegionNotStarting"}', value: 2}]
       - {eval_time: 41m, expr: *firing}
 
   - interval: 1m

@@ -13,6 +13,7 @@ from weightrelay.monitor.fleet import (
     StoreReport,
     WorkerReport,
 )
+from weightrelay.monitor.history import RegionRecord, VersionRecord
 from weightrelay.monitor.metrics import gauges
 from weightrelay.monitor.settling import unaware
 from weightrelay.protocol.reports import charged
@@ -130,3 +131,24 @@ def test_900_workers_in_trouble_fit_one_screen() -> None:
 def test_stages_that_overlap_add_up_to_the_last_end() -> None:
     ended_s = {"code": 2.0, "interval": 5.0, "cross": 3.0, "build": 5.5, "early": -1.0}
     assert charged(ended_s) == {"early": 0, "code": 2, "cross": 1, "interval": 2, "build": 0.5}
+
+
+@pytest.mark.parametrize(
+    ("state", "connected_s", "wanted_s"), [("stale", 99, 32), ("stale", 0, 4), ("serving", 99, 4)]
+)
+def test_a_worker_that_is_stuck_does_not_hide_how_slow_the_others_are(
+    state: str, connected_s: int, wanted_s: float
+) -> None:
+    """One that is cut off is not the one that the version is waiting for."""
+
+    def record(version: int, waiting: int, time_s: float) -> VersionRecord:
+        region = RegionRecord(
+            name="us", workers=1, waiting=waiting, link_bytes=0, time_s=time_s, last_worker="w"
+        )
+        whole_s = None if waiting else time_s
+        return VersionRecord(version=version, regions=[region], time_to_fleet_s=whole_s)
+
+    found = healthy(2)
+    found.workers[0].state, found.workers[0].connected_s = state, connected_s
+    *_, gauge = gauges(found, [record(8, 0, 4), record(9, 1, 32)])
+    assert [sample.value for sample in gauge.samples] == [wanted_s]

@@ -26,11 +26,10 @@ def gauges(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> Itera
     yield _gauge("able_stores", "That could take a version.", {(): _able_stores(fleet_status)})
     if fleet_status.head and fleet_status.head.version:
         yield from _of_head(fleet_status, fleet_status.head.version, fleet_status.head.hash)
-    done = [record.time_to_fleet_s for record in history if record.time_to_fleet_s is not None]
     yield _gauge(
         "time_to_fleet_seconds",
-        "Of the last version that every connected worker has served.",
-        {(): done[-1] if done else None},
+        "Of the last version that every connected worker has served, unless it is stale.",
+        {(): _time_to_fleet_s(fleet_status, history)},
     )
 
 
@@ -72,6 +71,16 @@ def _of_head(fleet_status: FleetStatus, version: int, head_hash: str | None) -> 
         {(region.name,): region.lag_s for region in fleet_status.regions},
         "region",
     )
+
+
+def _time_to_fleet_s(fleet_status: FleetStatus, history: Sequence[VersionRecord]) -> float | None:
+    """A stale worker may never serve again, and must not hide how slow the others are."""
+    stale = Counter(w.region for w in fleet_status.workers if w.state == "stale" and w.connected_s)
+    for record in reversed(history):
+        times_s = [region.time_s for region in record.regions if region.time_s is not None]
+        if times_s and all(region.waiting <= stale[region.name] for region in record.regions):
+            return max(times_s)
+    return None
 
 
 def _able_stores(fleet_status: FleetStatus) -> int:
