@@ -9,4 +9,4 @@ Both were found by a tester of the operator's tools.
 
 **Cost.** A member that missed a restore must be added again by hand. On Kubernetes the operator has to edit the token, which has not been run.
 
-**Trying to break it.** A reader ran both tests, and found no flaw.
+**Trying to break it.** A reader ran both tests, and found no flaw. Without its fix, the second test loops until its time limit, with etcd saying "not enough started members".

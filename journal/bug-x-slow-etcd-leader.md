@@ -20,7 +20,7 @@ the last one refuses where it might have gone on.
 to each member, as a handshake would take too long. Meanwhile it leaves that member out of its races. Asking alone was not enough: workers still refused in 4 runs of 30, since etcd gives
 up a handover whose successor hasn't caught up within a second.
 
-**Tests.** The first two in `tests/cluster/test_slow_etcd.py`. With a trainer at work and the leader at 60 to 220 kbit/s, no worker refused and no publish failed in 18 runs.
+**Tests.** The first two in `tests/cluster/test_slow_etcd.py`, and `test_every_running_store_watches_the_leader_of_etcd`. With a trainer at work and the leader at 60 to 220 kbit/s, no worker refused and no publish failed in 18 runs.
 The leader was replaced 2 to 13 s after it was slowed, against a lease of 15 s. A shorter lease may still run out.
 
 **Cost.** A store now changes etcd's leader, which holds up writes for up to a second each time that it asks. An etcd with users and roles lets only root do so, and the store then logs the refusal.

@@ -27,6 +27,7 @@ from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores, ask_head
+from weightrelay.storage.tethers import Tethers
 
 T = TypeVar("T")
 
@@ -428,3 +429,20 @@ def _rot_just_before_the_swap(fleet: RealFleet, in_header: bool) -> list[bool]:
 @pytest.mark.parametrize("in_header", [False, True])
 def test_what_rots_between_its_building_and_the_swap_is_never_activated(in_header: bool) -> None:
     assert set(play(partial(_rot_just_before_the_swap, in_header=in_header))) == {True}
+
+
+def _stores_that_look_for_a_slow_leader_once_etcd_is_silent(fleet: RealFleet) -> set[str]:
+    looked = set[str]()
+
+    async def note(_: Tethers) -> None:
+        looked.add(fleet.world.current.name)
+
+    with patch.object(Tethers, "replace_slow_leader", note):
+        fleet.network.troubles.append(Trouble(frozenset(STORES), frozenset(MEMBERS)))
+        fleet.world.run(5)
+    return looked
+
+
+def test_every_running_store_watches_the_leader_of_etcd() -> None:
+    """tests/cluster/test_slow_etcd.py shows what it then does."""
+    assert play(_stores_that_look_for_a_slow_leader_once_etcd_is_silent) == set(STORES)
