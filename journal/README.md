@@ -260,3 +260,13 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-dead-ends](bug-x-vllm-dead-ends.md): a grammar's dead end on vLLM passed for a cut
 - [bug-x-sglang-grammar-and-reasoning](bug-x-sglang-grammar-and-reasoning.md): with token ids, a chat with a grammar skipped its reasoning
 - [bug-x-sglang-streamed-logprobs](bug-x-sglang-streamed-logprobs.md): a streamed chat with logprobs was a 503, and ids ran ahead of logprobs
+- [bug-x-kept-files](bug-x-kept-files.md): `keep_files` published no files when the head's manifest was out of reach
+- [bug-x-lost-keyframe](bug-x-lost-keyframe.md): a keyframe that every store had lost was never made again
+- [bug-x-partial-keyframe](bug-x-partial-keyframe.md): an abandoned keyframe without its first piece stayed on the disk
+- [bug-x-wait-after-a-relay](bug-x-wait-after-a-relay.md): `wait` missed the workers of a relay that had just stopped
+- [bug-x-invented-history](bug-x-invented-history.md): a lying relay could crowd the true versions out of the history
+- [bug-x-relay-reserves-room](bug-x-relay-reserves-room.md): a relay could take up a store's room with one request
+- [bug-x-hanging-dns](bug-x-hanging-dns.md): two peers whose names hung in DNS kept a worker from reaching its relays
+- [bug-x-stuck-worker-alert](bug-x-stuck-worker-alert.md): one stuck worker kept the alert for slow versions from firing
+- [bug-x-goodbye-to-a-frozen-relay](bug-x-goodbye-to-a-frozen-relay.md): a worker that stopped while its relay was frozen was later shown as not answering
+- [bug-x-monitors-bucket](bug-x-monitors-bucket.md): after a move from a bucket, two critical alerts fired for good

@@ -20,6 +20,7 @@ written again, so the reader reads on and then gets `PinRevoked`. The spare's lo
 its name stays for good if its reader is killed. One that has lost it is freed with its last reader, but Linux can't give it a name again, and readers and
 engines open a buffer by its name. So a stop unlinks the spare. Without room for a third buffer, the next worker waits for the reader and says why.
 A process that outlives the worker, and unlinks the spare when the reader has gone, could give both. But systemd and containers end such a process with the worker.
+We also tried punching the hole at a stop even under a revoked pin. The next worker then served, but the reader died of a SIGBUS when it woke, so that was left out.
 
 **Impossible.** A spare can grow, but it can't become the file of a smaller model: a safetensors file has an exact size, and reading beyond a file's end is
 a SIGBUS. Without room for two of the smaller buffers beside it, the worker waits for the reader and says why.
