@@ -270,3 +270,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-stuck-worker-alert](bug-x-stuck-worker-alert.md): one stuck worker kept the alert for slow versions from firing
 - [bug-x-goodbye-to-a-frozen-relay](bug-x-goodbye-to-a-frozen-relay.md): a worker that stopped while its relay was frozen was later shown as not answering
 - [bug-x-monitors-bucket](bug-x-monitors-bucket.md): after a move from a bucket, two critical alerts fired for good
+- [changed-formats](changed-formats.md): formats, messages, settings and commands that the fixes changed
+- [faults-at-900](faults-at-900.md): 900 workers on one machine, under faults

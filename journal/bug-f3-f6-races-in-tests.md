@@ -12,6 +12,9 @@ Found by the reviews of flaky and of weakened tests. These changes cost the prod
 - The simulation's ledger forgives no rot at a swap, since [W2](bug-w2-old-hashes.md). `test_a_rank_lost_in_mid_publish_…` loses a rank whose own
   pieces are half stored, which the campaign at 10 MB may not. A campaign's crowd has 7 workers for each relay, and the simulation's up to 22.
 
+Three tests that went with the relays' own window and the trees are not back: that the link's queue holds, that no worker sends two copies, and that a keyframe stops in mid-piece.
+The upgrade drill still goes from this release to itself unless `UPGRADE_FROM` is set, as there is no earlier release.
+
 **Trying to break it.** A second reader found each change as strict as before, or stricter.
 
 **F4 and starvation.** One cluster of the fault campaign uses about two cores, and took 468 s of CPU against 453 at e7a5425. Eight clusters on 18 shared

@@ -36,3 +36,5 @@ Keeping the limit and the rescues together still gave 5.1 at 600 times, and made
 Only slow NICs have been tried on real processes.
 
 The other cases of over 4 copies are faults or keyframes, which the promise is not about: [the simulation's page](mesh-simulation.md#where-a-relay-still-sends-more-than-4-copies) has them.
+
+Found by the project's own benchmarks. T10's other half, the link's bytes with 900 workers, is [still open](faults-at-900.md).

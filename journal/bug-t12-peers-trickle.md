@@ -17,3 +17,5 @@ twice at most, and prefers the keyframe only if that alone would be quick enough
 **Failovers of 10 s** were listed with this bug. [Two runs](transport.md) on an overloaded machine took 8.8 and 10.3 s, before the relays' sharing was rewritten. We could not make it happen again.
 In the rig of `make bench-link ARGS=failover` we froze a relay 18 times and a store 6 times, early, midway and late in a delta. From the call of `publish`, the relays had it after 4.6 to 7.2 s, which is
 the 3 s of a missed heartbeat and the transfer.
+
+**A full relay** was listed too. If no relay has room for a keyframe and no worker holds those weights, the region has nowhere to keep it, so a worker that comes later needs it sent again.

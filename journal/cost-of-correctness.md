@@ -1,20 +1,22 @@
 # What the fixes cost
 
-Each bug's page says what its own fix cost, in availability and in formats. This is the sum in time.
+Each bug's page says what its own fix cost, in availability and in formats. This is the sum. [What changed](changed-formats.md) lists the formats and protocols.
 
 `python -m benchmarks.fleet --profile standin --versions 4 --seed 1 --compare none`, in turn, on a 32-core AMD EPYC VM that ran nothing else.
-Each run has only three deltas. One more run of e7a5425, the first, passed a limit of 170 s on a contended host, and gave no figures.
+Each run has only three deltas.
 
-| Seconds | e7a5425 | 6cdd971 |
+| Seconds, in each of three runs | e7a5425 | 8a99d39 |
 |---|---|---|
-| Median time-to-fleet, in each run | 3.74, 3.93 | 5.12, 5.25, 5.27 |
-| `publish` blocks, median | 3.55, 3.75 | 3.56, 3.61, 3.68 |
-| A store's CPU for a version | 1.25, 1.16 | 1.42, 1.40, 1.42 |
-| A worker's CPU for a version | 4.33, 4.31 | 5.40, 5.38, 5.67 |
+| Median time-to-fleet | 3.70, 3.69, 3.83 | 4.95, 5.26, 4.87 |
+| Worst | 3.79, 4.05, 4.19 | 5.35, 5.34, 5.05 |
+| `publish` blocks, median | 3.5, 3.4, 3.6 | 3.4, 3.8, 3.5 |
+| A store's CPU for a version | 1.28, 1.24, 1.31 | 1.52, 1.44, 1.44 |
+| A worker's CPU for a version | 4.34, 4.27, 4.34 | 5.61, 5.55, 5.34 |
+| Link bytes over a delta's | 1.066, 1.067, 1.066 | 1.065, 1.064, 1.063 |
 
-**Time-to-fleet is 37% longer.** That is 21 to 22 times as fast as sending the full weights, so the benchmark now misses its aim of 25.
+**Time-to-fleet is 34% longer.** That is 21 to 23 times as fast as sending the full weights, so the benchmark now misses its aim of 25. Earlier in the work, 6cdd971 took 5.1 to 5.3 s.
 All of it comes after `publish` has returned. The likely cause is [hashing the whole buffer before the swap](bug-w2-old-hashes.md), on workers that
-have one core each, but we did not profile it. Every version was exact, and the link's bytes and the workers' memory did not change.
+have one core each, but we did not profile it. Every version was exact, no rollout was refused, and the workers' memory did not change.
 
 ## With 900 workers
 
@@ -31,3 +33,12 @@ Each run has seven deltas, and kills 180 workers, 69 of them in mid-transfer. Th
 | A relay's copies | 2.09 | 2.09 |
 
 **Time-to-fleet is 21% longer.** Of some 190,000 rollouts in each run, none was wrong or failed, and 0.00% were refused.
+
+## What now waits or refuses
+
+- A first start needs every store, and a store with an empty disk doesn't count until it has heard from all the others ([L2](bug-l2-empty-disk.md)).
+- A swap waits for two stores to have saved the commit ([W3](bug-w3-step-back.md)).
+- With a bucket, a commit takes two steps, and a store that starts waits for the bucket to answer or fail ([L7](bug-l7-bucket-mark.md)).
+- `restore` refuses without two stores that kept their disks, unless it is given `--accept-loss`.
+- `publish` raises where it used to send a keyframe that nobody had asked for.
+- Engines refuse dtypes, caches and options with which a tag would not be true.
