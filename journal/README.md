@@ -272,3 +272,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-monitors-bucket](bug-x-monitors-bucket.md): after a move from a bucket, two critical alerts fired for good
 - [changed-formats](changed-formats.md): formats, messages, settings and commands that the fixes changed
 - [faults-at-900](faults-at-900.md): 900 workers on one machine, under faults
+- [bug-x-emptied-store](bug-x-emptied-store.md): a store whose files were deleted while it ran stayed full
+- [bug-x-three-timeouts](bug-x-three-timeouts.md): beside a full store and a dead one, `publish` raised only after three timeouts
+- [bug-x-full-and-dead-alert](bug-x-full-and-dead-alert.md): no critical alert fired with one store down and another full

@@ -188,11 +188,11 @@ groups:
           count(
             weightrelay_disk_free_bytes{role="store"}
               <= 0.1 * (weightrelay_disk_used_bytes + weightrelay_disk_free_bytes)
-          ) >= 2
+          ) >= scalar(clamp(min(weightrelay_fleet_able_stores) - 1, 1, 2) or vector(2))
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: Two stores' disks are nine tenths full. When they fill, publishing stops.
+          summary: Two stores' disks are nine tenths full, or one is and another store is out. When they fill, publishing stops.
           action: "`weightrelay status` shows each disk. Free some space, or raise disk_limit_bytes."
       - alert: WeightrelayOutOfSpace
         expr: sum by (node) (rate(weightrelay_failures_total{error="NoSpace"}[2m])) > 0

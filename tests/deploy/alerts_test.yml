@@ -234,6 +234,18 @@ tests:
         exp_samples: [{labels: '{alertname="WeightrelayStoresNearlyFull"}', value: 1}]
       - {eval_time: 15m, expr: *firing}
 
+  # One store is full, and then another goes down.
+  - interval: 1m
+    input_series:
+      - {series: 'weightrelay_disk_used_bytes{role="store",node="a"}', values: 95x12}
+      - {series: 'weightrelay_disk_free_bytes{role="store",node="a"}', values: 5x12}
+      - {series: weightrelay_fleet_able_stores, values: 3x3 2x4 3x3}
+    promql_expr_test:
+      - eval_time: 3m
+        expr: &full count(ALERTS{alertstate="firing", alertname=~".*StoresNearlyFull"})
+      - {eval_time: 8m, expr: *full, exp_samples: [{labels: '{}', value: 1}]}
+      - {eval_time: 10m, expr: *full}
+
   # The limit is far off, and something else fills the file system.
   - interval: 1m
     input_series:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import shutil
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import Any
@@ -364,3 +365,19 @@ def _keeps_what_a_crash_left_of_an_unrecorded_keyframe(fleet: RealFleet) -> bool
 
 def test_a_keyframe_that_can_never_be_recorded_goes_though_it_lacks_its_first_piece() -> None:
     assert not play(_keeps_what_a_crash_left_of_an_unrecorded_keyframe)
+
+
+def _copies_after_a_full_store_is_emptied_while_it_runs(fleet: RealFleet) -> int:
+    _stop_with_an_older_chain(fleet)
+    store = STORES[0]
+    fleet.kill(store)
+    fleet.limits_bytes[store] = fleet.used_bytes(store) * 5 // 4
+    fleet.start(store)
+    fleet.world.run(5)
+    shutil.rmtree(fleet._folder(store) / "attempts")
+    fleet.world.run(40)
+    return _fewest_copies(fleet)
+
+
+def test_a_store_does_not_stay_full_of_files_that_somebody_has_deleted() -> None:
+    assert play(_copies_after_a_full_store_is_emptied_while_it_runs) == 3

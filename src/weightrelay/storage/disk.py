@@ -192,6 +192,15 @@ class DiskBlobStore(BlobStore):
         """What can still be written: the less of what the limit and the file system allow."""
         return max(min(self._free_under_limit(), self._free_on_file_system()), 0)
 
+    def recount(self) -> None:
+        """Somebody else may have deleted files. A count that a change has overtaken is dropped."""
+        before_bytes = self.used_bytes
+        with contextlib.suppress(OSError):
+            size_bytes = _size_of(self._root)
+            with self._rearranging, self._lock:
+                if self.used_bytes == before_bytes:
+                    self.used_bytes = min(size_bytes, before_bytes)
+
     def shortfall_bytes(self, size_bytes: int, attempt: Attempt | None = None) -> int:
         """How much room is lacking for optional work of this size, or 0.
 

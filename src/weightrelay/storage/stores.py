@@ -291,12 +291,24 @@ class Stores:
         async def make_room(address: str) -> str:
             return (await self._client.transfer(address, "POST", "/room")).decode(errors="replace")
 
+        given_up: dict[str, Unavailable] = {}
+
+        async def attempt(address: str) -> str:
+            """A store that has used up one timeout gets no second while it stays silent."""
+            if address in given_up and self._client.is_suspect(address):
+                raise given_up[address]
+            try:
+                return await work(address)
+            except Unavailable as error:
+                given_up[address] = error
+                raise
+
         try:
-            await self._on_two(work, size_bytes)
+            await self._on_two(attempt, size_bytes)
         except NoSpace:
             with contextlib.suppress(WeightRelayError):  # The second try tells what is wrong.
                 await self._on_two(make_room)
-            await self._on_two(work, size_bytes)
+            await self._on_two(attempt, size_bytes)
 
     async def _on_two(self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0) -> None:
         """`work` takes an address, and gives the name of the store that did it."""

@@ -6,6 +6,7 @@ one that comes back old or empty has to catch up before it counts.
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Awaitable, Callable
 from typing import NoReturn
 
@@ -27,6 +28,7 @@ from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.scheduler import SERVER, Scheduler
 from weightrelay.runtime import metrics
+from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.disk_calls import check_disk_moves
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests
@@ -60,6 +62,7 @@ from weightrelay.transfer.uploader import LinkUploader, Uploader
 
 _LOOK_AGAIN_S = 5.0
 _RESCRUB_S = 1.0
+_RECOUNT_DUTY = 0.02  # A disk may stay full, and a large model has many files to count.
 _BUCKET_PAUSES = 3  # Requests to a bucket cost money, so its loops rest this many `scrub_pause_s`.
 # A piece is read only once there is room, however many ranks send and however slow the disk.
 _WRITING_BYTES = 96 << 20
@@ -126,6 +129,7 @@ class Store:
         durables = [self._disk, self._bucket] if self._bucket else [self._disk]
         self._replicator = Replicator(cluster, node.name, client, cache, log, reader, durables)
         self._repaired_count = 0  # of the damaged files that have been found
+        self._recount_at_s = -math.inf
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
@@ -195,6 +199,10 @@ class Store:
             await self._replicator.repair(disk, state)
         except NoSpace:  # What it has no room for shows in the versions that it reports.
             self._repaired_count = found_count
+            if now_s() >= self._recount_at_s:
+                began_s = now_s()
+                await in_thread(None, self._cache.blobs.recount)
+                self._recount_at_s = now_s() + _LOOK_AGAIN_S + (now_s() - began_s) / _RECOUNT_DUTY
             raise
         self._repaired_count = found_count
 
