@@ -15,3 +15,6 @@ There is no way back but to delete the
 log and restore it. An older `restore` reads nothing before it writes. Newer nodes refuse what it leaves, and a newer `restore` then loses nothing.
 
 **Trying to break it.** Nodes of c58c655 read two more fields, so they still advised deleting the log. That is fixed.
+
+**A rolling upgrade stalled at its first `wait`,** as a tester found. Older stores give no second opinion, so the one new store never settled, and once it had changed the log every worker refused.
+`wait` now names the stores to upgrade at once, and the procedure says so (`test_a_store_that_older_ones_give_no_second_opinion_has_them_upgraded`). Workers may still refuse until a second store is upgraded.

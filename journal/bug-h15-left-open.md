@@ -12,11 +12,9 @@ The review of weakened promises listed seven things that no one had followed up.
 | A container's memory limit is ignored | Real, and [fixed](bug-h15-container-limit.md). |
 | Starved stores | They did prolong it, and [that part is fixed](bug-h15-starved-stores.md). |
 
-**Trying to break it.** Each fix's page has its own attempt, and its cost. Before those fixes, the four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
-and each failed. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.
 **An attempt at the reservations.** An unfinished keyframe was marked on disk, and a neighbour that lacked room deleted it. That write then succeeded. But the owner went on
 counting the deleted bytes, and took its keyframe for finished with a piece missing. A neighbour that pauses between seeing the mark and deleting could also delete a keyframe that has since been
 vouched for, and a lock against that would be kept by a frozen owner. It would turn a refused write into a lost copy, so it was left out.
 
-**Trying to break it.** There is no fix to attack. The four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
-and each fails. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.
+**Trying to break it.** Each fix's page has its own attempt, and its cost. Before those fixes, the four expected failures in `test_room.py` and `test_host_limits.py` were run as ordinary tests,
+and each failed. The one for vLLM's shared memory was not run, and a store's memory was not weighed again.

@@ -28,5 +28,5 @@ Copies now drop their free texts and take at most 2 MB of a report, the earliest
 `test_a_region_whose_relays_are_up_but_give_no_report_is_a_risk`). The cost is that the invented workers are listed as silent until they are forgotten, and may crowd out later copies: a relay can't tell them from true ones,
 which it also knows only on the other's word. Stopping the region's relays together clears them.
 
-**An attempt at that (S9).** Workers subscribe to every relay, so a relay copied only those that had once subscribed to itself. It then repeated no invented worker. But a restarted relay has never seen a frozen one,
+**An attempt at that (S10).** Workers subscribe to every relay, so a relay copied only those that had once subscribed to itself. It then repeated no invented worker. But a restarted relay has never seen a frozen one,
 so `test_a_silent_worker_is_remembered_while_the_relays_restart_in_turn` failed. A false alarm is better than a `wait` that settles wrongly, so it was left out.

@@ -100,3 +100,12 @@ def test_a_store_with_no_room_for_older_versions_may_leave_them_to_two_machines(
     stores = [StoreReport(name="store", machine=it, oldest=2, version=9) for it in machines]
     stores[-1].oldest, stores[-1].lacks_room_for_older = 5, True
     assert len(list(unsettled(FleetStatus(floor=2, stores=stores), 9))) == count
+
+
+@pytest.mark.parametrize(("place", "is_older"), [(None, True), ("", False)])
+def test_a_store_that_older_ones_give_no_second_opinion_has_them_upgraded(
+    place: str | None, is_older: bool
+) -> None:
+    new = StoreReport(name="new", needs_a_second=True, bucket_place="")
+    [reason] = unsettled(FleetStatus(stores=[new, StoreReport(name="b", bucket_place=place)]), 0)
+    assert ("upgrade b now" in reason) == is_older

@@ -99,7 +99,7 @@ def test_another_relay_s_lies_leave_the_report_readable_and_earlier_copies_in_it
     assert len(cast(bytes, packed(given).body)) < _SMALL_REPLY_BYTES / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S9: no report bears a signature")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S10: no report is signed")
 def test_a_relay_repeats_no_worker_that_another_has_invented(tmp_path: Path) -> None:
     registry = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
     registry.take_copies([Row(served("invented", 3, 0).condition, "w:1", 60, None, None)])

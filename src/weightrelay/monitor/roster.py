@@ -1,7 +1,7 @@
 """What is known of one region's workers: their relays' word, or failing that their own."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import asdict
 
@@ -18,19 +18,27 @@ _ASKED_WITHOUT_RELAY = 4  # The region is probably cut off, so a sample will do.
 class Roster:
     """The workers that are `listed` in the configuration, and those in the relays' registries."""
 
-    def __init__(self, listed: Sequence[Node], calls: Sequence[RegistryReport]) -> None:
+    def __init__(
+        self, listed: Sequence[Node], calls: Sequence[RegistryReport], cut_off: dict[str, Row]
+    ) -> None:
+        """Those that were `cut_off` at the last look stay, though the relays forget them."""
         self.listed = {node.name: node.address for node in listed}
-        self.rows = _by_name([row for call in calls for row in call.rows])
+        self.rows = cut_off | _by_name([row for call in calls for row in call.rows])
         self.addresses = self.listed | {name: row.address for name, row in self.rows.items()}
         self._relays_are_new = bool(calls) and all(call.running_s < JOINING_S for call in calls)
 
     def to_ask(self, has_relay: bool) -> list[str]:
         """Those for whom no relay can speak."""
         rows = self.rows
-        silent = [name for name, row in rows.items() if not is_heard(row) and not _has_left(row)]
+        silent = [name for name, row in rows.items() if _is_silent(row)]
         unheard = [name for name in self.listed if name not in rows or _has_left(rows[name])]
         sample = unheard if has_relay else unheard[:_ASKED_WITHOUT_RELAY]
         return [*silent[-_MOST_SILENT_ASKED:], *sample]
+
+    def cut_off(self, said: Mapping[str, object]) -> dict[str, Row]:
+        """Those that are silent to their relays, and have answered for themselves."""
+        silent = ((name, row) for name, row in self.rows.items() if _is_silent(row))
+        return {name: row for name, row in silent if isinstance(said.get(name), Condition)}
 
     def has_joined_as_another(self, name: str, said: Condition | WeightRelayError | None) -> bool:
         """A unit starts a worker under its host's name, whatever the configuration lists it as."""
@@ -72,6 +80,10 @@ def _by_name(rows: list[Row]) -> dict[str, Row]:
 
 def _has_left(row: Row) -> bool:
     return row.condition.state == "stopped"
+
+
+def _is_silent(row: Row) -> bool:
+    return not is_heard(row) and not _has_left(row)
 
 
 def is_heard(row: Row) -> bool:

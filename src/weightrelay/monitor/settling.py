@@ -21,6 +21,8 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
             yield f"{node.name} is {node.state}"
     oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
     machines_with_older = {it.machine for it in fleet_status.stores if it.oldest <= oldest}
+    older = [it.name for it in fleet_status.stores if it.state == "up" and it.bucket_place is None]
+    advice = f": upgrade {' and '.join(older)} now, without waiting" if older else ""
     for store in fleet_status.stores:
         if store.is_rotting:
             yield f"{store.name} has found damage on its disk, and is checking the rest"
@@ -29,7 +31,7 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         elif store.oldest > oldest and len(machines_with_older) < COPIES:
             yield f"{store.name} has no room for the older versions, which one machine alone holds"
         if store.needs_a_second:
-            yield f"{store.name} can't yet vouch for the head without another store"
+            yield f"{store.name} can't yet vouch for the head without another store{advice}"
         if store.bucket_trouble:
             yield f"{store.name} can't use the bucket: {store.bucket_trouble}"
         elif fleet_status.bucket and (

@@ -1,0 +1,16 @@
+# H20: a running worker that was cut off was forgotten after 15 minutes
+
+Found by a tester of the operator's tools.
+
+**How it showed.** An unlisted worker couldn't reach its relays. After 15 minutes `status` said OK, and the alerts cleared, though it still refused.
+
+**Cause.** Only relays know of such a worker, and they forget one that is silent to them.
+
+**Fix, in part.** The monitor and `wait` go on asking such a worker for as long as it answers, up to 64 in a region. One missed answer after the 15 minutes ends that.
+
+**Still open.** A command or a monitor that starts later has only the relays' word. They can't reach the worker either, so to them it is one that has died,
+and remembering those for good would make `status` fail for good after any machine is lost.
+
+**Test.** `test_a_worker_that_is_cut_off_is_shown_for_as_long_as_it_answers`, whose case `status` is expected to fail.
+
+**Cost.** The monitor's questions to those workers go on.
