@@ -278,3 +278,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h20-forgotten-worker](bug-h20-forgotten-worker.md): H20, a running worker that was cut off was forgotten after 15 minutes
 - [bug-h21-emptied-shared-memory](bug-h21-emptied-shared-memory.md): H21, a worker whose shared memory is emptied refuses every pin
 - [bug-t29-rot-beside-empty-relays](bug-t29-rot-beside-empty-relays.md): T29, beside emptied relays, a worker's rot is repaired over the link
+- [bug-x-tensors-without-values](bug-x-tensors-without-values.md): a `None` was left out of a version, and lazy zeros were published as garbage

@@ -156,6 +156,17 @@ def test_a_tensor_whose_memory_was_freed_is_refused(left_bytes: int) -> None:
             tensors_of(weights, None)
 
 
+def test_a_name_with_no_tensor_is_refused() -> None:
+    with pytest.raises(BadWeights, match="'bias' is None"):
+        tensors_of({"weight": torch.ones(4), "bias": None}, None)
+    assert list(published({"weight": torch.ones(4), "_extra_state": None})) == ["weight"]
+
+
+def test_zeros_that_have_no_memory_are_published_as_zeros() -> None:
+    zeros = torch._efficientzerotensor(100_000)
+    assert published({"w": zeros}) == bits_of({"w": torch.zeros(100_000)})
+
+
 def test_a_tensor_can_be_freed_once_it_is_published() -> None:
     published({"w": (weight := torch.ones(100))})
     assert weight.untyped_storage().resize_(0).nbytes() == 0

@@ -48,7 +48,8 @@ def check_has_values(name: str, tensor: Any) -> None:
 def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
     check_has_values(name, tensor)
     tensor = tensor.detach()
-    if type(tensor) is torch.Tensor and tensor.device.type == "cpu":
+    is_in_memory = tensor.device.type == "cpu" and not tensor._is_zerotensor()
+    if type(tensor) is torch.Tensor and is_in_memory:
         return _as_array(name, tensor.resolve_conj().resolve_neg())
     return Computed(name, tensor)
 

@@ -44,6 +44,7 @@ def plan_state(weights: Any, to_fp16: bool) -> Callable[[], State] | None:
         gather = _plan_module(weights, to_fp16)
         return as_on_this_thread(lambda: _own_state(*gather()))
     if isinstance(weights, Mapping) and _is_torch_state(weights):
+        _check_none_is_missing(weights)
         _check_memory(weights)
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state = _untied(_renamed(weights, {""} if is_parallel else set()))
@@ -71,6 +72,12 @@ def _is_torch_state(weights: Mapping[Any, Any]) -> bool:
 def _torch_tensors(state: Mapping[str, Any]) -> list[Any]:
     values = (it.array if isinstance(it, Rows) else it for it in state.values())
     return list(filter(torch.is_tensor, values))
+
+
+def _check_none_is_missing(state: Mapping[str, Any]) -> None:
+    for name, value in state.items():
+        if value is None and not name.endswith("_extra_state"):
+            raise BadWeights(f"{name!r} is None: give a tensor, or leave the name out")
 
 
 def _check_memory(state: Mapping[str, Any]) -> None:
