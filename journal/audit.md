@@ -143,6 +143,53 @@ Seed 684503, 16 scenarios that bear on the link, and `steady` twice: 86 faults, 
 
 An earlier start at 6f44068 was given up, as its cores were overloaded. Its four scenarios broke nothing, but left 515 cases of D14 and one of D38 unsure.
 
+## Runs 22 to 29, at 8a99d39
+
+The package was that of 8a99d39 throughout, and no check or limit was changed. They had ten cores of a busy machine. Run 22 ran six scenarios at a time,
+beside runs 23 to 28. It exercised 61 promises and caught their 61 lies. **No run lost a version, or gave wrong bits, a wrong tag or a step back, and nothing was unsure.**
+The other runs are of the nine scenarios of `tangles.py`, which are new.
+
+| Run | Seed | Scenarios | Counts | Broken |
+|---|---|---|---|---|
+| 22 | 384628 | the 55 before `tangles.py` | 478, 1,017, 58,388, 9,768 | B13, B17 |
+| 23 | 4958 | `overtaken_delta`, `drain_before_dense` | 0, 13, 777, 128 | B8 |
+| 24 | 508 | `upheavals`, `bucket_upheavals` | 49, 70, 3,620, 672 | none |
+| 25 | 7148 | `diverging_run`, `rot_beside_empty_relays`, and a first draft of `blackouts` | 37, 44, 2,178, 393 | B13, D20 |
+| 26 | 29406 | `swept_disks`, `swept_memory` | 5, 24, 1,667, 278 | D4, D5, D9, D14, D21 |
+| 27 | 26880 | `blackouts` | 33, 16, 727, 132 | none |
+| 28 | 27162 | `upheavals`, `bucket_upheavals` | 58, 70, 3,634, 674 | none |
+| 29 | 8479 | the other seven, at dcf61ba | 42, 79, 4,630, 819 | B8, B13, D4, D5, D9, D14, D20, D21 |
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `slow_relay` | B13 | Known as T14. 1.59 and 1.31 copies beside a NIC that crawls both ways. |
+| `small_tensors` | B17 | Known. Up to 2.3 times XOR in planes. |
+| `overtaken_delta` | B8 | New, with no fault. A keyframe's commit released the delta before it, which was still on the link. That needed 15 s, and nothing newer was served for 87. |
+| `drain_before_dense` | B8 | New, with no fault. After a drain a worker skipped a usual delta that it held, and waited for the dense one after it: 47 s. |
+| `swept_disks` | D9; D4 and D21 in its wake | New. A store whose files were deleted while it ran went on counting them, and stayed full until a restart. |
+| | D5 | New. With that store full and another down, `NoSpace` came after 90 s. A replacement with too little room does the same. |
+| `rot_beside_empty_relays` | D20, B13 | New. A rotten chunk was repaired with 0.8 MB over the link, though peers had it. |
+| `swept_memory` | D14 | New. A worker whose folder in shared memory was emptied said that it was serving, and refused every pin. |
+| `blackouts` | B13, in run 25 | The draft's mistake. It published before the region had got back the keyframe that the power cut had destroyed, so that one crossing fell outside the interval which allows for it. It now waits, as `dark_region` does. |
+
+In runs 24 and 28 the lie for D26 went uncaught, as every call there says `new_layout`.
+
+For what the audit can't see, these tests were run:
+
+| Promises | Tests | Result |
+|---|---|---|
+| B4, D19, D27, D39, D40, D42, D43, D44, D49, D50 | Those that [the list](../docs/promises.md) names, without the callback's. Of `make test-deploy`, those of the operations, Prometheus, the README, the units, the manifests and the wheel. | 176 passed, and 1 failed |
+| D30, D34 | `test_callback.py`, `tests/verl/`, and the comparison with a fresh server for vLLM's `TestTied`, SGLang and transformers | 31 passed |
+
+The failure was `test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back`, and it was not run again. Its trainer goes on with a version every 2 s, and keeps the last 8.
+On busy cores the test needed over 20 s to reach its `rollback`, and by then its version had rightly been released. That is a race in the test.
+
+Of 34 scripts that first showed bugs of L, W and H at e7a5425, 32 now pass. Two of H1 and H2 failed by themselves, and prove nothing. B19 was **not checked**.
+
+The list still covers the brief. The documents also say these things, which have no row: that a version with a bucket survives the bucket's loss; that stores take no
+version with an older key than the head's; that `restore --accept-loss` reuses no number; the bounds on a worker's cache and on the publisher's one copy;
+and what `log`, `explain`, `doctor` and the page report.
+
 ## What it doesn't reach
 
 - `replaced_trainer` has not yet hit the race in which a worker mixes a failed attempt with its retry, in four runs of 24 rounds. A clean run proves no fix of that.
@@ -153,7 +200,7 @@ An earlier start at 6f44068 was given up, as its cores were overloaded. Its four
 
 ## How long it takes
 
-In seconds, with the cluster's start: 155 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
+In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.
 
 | Scenario | s | Scenario | s | Scenario | s | Scenario | s |
 |---|---|---|---|---|---|---|---|
@@ -171,3 +218,6 @@ In seconds, with the cluster's start: 155 minutes in all. `dark_region` and `slo
 | `slow_relay` | 186 | `slow_store` | 405 | `stutters` | 227 | `bad_peer` | 126 |
 | `failing_engines` | 110 | `guests` | 122 | `link_limit` | 93 | `long_rollouts` | 112 |
 | `masters` | 50 | `moves` | 105 | `small_files` | 106 | | |
+| `upheavals` | 276 | `bucket_upheavals` | 286 | `blackouts` | 209 | `diverging_run` | 156 |
+| `overtaken_delta` | 125 | `drain_before_dense` | 92 | `rot_beside_empty_relays` | 161 | `swept_disks` | 356 |
+| `swept_memory` | 76 | | | | | | |
