@@ -279,3 +279,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h21-emptied-shared-memory](bug-h21-emptied-shared-memory.md): H21, a worker whose shared memory is emptied refuses every pin
 - [bug-t29-rot-beside-empty-relays](bug-t29-rot-beside-empty-relays.md): T29, beside emptied relays, a worker's rot is repaired over the link
 - [bug-x-tensors-without-values](bug-x-tensors-without-values.md): a `None` was left out of a version, and lazy zeros were published as garbage
+- [bug-x-unsigned-marks-restore](bug-x-unsigned-marks-restore.md): with no signed mark of the head, `restore` passed over it

@@ -211,20 +211,29 @@ def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
     assert cli("restore", *config).stdout.split()[-1] == head.hash
 
 
-def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -> None:
+@pytest.mark.parametrize("are_unsigned", [False, True], ids=["damaged", "unsigned"])
+def test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tells(
+    lab: Lab, are_unsigned: bool
+) -> None:
+    """A mark that is signed with a retired key counts as unsigned."""
     older = lab.trainer.publish(2)
     lab.trainer.assert_served(lab.trainer.publish().number)
-    marks, blobs = BucketHighWaterMarks(lab.bucket), BucketBlobStore(lab.bucket)
+    marks, config = BucketHighWaterMarks(lab.bucket), ("--config", lab.local.config_path)
     wait_until(lambda: (mark := marks.newest()) and mark.version == 3, "its mark")
     lab.lose(*STORES, *MEMBERS)
-    for name in lab.bucket.sizes_in("seen"):
-        if name.endswith(f"-{3:019}"):
-            lab.bucket.put(f"seen/{name}", b"rot")
-    blobs.remove(max(blobs.attempts()))
+    for key in (f"seen/{name}" for name in lab.bucket.sizes_in("seen")):
+        if are_unsigned:
+            body = envelope.unseal(lab.bucket.get(key), key).body
+            lab.bucket.put(key, envelope.seal([bytes(body)]))
+        elif key.endswith(f"-{3:019}"):
+            lab.bucket.put(key, b"rot")
+    lab.bucket.delete([lab.key(3, 0)])
     lab.start(*MEMBERS, *STORES)
 
     lab.wait_for_stores("reason", "gone backwards")
-    restored = cli("restore", "--config", lab.local.config_path)
+    refused = cli("restore", *config)
+    assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
+    restored = cli("restore", "--accept-loss", *config)
     assert restored.stdout.split()[-2:] == ["4", older.hash], restored.stderr
     wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
 

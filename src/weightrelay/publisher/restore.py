@@ -97,11 +97,14 @@ class _Survey:
         return max((each.marked_version for each in self.inventories.values()), default=0)
 
     @property
+    def highest_committed(self) -> int:
+        """Where a mark stands in for the stores' disks, its name counts even with no signature."""
+        return max(self.last.version, 0 if self.has_witness else self.marked_version)
+
+    @property
     def highest_published(self) -> float:
         """No `publish` of a later version has returned."""
-        if self.has_witness:
-            return self.last.version
-        return math.inf if self.is_blind else max(self.last.version, self.marked_version)
+        return math.inf if self.is_blind else self.highest_committed
 
     @property
     def is_blind(self) -> bool:
@@ -184,16 +187,16 @@ async def _plan(
         with contextlib.suppress(WeightRelayError):
             await stores.replicate(Replicate(last.head.attempt, last.keyframes[-1]))
         survey = await _survey(client, survey.seen, accept_loss)
-        choice, last = await _newest_whole(client, survey), survey.last
+        choice = await _newest_whole(client, survey)
     if choice is None:
         silent = "".join(f"start {store.name} with its disk, or else " for store in survey.silences)
         raise Missing(
             f"the stores hold no whole version: {silent}start a new cluster, under a new name"
         )
-    if (version := choice.manifest.version) < last.version and not accept_loss:
+    if (version := choice.manifest.version) < survey.highest_committed and not accept_loss:
         raise Missing(
-            f"version {last.version} was committed, but the newest that the stores hold whole is"
-            f" {version}: {survey.way_on(f'every version after {version}')}"
+            f"version {survey.highest_committed} was committed, but the newest that the stores hold"
+            f" whole is {version}: {survey.way_on(f'every version after {version}')}"
         )
     return survey, choice
 

@@ -1,0 +1,14 @@
+# With no signed mark of the head, `restore` passed over it
+
+**How it showed.** All disks but the bucket's were lost, and so was a piece of version 3. A plain `restore` gave version 2's weights, and said nothing of a loss.
+It needed marks that were unsigned, as e7a5425's are, or signed with a retired key, or the newest ones damaged. Found by a tester of the operator's tools by reading,
+and proved on real processes with unsigned marks and with damaged ones.
+
+**Cause.** Any mark's name could stand in for the stores' lost disks, but only a signed mark said which version had to be whole.
+
+**Fix.** Where a mark stands in for the disks, the version in its name must be whole too. Otherwise it takes `--accept-loss`.
+
+**Test.** `test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tells`. It replaces one that expected the silent loss beside a damaged mark.
+
+**Cost.** If the stores' disks are lost, a false mark now makes `restore` ask for `--accept-loss`. So does a version that was only prepared and is not whole.
+A name gives no more than a number, so it can't tell the head from a failed attempt at that number which has not yet been deleted.
