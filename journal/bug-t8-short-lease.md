@@ -7,7 +7,7 @@
 **Fix.** That wait is at most half of the lease, down to 1 s.
 
 **Leases under 2 s.** With the heartbeat's own 0.5 s, a takeover needs over 1.5 s, which is too long for a lease of 1 s. A shorter wait would take
-any busy relay for frozen. The wait for a frozen store is not scaled, and was not tried with a short lease.
+any busy relay for frozen.
 
 We also tried taking a sibling for down once it had been silent through two commits, which needs no heartbeat. With a lease of 1 s that noticed it after 0.7 to 1.0 s, and workers still fell
 4 or 5 behind with three seeds in eight. Crossing the link and the region takes about half of that second, and a worker waits a whole one for a reply from the frozen relay. Every deadline would have to
@@ -42,3 +42,6 @@ ran out in all runs before, and none from 0.5 to 1 s does now (`test_a_lease_of_
 **Trying to break it.** On real processes with a lease of 2 s, a frozen relay cost no refusal in one run of 15 versions, where both workers refused before the fix.
 The cost showed too: pausing a relay for 1.8 and 2.4 s in a transfer of 12 s made the link carry 1.30 and 1.18 times the delta, against 1.06 before.
 A pause of 1.2 s cost nothing.
+
+**A frozen store** still had 2.5 s whatever the lease. A tester of the link saw workers refuse in 4 of 6 freezes under a lease of 2 s. A store now has as long as a sibling, and 6 freezes cost no refusal
+(`test_a_frozen_store_is_given_up_within_a_short_lease`). Under a lease shorter than 5 s, a store that is silent for that long is disconnected sooner, and what it was sending crosses again.

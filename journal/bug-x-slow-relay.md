@@ -32,3 +32,12 @@ read on waking. Those no longer count (`test_what_a_relay_reads_on_waking_…`).
 
 That excused all that crossed within 5 s of any pause, so a slow relay that paused every 7 s never yielded: on virtual time a dense delta was 16 s late, and 11 s of the link were wasted. Only a pause of over 2.5 s,
 after which a sibling may have taken over, now excuses anything that follows it. The same case is 2 to 3 s late (`test_short_pauses_do_not_hide_…`). A slow relay whose pauses are both that long and that frequent still keeps its share.
+
+**A relay that was stopped for 4 s and ran for 1,** again and again, never had two late ticks in a row, and claimed pieces at each waking. A delta of 25 s took 33.5. Found by a tester of the link.
+A relay that freezes for over 2.5 s a second time before it has run for 5 s now yields until it has. The same delta took 27 s (`test_a_relay_that_freezes_again_and_again_…`).
+If both relays do that, a version waits for up to 5 s after the last freeze.
+
+**A relay that had been slow for 20 s** was distrusted for two minutes, and went on downloading its share beside its sibling: 1.6 copies, and 40 s for a delta of 25, with every node sound. Found by the same tester.
+Distrust is there so that stalls don't add up, so it now ends when the sibling is heard and no delta is left to fetch (`test_a_sibling_that_caused_stalls_…`). The cost is that a lying relay can cause a stall
+or two after each such moment, and not only every two minutes. On virtual time the worst lag beside one was 14 s.
+If the trainer publishes at full speed, a version is always pending and the two minutes remain, which is open under T14. Ending it then too would bring those 14 s again and again, where workers refuse at 15.

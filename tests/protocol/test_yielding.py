@@ -86,3 +86,13 @@ def test_short_pauses_do_not_hide_a_slow_nic_or_pass_for_one(
         relay.send(3, bytes_per_s)
         relay.download(500_000)  # The next pause holds this up.
     assert relay.yielding.is_on == yields
+
+
+def test_a_relay_that_freezes_again_and_again_yields_until_it_has_run_for_a_while() -> None:
+    relay, yielded = Relay(), []
+    relay.send(1, 0)
+    for pause_s, run_s in ((4, 1), (4, 1), (4, 4), (0, 2), (4, 1)):
+        relay.now_s += pause_s
+        relay.send(run_s, 0)
+        yielded.append(relay.yielding.is_on)
+    assert yielded == [False, True, True, False, False]

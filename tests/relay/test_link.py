@@ -10,7 +10,7 @@ import pytest
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode
-from weightrelay.protocol.announcements import Series
+from weightrelay.protocol.announcements import ALL, Series
 from weightrelay.protocol.scheduler import ACROSS_LINK
 from weightrelay.relay.link import Link
 from weightrelay.transfer.fetcher import Fetcher, Presence
@@ -18,10 +18,10 @@ from weightrelay.transfer.fetcher import Fetcher, Presence
 SERIES = Series(Attempt(1, 1, 1))
 
 
-def first_of_relays(count: int) -> Link:
+def first_of_relays(count: int, lease_s: float = 15) -> Link:
     relays = [RegionNode(name=f"r{n}", address=f"r{n}:1", region="eu") for n in range(count)]
     stores = [StoreNode(name="store", address="store:1")]
-    settings = Settings(link_limit_mbit_per_s={"eu": 80})
+    settings = Settings(cutoff_s=lease_s, link_limit_mbit_per_s={"eu": 80})
     cluster = Cluster(cluster="link", etcd=[], settings=settings, stores=stores, relays=relays)
     client: Any = SimpleNamespace(cluster=cluster)
     return Link(cluster, relays[0], client, AsyncMock())
@@ -80,3 +80,34 @@ def test_a_relay_gives_up_its_share_only_if_another_can_take_it(
     link = first_of_relays(relays)
     link.count_followers = lambda: relays - 1
     assert bool(link._owned(SERIES)) == (relays == 1)
+
+
+_NEVER_IDLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="T14: it is never idle")
+
+
+@pytest.mark.parametrize("pending", [0, pytest.param(ALL, marks=_NEVER_IDLE)])
+def test_a_sibling_that_caused_stalls_is_believed_again_once_this_relay_has_caught_up(
+    monkeypatch: pytest.MonkeyPatch, pending: int
+) -> None:
+    monkeypatch.setattr(Fetcher, "presence_of", lambda *_: Presence.UP)
+    link = first_of_relays(2)
+    link._distrusted_until_s["r1:1"] = math.inf
+    link.scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
+    link._review_distrust()
+    assert "r1:1" in link.scheduler.distrusted
+    link.scheduler.want(SERIES, 0, 0.0, is_awaited=False)
+    link.scheduler.want(Series(Attempt(2, 1, 1)), pending, 0.0, is_awaited=False)
+    link._review_distrust()
+    assert not link.scheduler.distrusted
+
+
+@pytest.mark.parametrize(("lease_s", "given_up"), [(2, ["store:1"]), (15, [])])
+def test_a_frozen_store_is_given_up_within_a_short_lease(
+    lease_s: float, given_up: list[str]
+) -> None:
+    scheduler = first_of_relays(1, lease_s).scheduler
+    scheduler.connected("store:1", ACROSS_LINK)
+    scheduler.announced("store:1", SERIES, 0xFF)
+    scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
+    assert scheduler.requests(0.0)
+    assert scheduler.tick(1.25).to_disconnect == given_up

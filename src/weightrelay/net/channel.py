@@ -77,7 +77,7 @@ class Channel:
 
     def _delivered_and_arrived_bytes(self) -> tuple[int, ...]:
         if plain := self._connection.get_extra_info("socket"):
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(OSError, ValueError):  # uvloop's, if it has just closed
                 info = plain.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _BYTE_COUNTS.size)
                 return _BYTE_COUNTS.unpack(info)
         return 0, 0
@@ -102,5 +102,5 @@ def new_response() -> web.WebSocketResponse:
 def reset_on_close(plain: socket.socket | None) -> None:
     """Otherwise the kernel would go on sending pieces that nobody will read."""
     if plain:
-        with contextlib.suppress(OSError):
+        with contextlib.suppress(OSError, ValueError):
             plain.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", True, 0))

@@ -29,13 +29,16 @@ class Yielding:
         self._failed_bytes = math.inf
         self._ticked_at_s, self._pauses = math.inf, 0  # how many ticks in a row have been late
         self._judged_from_s = -math.inf  # A pause, and not its NIC, explains what crossed before.
+        # It keeps freezing if it does so again before it has run for `stall_s`, and until it has.
+        self._steady_at_s, self._keeps_freezing = -math.inf, False
         self._link_bytes_per_s = deque([0.0], maxlen=_RATES_KEPT)  # at the last few versions
         self._crossed = deque[tuple[float, Item, int]]()  # in the last `stall_s`
         self._sent_bytes = deque([0], maxlen=_WINDOW_TICKS + 1)  # in all, by each of its ticks
 
     @property
     def is_on(self) -> bool:
-        return self._failed_bytes < math.inf or self._pauses >= _PAUSES_IN_A_ROW
+        runs_in_bursts = self._keeps_freezing or self._pauses >= _PAUSES_IN_A_ROW
+        return self._failed_bytes < math.inf or runs_in_bursts
 
     def end(self) -> None:
         self._failed_bytes = math.inf
@@ -60,9 +63,11 @@ class Yielding:
         gap_s, self._ticked_at_s = now_s - self._ticked_at_s, now_s
         self._pauses = self._pauses + 1 if gap_s > TIMING.deadline_s else 0
         if gap_s > TIMING.link_deadline_s:  # Another may have taken over what it now reads.
-            self._judged_from_s = now_s + TIMING.stall_s
+            self._keeps_freezing = now_s - gap_s < self._steady_at_s
+            self._judged_from_s = self._steady_at_s = now_s + TIMING.stall_s
         elif self._pauses:
             self._judged_from_s = max(self._judged_from_s, now_s)
+        self._keeps_freezing &= now_s < self._steady_at_s
         sent, crossed = self._sent_bytes, self._crossed
         sent.append(sent_bytes)
         while crossed and crossed[0][0] < now_s - TIMING.stall_s + TIMING.deadline_s:

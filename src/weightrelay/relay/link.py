@@ -39,6 +39,7 @@ from weightrelay.protocol.scheduler import (
     STANDING_SERIES,
     TIMING,
     Scheduler,
+    Timing,
     sibling_silence_s,
 )
 from weightrelay.protocol.tracker import OWNER_SEEDS, owned_by
@@ -103,9 +104,10 @@ class Link:
         self._noted: dict[str, _Noted] = {}  # by sibling
         # For each store: the connection, and what was last said on it, and when.
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
-        self.scheduler = Scheduler(self._owned, is_needed=self._is_needed, rank=self._rank)
-        self.scheduler.distrusted = self._distrusted_until_s
         silence_s = sibling_silence_s(cluster.settings.lease_s)
+        timing = Timing(link_deadline_s=silence_s)  # A frozen store must be given up as soon.
+        self.scheduler = Scheduler(self._owned, timing, is_needed=self._is_needed, rank=self._rank)
+        self.scheduler.distrusted = self._distrusted_until_s
         self.fetcher = Fetcher(
             client, self.scheduler, self._accept, sources_show_all=True, near_silence_s=silence_s
         )
@@ -253,10 +255,13 @@ class Link:
                 self._distrusted_until_s[sibling] = now_s() + _DISTRUST_S
 
     def _review_distrust(self) -> None:
-        """It ends early for a sibling that was out of reach, and is heard again."""
+        """It ends early for a sibling that was out of reach, and is heard again. So it does for any
+        that is heard, once this relay has caught up: stalls can't add up then, and a sibling that
+        was only slow for a while would go on downloading its share beside this relay."""
         unheard = set(self._unheard_siblings())
+        has_caught_up = all(series.compacted for series in self.scheduler.wanted())
         for sibling, until_s in list(self._distrusted_until_s.items()):
-            is_back = sibling in self._was_unheard - unheard
+            is_back = sibling not in unheard and (has_caught_up or sibling in self._was_unheard)
             if is_back or until_s < now_s():
                 del self._distrusted_until_s[sibling]
         self._was_unheard = unheard
