@@ -13,7 +13,7 @@ So unless the server shows that it has the variable, requests that may bar every
 `test_numbers_that_are_huge_or_in_quotes_cannot_kill_it`.
 
 **Cost.** Grammars, JSON schemas and forced or strict tools now need a server that was started with two variables. One of them adds a pass over the logits, which was not measured,
-and makes SGLang log a model's own NaN and sample on, where it used to die.
+and makes SGLang log a model's own NaN and sample on, where it used to die ([fixed in part](bug-x-sglang-nan-logits.md)).
 
 **Trying to break it** found that the fix gave a wrong answer. At a dead end SGLang now streams a random token before its error, and the gateway took that error for a cut.
 So a request that may have a grammar is passed on one chunk behind, and that error is a 400. Some servers also make a grammar of tools that are not strict, so a `pattern` in one counts too.

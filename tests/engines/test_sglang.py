@@ -320,6 +320,28 @@ class TestSglang(Contract):
             assert all(len(ids(chunks, it)) <= 1 for it in range(3))  # the "a", and no more
         driver.assert_serves(load, version)
 
+    def test_a_version_whose_logits_are_nan_is_not_sampled_at_random(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        version, name = driver.subject.versions[0], "model.layers.0.mlp.down_proj.weight"
+        diverged = edited(version, tmp_path / "nan", lambda it: it[name][0].fill_(torch.nan))
+        load = driver.offer(diverged)
+        with pytest.raises(BadWeights, match="NaN"):
+            driver.run(driver.engine.load(load))
+        driver.assert_refuses(load)
+        driver.assert_serves(driver.load(version), version)
+
+    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W18: one prompt is tried")
+    def test_a_prompt_whose_logits_are_nan_is_not_sampled_at_random(
+        self, driver: Driver, tmp_path: Path
+    ) -> None:
+        version, name = driver.subject.versions[0], "model.embed_tokens.weight"
+        load = driver.load(
+            edited(version, tmp_path / "nan", lambda it: it[name][290].fill_(torch.nan))
+        )
+        with pytest.raises(Rejected):
+            driver.ask(load, prompt=[290])
+
     @pytest.mark.parametrize("way", ["stream", "return_token_ids", "return_meta_info"])
     def test_a_chat_s_dead_end_is_its_own_fault(
         self, driver: Driver, server: Server, way: str

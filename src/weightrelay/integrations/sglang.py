@@ -24,7 +24,7 @@ import msgspec
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.sglang_choices import Chunks, as_choices, ids_in_step
-from weightrelay.integrations.sglang_dead_ends import without_dead_ends
+from weightrelay.integrations.sglang_dead_ends import check_logits, without_dead_ends
 from weightrelay.integrations.sglang_folder import check_unchanged
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
@@ -158,6 +158,8 @@ class SglangEngine:
         self._vocabulary_size = (config.get("text_config") or config).get("vocab_size") or math.inf
         self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
         await asyncio.shield(self._update)
+        if not self._dies_of_dead_ends:
+            await check_logits(partial(self._stream, "completions"), self._vocabulary_size)
         self._token = load.token
 
     async def holds(self, token: str) -> bool:

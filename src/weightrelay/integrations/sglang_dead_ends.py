@@ -2,14 +2,14 @@
 
 SGLang then draws one evenly from the whole vocabulary, and streams it. It says so only a step
 later, so each choice is passed on one chunk behind. If that token ends the choice it never says so,
-and only the token's logprob tells.
+and only the token's logprob tells. It draws in the same way for a model whose own logits are NaN.
 """
 
 import contextlib
 import math
 from collections.abc import Callable
 
-from weightrelay.errors import Rejected, Unavailable
+from weightrelay.errors import BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang_choices import Chunks
 from weightrelay.worker.engine import Json, Route
 
@@ -47,6 +47,16 @@ async def without_dead_ends(
         raise Rejected(str(error)) if "Grammar" in str(error) else error from None
     for chunk in held.values():
         yield chunk
+
+
+async def check_logits(ask: Callable[[Json], Chunks], vocabulary_size: float) -> None:
+    """Raises if even the likeliest token after one prompt is no likelier than the rest."""
+    body = {"prompt": "Hello", "max_tokens": 1, "temperature": 0, "logprobs": 0}
+    found: list[float] = []
+    with contextlib.suppress(Rejected, Unavailable):  # That is no fault of the version's.
+        found = [x async for chunk in ask(body) for it in chunk["choices"] for x in _logprobs(it)]
+    if found and abs(found[0] + math.log(vocabulary_size)) < _ROUNDING:
+        raise BadWeights("its logits are NaN, and SGLang would sample at random: roll it back")
 
 
 def _logprobs(choice: Json) -> list[float]:
