@@ -36,3 +36,11 @@ def test_workers_are_in_time_though_none_has_an_honest_peer() -> None:
     outcome = simulate(replace(job, fault="no peer", victims=100))
     if outcome.worst_s > 30:
         raise BugShows(f"it took {outcome.worst_s:.0f} s")
+
+
+@pytest.mark.xfail(strict=True, raises=BugShows, reason="S6: the relays help only after a stall")
+def test_a_worker_with_no_honest_peer_is_3_seconds_late_at_most() -> None:
+    job = replace(FLEET900, workers=6, versions=1)
+    late_s = simulate(replace(job, fault="no peer", victims=1)).worst_s - simulate(job).worst_s
+    if late_s > 3:
+        raise BugShows(f"it took {late_s:.1f} s more")
