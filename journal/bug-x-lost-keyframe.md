@@ -9,8 +9,14 @@ The next publish then sent a keyframe, which releases every kept version.
 
 **Fix.** When its repair finds something missing everywhere, a store compacts the pieces that it lacks of the newest keyframe.
 A request for such a piece doesn't do that: compactions ask for pieces too, and could all wait for each other's turn.
-So a publish that comes before the repair has ended still sends a keyframe. Older keyframes are not made again.
+Older keyframes are not made again.
 
 **Test.** `test_a_keyframe_that_every_store_has_lost_is_made_again_from_the_older_chain`.
 
 **Cost.** One compaction on each store, after such a loss.
+
+**Trying to break it.** A tester found two gaps. With one store down and the piece rotten on the others, nothing was said to be missing, so publishing stopped.
+A store now also makes again what has rotted on its own disk when the others don't supply it (`test_a_rotten_keyframe_is_made_again_though_a_store_is_down`).
+
+**Still open (L17).** A publish that comes before the repair has ended sends a keyframe. The stores would have to say "not yet" in place of "lost", and could then hold up
+publishing for good if the older chain is damaged too. That was not tried. `test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again` is expected to fail.

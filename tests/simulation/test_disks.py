@@ -351,6 +351,40 @@ def test_a_keyframe_that_every_store_has_lost_is_made_again_from_the_older_chain
     assert play(_copies_once_every_store_has_lost_the_newest_keyframe) == 3
 
 
+def _rot_the_newest_keyframe_everywhere(fleet: RealFleet) -> None:
+    for store in STORES:
+        path = fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[0].pieces()[0])
+        path.write_bytes(path.read_bytes()[::-1])
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+
+
+def _copies_after_rot_on_both_stores_that_are_up(fleet: RealFleet) -> int:
+    _stop_with_an_older_chain(fleet)
+    fleet.kill(STORES[0])
+    _rot_the_newest_keyframe_everywhere(fleet)
+    fleet.world.run(60)
+    return _fewest_copies(fleet)
+
+
+def test_a_rotten_keyframe_is_made_again_though_a_store_is_down() -> None:
+    assert play(_copies_after_rot_on_both_stores_that_are_up) >= 2
+
+
+def _sends_a_delta_if_the_trainer_finds_the_rot_first(fleet: RealFleet) -> bool:
+    _stop_with_an_older_chain(fleet)
+    with _asking_for_no_keyframe(), patch.object(PieceCache, "compact_again", AsyncMock()):
+        _rot_the_newest_keyframe_everywhere(fleet)
+        head = fleet.ledger.head
+        fleet.start(TRAINERS[0])
+        fleet.world.run_until(lambda: fleet.ledger.head > head, 60)
+    return fleet.ledger.state.floor <= head
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L17: the stores say that it is lost")
+def test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again() -> None:
+    assert play(_sends_a_delta_if_the_trainer_finds_the_rot_first)
+
+
 def _keeps_what_a_crash_left_of_an_unrecorded_keyframe(fleet: RealFleet) -> bool:
     """Pieces are made side by side, so the first may be the one that it lacks."""
     _stop_with_an_older_chain(fleet)
