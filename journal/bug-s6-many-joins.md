@@ -81,6 +81,9 @@ a victim from a relay only by being the quicker. The relay is tried again as soo
 
 **Cost.** A relay that was slow over one piece may go unused for 15 s, if peers keep above that pace. They need only beat each relay, and not both together.
 
+**Trying to break it.** A tester found that a late worker then shunned a relay even for pieces that it was to seed. With one relay dead and the other paused for 1.5 s, a delta of 25 s took 31 to 33.
+A relay is now left alone only for what a peer has, and six such deltas took 26 to 29 s (`test_in_a_hurry_a_slow_relay_is_still_asked_…`). The model's copies did not change. The 20 real workers were not measured again.
+
 **Still open (T24).** Each late worker tries each relay, so the copies still grow with the workers. And in the model of `benchmarks/fanout` the fix changes little: with 100 workers and NICs 16 times slower, a relay
 sends 10 to 14 copies, and 11 to 15 without it (`test_a_relay_sends_four_copies_at_most_to_workers_whose_nics_are_slow`). [A hard limit](bug-t10-starved-workers.md) shows that 3.5 would have done there, but it makes slower regions late.
 

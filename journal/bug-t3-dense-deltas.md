@@ -32,3 +32,6 @@ single runs cost 1.11 to 1.13 copies. The first two [did not show again](bug-t22
 
 **Cost.** The later pieces of a range that is cut wait for an announcement and a request, up to half a second and a round trip. A connection that has been idle needs four round trips to
 reach a full queue. A round trip of over half a second limits a connection to a few pieces in each. Links of over 200 Mbit/s were not measured. A worker may swap once more among dense deltas.
+
+**Still open.** A short queue has no room for an urgent item until a reply ends, and the store has begun its next piece by the time it is requested. So a delta waits behind two snapshot pieces, and not one.
+The fix cut `test_a_delta_overtakes_snapshot_pieces_…` from four earlier pieces to two, which hid that. Found by a review of the tests. The case of four is back, as an expected failure. We have not tried keeping a place free.

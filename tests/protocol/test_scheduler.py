@@ -743,6 +743,20 @@ def test_in_a_hurry_a_worker_with_no_peers_asks_swamped_relays_for_nothing_twice
     assert len(requested) == len(set(requested)) > 24
 
 
+def test_in_a_hurry_a_slow_relay_is_still_asked_for_what_no_peer_has() -> None:
+    node = Node()
+    node.connect("peer", PEER, held=bits(1))
+    node.connect("relay", SERVER, held=bits(2))
+    node.want(bits(1, 2, 3))
+    node.requests()
+    node.wait(1, peer=MB, relay=MB)
+    node.deliver("peer", 1, size_bytes=10 * MB)
+    node.deliver("relay", 2)
+    node.scheduler.hurry(V1)
+    node.scheduler.announced("relay", V1, bits(2, 3))
+    assert node.requests() == [("relay", 3)]
+
+
 def test_after_a_stall_what_a_sibling_has_requested_crosses_last() -> None:
     node = Node(owned=0)
     node.connect("store", ACROSS_LINK)

@@ -170,13 +170,17 @@ def test_a_piece_that_is_wanted_too_early_is_requested_only_from_the_store_that_
     asyncio.run(scenario())
 
 
+_QUEUE_IS_FULL = pytest.mark.xfail(strict=True, raises=TimeoutError, reason="T3: it finds no room")
+
+
+@pytest.mark.parametrize("count", [2, pytest.param(4, marks=_QUEUE_IS_FULL)])
 @pytest.mark.parametrize(
     ("urgent", "compacted"), [(UNANNOUNCED, True), (UNANNOUNCED.attempt, False)]
 )
 def test_a_delta_overtakes_snapshot_pieces_and_a_manifest_overtakes_any(
-    tmp_path: Path, urgent: Item, compacted: bool
+    tmp_path: Path, urgent: Item, compacted: bool, count: int
 ) -> None:
-    earlier = [PieceName(Attempt(3, 1, 1), index, compacted) for index in range(2)]
+    earlier = [PieceName(Attempt(3, 1, 1), index, compacted) for index in range(count)]
 
     async def scenario() -> None:
         fetching: list[asyncio.Task[None]] = []
@@ -194,7 +198,8 @@ def test_a_delta_overtakes_snapshot_pieces_and_a_manifest_overtakes_any(
             store.send = send_once_it_is_requested
             for item in [urgent, *earlier]:
                 store.held.add(item)
-            await asyncio.gather(*map(fetcher.fetch, earlier))
+            async with asyncio.timeout(1 if count == 4 else None):
+                await asyncio.gather(*map(fetcher.fetch, earlier))
             assert store.requested == [earlier[0], urgent, *earlier[1:]]
 
     asyncio.run(scenario())

@@ -574,12 +574,14 @@ class Scheduler:
     def _may_ask_in_a_hurry(self, relay: _Source, series: Series, unrequested: int) -> int:
         """It may be this worker's own NIC that is slow, and the relay may be serving hundreds. So
         it is asked for one item at a time: a queue would grow overdue, and be requested twice. It
-        is asked only last for what peers owe, and is left alone while they deliver more quickly
-        than it last did, as it then can't help."""
+        is asked only last for what peers owe. While they deliver more quickly than it last did, it
+        is asked only for what they don't have, such as a piece that this worker is to seed."""
         peers_bytes_per_s = sum(size for _, size in self._from_peers) / self._timing.stall_s
-        if relay.owed or peers_bytes_per_s > relay.last_bytes_per_s:
+        if relay.owed:
             return 0
         offered = relay.announced[series]
+        if peers_bytes_per_s > relay.last_bytes_per_s:
+            offered &= ~self.available(series, [PEER])
         relays = (it for it in self._sources.values() if it.kind is SERVER)
         return offered & unrequested or offered & self._unrequested(series, relays)
 
