@@ -282,3 +282,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-unsigned-marks-restore](bug-x-unsigned-marks-restore.md): with no signed mark of the head, `restore` passed over it
 - [bug-x-closed-socket](bug-x-closed-socket.md): a peer that left tripped an "unexpected error" in a relay
 - [bug-x-sglang-nan-logits](bug-x-sglang-nan-logits.md): W18, SGLang sampled at random from logits that were NaN (in part open)
+- [bug-x-vllm-seed-on-a-cpu](bug-x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU

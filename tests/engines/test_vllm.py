@@ -254,7 +254,9 @@ class TestReasoning:
     @classmethod
     def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
         folder, parsing = tmp_path_factory.mktemp("vllm"), ("--reasoning-parser", "deepseek_r1")
-        subject = subject_in(folder, kit.options("--dtype=float32", "--enforce-eager", *parsing))
+        steps = ("--max-num-batched-tokens", "256")  # fewer than LONG_PROMPT has
+        options = kit.options("--dtype=float32", "--enforce-eager", *parsing, *steps)
+        subject = subject_in(folder, options)
         path = subject.versions[0] / "tokenizer.json"
         path.write_text(path.read_text().replace("<298>", "<think>").replace("<299>", "</think>"))
         with driving(subject, folder) as driver:
@@ -289,6 +291,12 @@ class TestReasoning:
                     parts(choice)
                     in [(reasoning, answer), (reasoning + mark, "")][: 2 - bool(answer)]
                 )
+
+    def test_a_seeded_prompt_may_be_read_in_two_steps(self, served: tuple[Driver, Load]) -> None:
+        """The second time it is read in one, after the prefix cache."""
+        asked: Json = {"prompt": LONG_PROMPT, "temperature": 1, "seed": 1}
+        first, second = (ids(served[0].ask(served[1], **asked)) for _ in range(2))
+        assert first and first == second
 
 
 class TestToolCalls:

@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from typing import Any
 
 from vllm.v1.worker.cpu_worker import CPUWorker
 
@@ -12,3 +13,16 @@ class TidyCpuWorker(CPUWorker):  # type: ignore[misc]
         # Every rank has mapped them by now. With no names, they go with the last that dies.
         for name in re.findall(r"/dev/shm/\S+-cpushm\S*", Path("/proc/self/maps").read_text()):
             Path(name).unlink(missing_ok=True)
+
+    def sample_tokens(self, *given: Any, **options: Any) -> Any:
+        """vLLM samples even for a prompt that it has only partly read, and then winds a seeded
+        generator back. On a CPU that kills it, so such a request's generator sits this step out."""
+        runner = self.model_runner
+        if not hasattr(runner, "discard_request_mask"):  # Its other runner has no generators.
+            return super().sample_tokens(*given, **options)
+        generators, is_unread = runner.input_batch.generators, runner.discard_request_mask.np
+        aside = {row: generators.pop(row) for row in list(generators) if is_unread[row]}
+        try:
+            return super().sample_tokens(*given, **options)
+        finally:
+            generators.update(aside)
