@@ -12,3 +12,6 @@ so a choice that ends brings its whole message along. A client that streams gets
 **Test.** `test_a_stop_string_moves_no_reasoning_into_the_answer_wherever_a_cut_falls`.
 
 **Cost.** Such a chat is parsed twice. With a stop string it is parsed three times, and its tokens are spelled once more. Not measured.
+
+**Trying to break it.** A tester of the clients and connectors named the parser in `--config` or `--structured-outputs-config`, where the worker didn't look.
+The server now tells at each load whether it has one, and the test names it in the second way.

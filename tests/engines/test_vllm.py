@@ -253,7 +253,8 @@ class TestReasoning:
     @pytest.fixture(scope="class")
     @classmethod
     def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
-        folder, parsing = tmp_path_factory.mktemp("vllm"), ("--reasoning-parser", "deepseek_r1")
+        folder = tmp_path_factory.mktemp("vllm")
+        parsing = ("--structured-outputs-config", '{"reasoning_parser": "deepseek_r1"}')
         steps = ("--max-num-batched-tokens", "256")  # fewer than LONG_PROMPT has
         options = kit.options("--dtype=float32", "--enforce-eager", *parsing, *steps)
         subject = subject_in(folder, options)

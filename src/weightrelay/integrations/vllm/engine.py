@@ -23,7 +23,7 @@ from weightrelay.integrations.streams import (
 )
 from weightrelay.integrations.vllm.echo import announce_echo
 from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
-from weightrelay.integrations.vllm.gate import LOAD, TOKEN_HEADER, UNFIT
+from weightrelay.integrations.vllm.gate import LOAD, REASONS_HEADER, TOKEN_HEADER, UNFIT
 from weightrelay.integrations.vllm.replay import announce_replay, is_ahead
 from weightrelay.integrations.vllm.server import Options, Server
 from weightrelay.integrations.vllm.stops import announce_stops
@@ -146,8 +146,7 @@ class VllmEngine:
     def _first_field(self, request: Request) -> str:
         if request.route == "completions":
             return "text"
-        reasons = any(it.startswith("--reasoning") for it in self._options.arguments)
-        return "reasoning" if reasons else "content"
+        return "reasoning" if self._server and self._server.parses_reasoning else "content"
 
     async def _warm_up(self, token: str) -> None:
         """vLLM compiles its sampler on first use, for one sequence and again for several. A server
@@ -177,6 +176,7 @@ async def _order(server: Server, load: Load) -> str | None:
         async with server.session.post(LOAD, json=order) as reply:
             if reply.status not in (200, UNFIT):
                 raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
+            server.parses_reasoning = bool(reply.headers.get(REASONS_HEADER))
             return await complaint(reply) if reply.status == UNFIT else None
 
 

@@ -24,6 +24,7 @@ from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
 LOAD = "/weightrelay/load"
 HELD = "/weightrelay/held"
 TOKEN_HEADER = "x-weightrelay-load"
+REASONS_HEADER = "x-weightrelay-reasons"  # in a load's reply, if the server parses reasoning
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
@@ -71,8 +72,10 @@ class Gate:
             await _reply(send, self._health(_engine(scope)), self._token)
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
+            reasons = _engine(scope).vllm_config.structured_outputs_config.reasoning_parser
             async with self._loading:
-                await _reply(send, *await self._load_unless_it_dies(_engine(scope), order))
+                status, text = await self._load_unless_it_dies(_engine(scope), order)
+                await _reply(send, status, text, [REASONS_HEADER] if reasons else [])
         else:
             await _reply(send, 404, "weightrelay does not serve this route")
 
@@ -222,6 +225,7 @@ async def _body(receive: Receive) -> bytes:
     return body
 
 
-async def _reply(send: Send, status: int, text: str) -> None:
-    await send({"type": "http.response.start", "status": status, "headers": []})
+async def _reply(send: Send, status: int, text: str, flags: Sequence[str] = ()) -> None:
+    headers = [(name.encode(), b"1") for name in flags]
+    await send({"type": "http.response.start", "status": status, "headers": headers})
     await send({"type": "http.response.body", "body": text.encode()})

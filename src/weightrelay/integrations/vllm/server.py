@@ -54,6 +54,7 @@ class Server:
     def __init__(self, setup: Setup, options: Options, files: dict[str, bytes], dtype: str) -> None:
         self.files, self.dtype = files, dtype
         self.is_warm = self.is_stalled = False
+        self.parses_reasoning = False  # as it tells at a load
         self._setup = setup
         self._options = options
         self._folder = setup.data_dir / "vllm"
