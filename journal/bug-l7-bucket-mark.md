@@ -54,6 +54,9 @@ version that had been served. So a worker with no disk went back a version. A st
 doesn't count. Any other waits until the bucket has answered or failed, where it waited 2 s. Beside a frozen bucket that delays its start by 10 s. The tests are the last case of
 `test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again`, and `test_stores_on_old_disks_sign_nothing_before_a_slow_bucket_has_answered`.
 
+A tester then restarted the stores in turn while the bucket was down and a version prepared. Each said that it was ready, and signed nothing, so every worker refused. Now a store that has
+heard from one that counts does without a bucket that has failed, and one that waits says so (`test_stores_restarted_with_a_version_prepared_…`). Restarts beside a frozen or dead bucket cost no rollout otherwise.
+
 **What is left** is [W3's limit](bug-w3-step-back.md): while the bucket is out of reach too, old disks sign the old head. They publish nothing on it.
 
 **Trying to break the two steps** found that a damaged prepared mark let a number be used again, and that one older store failed every publish. Both are fixed. Otherwise it held

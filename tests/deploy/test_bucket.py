@@ -551,6 +551,27 @@ def test_a_log_that_goes_back_to_just_before_a_commit_makes_it_again(
     assert lab.trainer.publish().number == 3
 
 
+def test_stores_restarted_with_a_version_prepared_and_no_bucket_serve_on_or_say_why_not(
+    lab: Lab, gate: Gate
+) -> None:
+    refuse_marks(gate)
+    publish_and_give_up(lab)
+    gate.refuses = lambda *_: True
+    for name in STORES:
+        lab.local.stop(name)
+        lab.local.start(name)
+    lab.lose(WORKER)
+    lab.start(WORKER)
+    served_hash(lab, 1)
+
+    for name in STORES:
+        lab.local.kill(name)
+    lab.start(*STORES)
+    lab.wait_for_stores("reason", "waiting for the bucket")
+    gate.refuses = lambda *_: False
+    served_hash(lab, 2)
+
+
 def test_stores_on_old_disks_sign_nothing_before_a_slow_bucket_has_answered(
     lab: Lab, gate: Gate
 ) -> None:

@@ -61,6 +61,7 @@ class Reader:
         self._has_compared = not high_water.caught_up
         self._comparing = SingleFlight[None, None]()
         self._compared = {name}  # the stores whose marks it has taken in since it started
+        self._has_heard_one_that_counts = False
         self._lack = "the other stores have not been asked yet"
         self._read_at_s = -math.inf
         self._prompt_at_s = now_s()  # the last read that was prompt
@@ -151,6 +152,8 @@ class Reader:
             raise Unavailable(self._trouble)
         if not self._high_water.caught_up:
             raise Unavailable(self._lack)
+        if self._has_bucket and not self._has_compared:
+            raise Unavailable("this store has just started, and is waiting for the bucket")
 
     async def _compare_first(self) -> None:
         if not self._has_compared:
@@ -161,9 +164,11 @@ class Reader:
             if self._high_water.caught_up:
                 self._high_water.adopt(mark.seen)
             self._compared.add(mark.store)
+            self._has_heard_one_that_counts |= mark.caught_up
         if self._has_bucket and not self._has_compared:
             has_answered = await self._high_water.look_for_bucket_mark()
-            if (await self._read_past_the_mark()).prepared and not has_answered:
+            state = await self._read_past_the_mark()
+            if state.prepared and not (has_answered or self._has_heard_one_that_counts):
                 raise Unavailable("a version is prepared, and the bucket has not answered")
         self._has_compared = True
 
