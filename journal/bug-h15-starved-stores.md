@@ -28,3 +28,5 @@ So a relay gives up a late read's connection as before, and only reads of etcd a
 
 **Seen again.** The campaign with a bucket (seed 1, two clusters) had 105 violations on three cores that other work shared, and 1,256 on cores that were busier still. The 16 of the 105 that were
 read were refusals. The same seed had none when it was given every core and a higher priority.
+
+**Trying to break it.** At 600 kbit/s, a frozen or stuttering store cost no refusal, and deltas of 15% took at most 23.4 s and 1.13 copies.

@@ -14,3 +14,5 @@ and remembering those for good would make `status` fail for good after any machi
 **Test.** `test_a_worker_that_is_cut_off_is_shown_for_as_long_as_it_answers`, whose case `status` is expected to fail.
 
 **Cost.** The monitor's questions to those workers go on.
+
+**Trying to break it.** A tester only read the fix, and found nothing.

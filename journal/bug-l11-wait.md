@@ -30,3 +30,5 @@ which it also knows only on the other's word. Stopping the region's relays toget
 
 **An attempt at that (S10).** Workers subscribe to every relay, so a relay copied only those that had once subscribed to itself. It then repeated no invented worker. But a restarted relay has never seen a frozen one,
 so `test_a_silent_worker_is_remembered_while_the_relays_restart_in_turn` failed. A false alarm is better than a `wait` that settles wrongly, so it was left out.
+
+**Trying to break it again.** With 20,000 invented workers, the honest relay's report stayed readable, and a worker that really was silent stayed listed.

@@ -90,3 +90,5 @@ sends 10 to 14 copies, and 11 to 15 without it (`test_a_relay_sends_four_copies_
 With four seeds there, a relay sends 9.6 copies on average without the rule for lateness, and 11.7 with it. The difference is a late worker's last pieces, which it asks a relay for though a peer is sending them.
 Leaving those to the peer for 5 s gave 10.1, but a peer that trickles would gain the same 5 s, which is all that the rule has to spare. So the rule stays as it is: without it one attacker makes a delta a minute late,
 and the 30 s come before the 4 copies, which were broken there anyway.
+
+**Trying to break it again.** With one relay dead, late workers shunned the other, and deltas of 21% took up to 36 s. That was a regression, and is fixed. A lone worker whose NIC is the bottleneck had dense deltas in a row within 23 s.

@@ -10,3 +10,5 @@ Found by a tester of the core. A slow build of the version before did the same i
 **Test.** `test_a_version_does_not_wait_for_a_long_one_after_it` took 44 s in both cases. On real processes the tester's case now takes 19 s.
 
 **Cost.** One more swap in that case, and what had been built of the dense version is built again.
+
+**Trying to break it.** With overlapping long pins and random usual and dense deltas on real processes, the worst lag was 27 s, at 1.05 to 1.07 copies. A delta larger than a worker's cache was not tried.

@@ -9,3 +9,5 @@
 **Test.** `test_a_connection_that_has_just_closed_can_still_be_counted_and_reset`.
 
 **Cost.** None.
+
+**Trying to break it.** Nobody has.

@@ -9,3 +9,5 @@ Found by a tester of the operator's tools.
 **Fix.** One is enough for `StoresNearlyFull` while only two stores are able. Test: a case in `tests/deploy/alerts_test.yml`.
 
 **Cost.** It fires also if the nearly full store is the one that is out, and can still be scraped.
+
+**Trying to break it.** A second tester read the fix and ran the finder's script, which passes.

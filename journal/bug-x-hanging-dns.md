@@ -12,3 +12,5 @@ A worker that keeps all 64 busy still keeps its victim from new peers that go by
 **Test.** `test_peers_whose_names_hang_in_dns_keep_no_other_node_from_being_reached`.
 
 **Cost.** A thread is started for each lookup of a worker's name (not measured).
+
+**Trying to break it.** Three workers with a host name joined and served. Hanging lookups were not tried on real processes.

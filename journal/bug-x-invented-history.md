@@ -11,3 +11,5 @@ Found by reading.
 **Test.** `test_versions_that_a_relay_invents_crowd_no_true_one_out_of_the_history`.
 
 **Cost.** One more read of the head when a relay is ahead of the stores' accounts.
+
+**Trying to break it.** A tester only read the fix, and found nothing.

@@ -10,3 +10,5 @@ With `keyframe` and `new_layout` too, it was enough that the manifest was out of
 **Fix.** With `keep_files`, the call raises `Unavailable` or `Missing`. Test: `test_files_that_are_to_be_kept_are_never_left_out`.
 
 **Cost.** A trainer that always says `keep_files` must be given the files once to replace a lost head.
+
+**Trying to break it.** With the head's manifest out of reach or lost, the command and the library both refused. Giving the files then worked.

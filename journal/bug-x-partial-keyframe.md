@@ -9,3 +9,5 @@ Found by reading, and shown in the simulation.
 **Fix.** It goes by any piece that is held. Test: `test_a_keyframe_that_can_never_be_recorded_goes_though_it_lacks_its_first_piece`.
 
 **Cost.** None.
+
+**Trying to break it.** Planted pieces went from a real store and relay. Eight kills among compactions left no stray keyframe, and exports were exact.

@@ -11,3 +11,5 @@ Found by the review of security.
 **Test.** `test_a_relay_that_asks_for_keyframes_takes_none_of_a_store_s_room`.
 
 **Cost.** None.
+
+**Trying to break it.** A tester only read the fix, and found nothing.

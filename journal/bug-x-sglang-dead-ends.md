@@ -24,3 +24,5 @@ What those logprobs cost was not measured. A plain chat's stream has no logprob 
 Each choice is now held one chunk behind, and not only the reply, and a whole chat's dead end is a 400 too (`test_a_chat_s_dead_end_is_its_own_fault`).
 With the added logprobs, 76 of 76 streams with grammars and tools equalled SGLang's own.
 The same tester killed such a server by a tool's `patternProperties`, which now count as a `pattern` does.
+
+**Trying to break it again.** After those fixes, all of 1,176 dead ends were refused or ended with an error, and twelve schemas of tools killed no server. `--rl-on-policy-target`, whose logprobs are BF16, was not tried.

@@ -10,3 +10,5 @@ Found by a tester of the clients and connectors.
 **Test.** `test_a_chat_with_a_grammar_reasons_first_or_is_refused`.
 
 **Cost.** That refusal, even for a chat whose template has thinking turned off.
+
+**Trying to break it.** Of 400 mixed requests, chats without ids equalled SGLang's own, and those with ids and a grammar were refused.

@@ -13,3 +13,5 @@ Found by a review of the documents.
 
 **Still open.** Logits that are NaN only for some prompts, as after an overflow (`test_a_prompt_whose_logits_are_nan_is_not_sampled_at_random`). Only logprobs show that, and we have not tried asking for them in
 every request: a chat's stream drops some, and a high temperature gives sound tokens nearly the same. A server without the variable dies of it when it samples.
+
+**Trying to break it.** A version of NaNs gave a 503 with the reason, and the next sound one was served within a second.

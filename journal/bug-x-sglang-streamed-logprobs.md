@@ -11,3 +11,5 @@ The worker paired them chunk by chunk. A reply that was cut there would also hav
 **Tests.** `test_a_chat_that_is_run_as_a_completion_can_be_streamed` and `test_ids_that_sglang_sends_early_wait_for_their_logprobs`.
 
 **Cost.** A `usage` in each chunk from the server, if ids are asked for. Not measured.
+
+**Trying to break it.** 700 mixed requests equalled SGLang's own replies. Of about 740 cut choices, each with ids had as many logprobs.

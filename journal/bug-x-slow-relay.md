@@ -41,3 +41,5 @@ If both relays do that, a version waits for up to 5 s after the last freeze.
 Distrust is there so that stalls don't add up, so it now ends when the sibling is heard and no delta is left to fetch (`test_a_sibling_that_caused_stalls_…`). The cost is that a lying relay can cause a stall
 or two after each such moment, and not only every two minutes. On virtual time the worst lag beside one was 14 s.
 If the trainer publishes at full speed, a version is always pending and the two minutes remain, which is open under T14. Ending it then too would bring those 14 s again and again, where workers refuse at 15.
+
+**Trying to break it again.** No sound relay yielded beside slow, frozen or killed workers, or a dead or restarting sibling. A relay that kept freezing for seconds, and one that had recovered, made dense deltas late. Both are fixed.

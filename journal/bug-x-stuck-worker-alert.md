@@ -11,3 +11,5 @@ Found by a tester of the operator's tools.
 **Test.** `test_a_worker_that_is_stuck_does_not_hide_how_slow_the_others_are`.
 
 **Cost.** Relays report only how many workers they wait for. So a stale one that joined after the commit may stand in for a slow one, and the gauge is then too low until that has served.
+
+**Trying to break it.** A second tester read the fix and ran the finder's script, which passes.

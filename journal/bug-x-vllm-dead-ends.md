@@ -10,3 +10,5 @@ Found by a tester of the clients and connectors.
 **Test.** `test_a_grammars_dead_end_does_not_pass_for_a_cut`.
 
 **Cost.** vLLM doesn't say why it ended a request, so one with a grammar or tools that it ends for another reason is a 400 too. A new release may change the words, which the test would show.
+
+**Trying to break it.** Dead ends in regexes, choices, JSON and forced tools were 400s, also at the last token. Killing the engine under such chats still gave `abort` or 503.

@@ -10,3 +10,5 @@
 **Test.** `test_a_seeded_prompt_may_be_read_in_two_steps`.
 
 **Cost.** The rank reads two more of vLLM's fields. Nothing changes on a GPU.
+
+**Trying to break it.** Nobody has.

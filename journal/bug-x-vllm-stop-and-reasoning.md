@@ -15,3 +15,5 @@ so a choice that ends brings its whole message along. A client that streams gets
 
 **Trying to break it.** A tester of the clients and connectors named the parser in `--config` or `--structured-outputs-config`, where the worker didn't look.
 The server now tells at each load whether it has one, and the test names it in the second way.
+
+**Trying to break it again.** 500 mixed chats equalled vLLM's whole reply. So did the ids of 250 cut choices and 128 rollouts across swaps, though `qwen3` dropped a repeated `</think>` from the text of three.

@@ -11,3 +11,5 @@ Found by reading.
 **Test.** `test_wait_knows_of_a_worker_from_the_moment_that_its_relay_is_gone`.
 
 **Cost.** While `wait` runs, each relay's report names all its region's workers, which is about twice the bytes (not measured). An older relay ignores the `all`.
+
+**Trying to break it.** `wait` and `status` were right after a worker left, and after each relay was killed and restarted.
