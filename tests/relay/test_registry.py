@@ -9,6 +9,7 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.errors import Corrupt
+from weightrelay.monitor.roster import Roster
 from weightrelay.net.client import _SMALL_REPLY_BYTES
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Condition, Report, Row, Spread
@@ -116,3 +117,20 @@ def test_a_relay_that_wakes_to_find_a_worker_gone_has_not_just_heard_from_it(
                 clock.return_value = 130.0
                 raise asyncio.CancelledError
         assert [entry.silent_s for entry in registry._entries.values()] == [30]
+
+
+@pytest.mark.parametrize("gap_s", [0.2, 3])
+def test_a_goodbye_outweighs_the_row_of_a_relay_that_froze_just_before(
+    tmp_path: Path, gap_s: float
+) -> None:
+    other = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
+    row = Row(served("gone", 3, 0).condition, "w:1", 0, None, None)
+    with patch("weightrelay.relay.registry.now_s", return_value=100.0) as clock:
+        other.take_copies([row])
+        clock.return_value += gap_s
+        other.take_goodbye(replace(row.condition, state="stopped"))
+        assert other._silent_copies()
+        clock.return_value = 130.5
+        rows = [*other._silent_copies(), replace(row, silent_s=30)]
+    roster = Roster([], [cast(Any, SimpleNamespace(rows=rows, running_s=999))], {})
+    assert roster.report("gone", None, lease_s=10).state == "stopped"

@@ -90,6 +90,7 @@ def is_heard(row: Row) -> bool:
     return row.silent_s < SILENT_S and not _has_left(row)
 
 
-def _recency(row: Row) -> tuple[int, bool, int]:
-    """A worker that has changed relays is in both registries."""
-    return -row.silent_s, not _has_left(row), row.condition.version
+def _recency(row: Row) -> tuple[int, bool, bool, int]:
+    """A worker that has changed relays is in both registries. Silences are in whole seconds, so a
+    goodbye may tie with the last question before it."""
+    return -row.silent_s, is_heard(row), _has_left(row), row.condition.version

@@ -152,7 +152,7 @@ class WorkerRegistry:
         its next question puts the registry right."""
         for key, (row, _) in self._copies.items():
             if key[0] == condition.name:
-                self._copies[key] = replace(row, condition=condition), now_s() - _VOUCHED_S - 1
+                self._copies[key] = replace(row, condition=condition), now_s()
         for (name, _), entry in reversed(self._entries.items()):
             if name == condition.name:
                 entry.condition, entry.heard_at_s = condition, now_s()
@@ -206,7 +206,8 @@ class WorkerRegistry:
         now, rows, room_bytes = now_s(), [], _COPIES_BYTES
         for key, (row, heard_at_s) in self._copies.items():
             own_s = self._entries[key].silent_s if key in self._entries else math.inf
-            if least_s <= now - heard_at_s < min(own_s, _FORGET_S):
+            is_due = least_s <= now - heard_at_s or row.condition.state == "stopped"
+            if is_due and now - heard_at_s < min(own_s, _FORGET_S):
                 room_bytes -= len(messages.encode(row))
                 if room_bytes < 0:
                     break
