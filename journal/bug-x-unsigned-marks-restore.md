@@ -11,4 +11,7 @@ and proved on real processes with unsigned marks and with damaged ones.
 **Test.** `test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tells`. It replaces one that expected the silent loss beside a damaged mark.
 
 **Cost.** If the stores' disks are lost, a false mark now makes `restore` ask for `--accept-loss`. So does a version that was only prepared and is not whole.
-A name gives no more than a number, so it can't tell the head from a failed attempt at that number which has not yet been deleted.
+
+**A failed attempt could pass for the head.** A name gives no more than a number. So if the head was not whole, a plain `restore` took a failed attempt at that number which had not yet been deleted: weights that were never published.
+Found by reading, and proved on real processes. If only a mark's name tells of a number and it has several attempts, that now takes `--accept-loss`, even if all are whole, and the latest that is whole is then taken
+(`test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_mark`). If every object of the head is lost too, nothing is left to tell that the failed attempt had a rival.

@@ -238,6 +238,27 @@ def test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tell
     wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
 
 
+def test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_mark(
+    lab: Lab,
+) -> None:
+    lab.trainer.publish(2)
+    _, failed = lab.fail_a_publish()
+    lab.trainer.publish()
+    wait_until(lambda: lab.mark().version == 3, "its mark")
+    lab.lose(*STORES, *MEMBERS)
+    for key in (f"seen/{name}" for name in lab.bucket.sizes_in("seen")):
+        lab.bucket.put(key, envelope.seal([bytes(envelope.unseal(lab.bucket.get(key), key).body)]))
+    head = max(BucketBlobStore(lab.bucket).attempts())
+    lab.bucket.delete([f"attempts/{key_of(PieceName(head, 0))}"])
+    for key, data in failed.items():
+        lab.bucket.put(key, data)
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    refused = cli("restore", "--config", lab.local.config_path)
+    assert "3 was attempted more than once" in " ".join(refused.stderr.split()), refused.stdout
+
+
 def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
     head = lab.trainer.publish(2)
     lab.bucket.put(f"seen/{0:019}-{0:019}-{1000:019}", b"rot")

@@ -113,6 +113,12 @@ class _Survey:
         # in only for disks that are gone, and not for one that is silent.
         return not (self.has_witness or (self.marked_version and not self.silences))
 
+    def may_have_failed(self, attempt: Attempt) -> bool:
+        """Whether it has a rival for a number of which only a mark's name tells."""
+        held = (it for each in self.inventories.values() for it in each.attempts)
+        has_rival = any(it.version == attempt.version and it != attempt for it in held)
+        return has_rival and self.last.version < attempt.version <= self.highest_committed
+
     def refusal(self, accept_loss: bool) -> WeightRelayError | None:
         if len({store.failure_domain for store in self.silences}) > 1:
             return Unavailable(
@@ -197,6 +203,11 @@ async def _plan(
         raise Missing(
             f"version {survey.highest_committed} was committed, but the newest that the stores hold"
             f" whole is {version}: {survey.way_on(f'every version after {version}')}"
+        )
+    if survey.may_have_failed(choice.manifest.attempt) and not accept_loss:
+        raise Missing(
+            f"version {version} was attempted more than once, and no signed mark tells which was"
+            f" committed: {survey.way_on('that one, unless it is the latest that is whole')}"
         )
     return survey, choice
 
