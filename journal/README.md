@@ -283,3 +283,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-closed-socket](bug-x-closed-socket.md): a peer that left tripped an "unexpected error" in a relay
 - [bug-x-sglang-nan-logits](bug-x-sglang-nan-logits.md): W18, SGLang sampled at random from logits that were NaN (in part open)
 - [bug-x-vllm-seed-on-a-cpu](bug-x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU
+- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang drops whole characters before a split one (in part open)

@@ -26,3 +26,5 @@ With the added logprobs, 76 of 76 streams with grammars and tools equalled SGLan
 The same tester killed such a server by a tool's `patternProperties`, which now count as a `pattern` does.
 
 **Trying to break it again.** After those fixes, all of 1,176 dead ends were refused or ended with an error, and twelve schemas of tools killed no server. `--rl-on-policy-target`, whose logprobs are BF16, was not tried.
+**Still open (W21).** That plain chat, which ends with `stop` where it should fail. It came to light with the fix by logprobs, which can't see it. Running such a chat as a completion would give the logprob,
+but [that differs from a chat](bug-x-sglang-chat-as-completion.md) in other ways, and was not tried. `test_a_dead_end_fails_a_chat_though_its_random_token_has_no_text` shows it with a stand-in server.

@@ -43,3 +43,6 @@ or two after each such moment, and not only every two minutes. On virtual time t
 If the trainer publishes at full speed, a version is always pending and the two minutes remain, which is open under T14. Ending it then too would bring those 14 s again and again, where workers refuse at 15.
 
 **Trying to break it again.** No sound relay yielded beside slow, frozen or killed workers, or a dead or restarting sibling. A relay that kept freezing for seconds, and one that had recovered, made dense deltas late. Both are fixed.
+**The first dense delta after a relay turns slow** is often late, which is open under T14. Found by a tester of the link. With a NIC at a fifth of the link's rate, a delta that needs 21.4 s took 31 to 35 in 6 runs of 14,
+and in 4 of 11 at 8a99d39, some of them short of CPU. With no fault it takes 22 to 23. The cause is not established: the relay usually yields within 5 s, and putting back the old `has_backlog` or the old scheduler did not remove it.
+`the_first_dense_delta_after_a_relay_turns_slow_is_often_late.py` makes one such run.

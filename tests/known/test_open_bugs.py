@@ -38,6 +38,12 @@ BUGS = [
         always_shows=False,
         needs_root=True,
     ),
+    bug(
+        "T14",
+        "the_first_dense_delta_after_a_relay_turns_slow_is_often_late",
+        always_shows=False,
+        needs_root=True,
+    ),
     bug("T22", "deltas_cross_a_very_slow_link_twice", always_shows=False, needs_root=True),
     # The case that first showed T22, which is fixed.
     pytest.param("deltas_cross_a_very_slow_link_twice --300", marks=NEEDS_ROOT),

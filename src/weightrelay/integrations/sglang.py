@@ -129,6 +129,7 @@ class SglangEngine:
         self._vocabulary_size = math.inf
         self._chat_defaults: Json = {}
         self._splits_reasoning = self._steers_reasoning = self._template_stops = False
+        self._has_long_steps = False
         self._token_texts: dict[int, str] = {}
         self._caches_media = self._dies_of_dead_ends = True
         self._opening = asyncio.Semaphore(_OPENING_CHOICES)
@@ -151,6 +152,7 @@ class SglangEngine:
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
         self._steers_reasoning = bool(server.get("enable_strict_thinking"))
+        self._has_long_steps = (server.get("stream_interval") or 1) > 1
         self._template_stops, self._token_texts = await self._has_built_in_template(), {}
         # It keeps the embeddings of images, and neither a flush nor a load drops them.
         self._caches_media = not _has_variable(server, _MEDIA_CACHE, "0")
@@ -169,10 +171,13 @@ class SglangEngine:
         return False
 
     def hurry(self, request: Request) -> bool:
-        is_whole = self._is_whole(request)
-        if is_whole and self._abort is None:
+        """A step that ends inside a character comes with all its ids, but SGLang holds back its
+        text until the next step, or the reply's end."""
+        may_lack_text = self._has_long_steps and bool(request.body.get("return_token_ids"))
+        is_worth_it = may_lack_text or self._is_whole(request)
+        if is_worth_it and self._abort is None:
             self._abort = asyncio.create_task(self._abort_all())
-        return is_whole
+        return is_worth_it
 
     async def close(self) -> None:
         await cancel([task for task in (self._update, self._abort) if task])
