@@ -18,5 +18,8 @@ Older keyframes are not made again.
 **Trying to break it.** A tester found two gaps. With one store down and the piece rotten on the others, nothing was said to be missing, so publishing stopped.
 A store now also makes again what has rotted on its own disk when the others don't supply it (`test_a_rotten_keyframe_is_made_again_though_a_store_is_down`).
 
-**Still open (L17).** A publish that comes before the repair has ended sends a keyframe. The stores would have to say "not yet" in place of "lost", and could then hold up
-publishing for good if the older chain is damaged too. That was not tried. `test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again` is expected to fail.
+**L17: the trainer came first.** A restarted trainer that found the rot itself heard "lost" from every store before any repair had ended, and sent a keyframe.
+Now a store that is asked to hold a chain (`/replicate`) makes the piece again before it says so. That request is no compaction, so it can wait for one.
+If the older chain doesn't give the piece either, the answer is still "lost", and a keyframe replaces the head.
+The tests are `test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again` and `test_a_keyframe_replaces_a_chain_that_the_older_one_does_not_give_either`.
+The first used to hold off all compacting again, and now holds off the repair. The cost: that one publish raises `Unavailable` ("publish again"), and the next sends a delta.

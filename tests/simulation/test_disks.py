@@ -352,8 +352,12 @@ def test_a_keyframe_that_every_store_has_lost_is_made_again_from_the_older_chain
 
 
 def _rot_the_newest_keyframe_everywhere(fleet: RealFleet) -> None:
+    _rot_everywhere(fleet, fleet.ledger.chain()[0].pieces()[0])
+
+
+def _rot_everywhere(fleet: RealFleet, name: PieceName) -> None:
     for store in STORES:
-        path = fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[0].pieces()[0])
+        path = fleet._folder(store) / "attempts" / str(name)
         path.write_bytes(path.read_bytes()[::-1])
     fleet.ledger.disk_harmed_s = fleet.world.now_s
 
@@ -370,19 +374,24 @@ def test_a_rotten_keyframe_is_made_again_though_a_store_is_down() -> None:
     assert play(_copies_after_rot_on_both_stores_that_are_up) >= 2
 
 
-def _sends_a_delta_if_the_trainer_finds_the_rot_first(fleet: RealFleet) -> bool:
+def _keeps_the_chain_if_the_trainer_finds_the_rot_first(fleet: RealFleet, is_lost: bool) -> bool:
     _stop_with_an_older_chain(fleet)
-    with _asking_for_no_keyframe(), patch.object(PieceCache, "compact_again", AsyncMock()):
+    head = fleet.ledger.head
+    with _asking_for_no_keyframe(), patch.object(Replicator, "repair", AsyncMock()):
         _rot_the_newest_keyframe_everywhere(fleet)
-        head = fleet.ledger.head
+        if is_lost:
+            _rot_everywhere(fleet, fleet.ledger.chain(0)[0].pieces()[0])
         fleet.start(TRAINERS[0])
-        fleet.world.run_until(lambda: fleet.ledger.head > head, 60)
+        assert fleet.world.run_until(lambda: fleet.ledger.head > head, 60)
     return fleet.ledger.state.floor <= head
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L17: the stores say that it is lost")
 def test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again() -> None:
-    assert play(_sends_a_delta_if_the_trainer_finds_the_rot_first)
+    assert play(partial(_keeps_the_chain_if_the_trainer_finds_the_rot_first, is_lost=False))
+
+
+def test_a_keyframe_replaces_a_chain_that_the_older_one_does_not_give_either() -> None:
+    assert not play(partial(_keeps_the_chain_if_the_trainer_finds_the_rot_first, is_lost=True))
 
 
 def _keeps_what_a_crash_left_of_an_unrecorded_keyframe(fleet: RealFleet) -> bool:

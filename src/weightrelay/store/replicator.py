@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Sequence
 from functools import partial
 
-from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of
+from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, NoSpace, Unavailable
 from weightrelay.net.client import Client
@@ -81,7 +81,8 @@ class Replicator:
     async def _hold(self, durable: DurableStore, wish: Replicate, route: Route) -> int:
         """Returns how many items are still missing."""
         if missing := await durable.missing(route.steps):
-            filling = self._replicating.start((durable, wish), lambda: durable.fill(missing))
+            fill = partial(self._fill, durable, route, missing)
+            filling = self._replicating.start((durable, wish), fill)
             await asyncio.wait([filling], timeout=_REPLICATE_HOLD_S)
             if filling.done():
                 filling.result()
@@ -91,6 +92,18 @@ class Replicator:
         if not missing:
             await durable.sync(route.steps)
         return len(missing)
+
+    async def _fill(self, durable: DurableStore, route: Route, missing: list[Item]) -> None:
+        """A trainer answers Missing with a keyframe, which releases every kept version. So that is
+        not said of a piece that can be made again."""
+        try:
+            await durable.fill(missing)
+        except Missing:
+            if durable.blobs is not self._blobs or not any(map(is_compacted, missing)):
+                raise
+            with contextlib.suppress(Corrupt):  # The older chain doesn't give it either.
+                await self._compact_again(route.steps[0], is_lost=True)
+            await durable.fill(missing)
 
     async def _route_to_replicate(self, wish: Replicate) -> Route:
         target = await self._cache.manifest(wish.attempt)
