@@ -22,4 +22,4 @@ A store now also makes again what has rotted on its own disk when the others don
 Now a store that is asked to hold a chain (`/replicate`) makes the piece again before it says so. That request is no compaction, so it can wait for one.
 If the older chain doesn't give the piece either, the answer is still "lost", and a keyframe replaces the head.
 The tests are `test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again` and `test_a_keyframe_replaces_a_chain_that_the_older_one_does_not_give_either`.
-The first used to hold off all compacting again, and now holds off the repair. The cost: that one publish raises `Unavailable` ("publish again"), and the next sends a delta.
+The first used to hold off all compacting again, and now holds off the repair. The cost: that one publish may raise `Unavailable` ("publish again"), and the next sends a delta.

@@ -424,3 +424,21 @@ def _copies_after_a_full_store_is_emptied_while_it_runs(fleet: RealFleet) -> int
 
 def test_a_store_does_not_stay_full_of_files_that_somebody_has_deleted() -> None:
     assert play(_copies_after_a_full_store_is_emptied_while_it_runs) == 3
+
+
+def _publishes_after_deletions_that_no_repair_lacks_room_for(fleet: RealFleet) -> bool:
+    _stop_with_an_older_chain(fleet)
+    floor = fleet.ledger.state.floor
+    for store in STORES:
+        fleet.kill(store)
+        (ballast := fleet._folder(store) / "attempts" / "ballast").write_bytes(bytes(1 << 20))
+        fleet.limits_bytes[store] = fleet.used_bytes(store)
+        fleet.start(store)
+        fleet.world.run(10)
+        ballast.unlink()
+    with _asking_for_no_keyframe(), patch.object(Replicator, "compact", AsyncMock()):
+        return _publishes_again(fleet) and fleet.ledger.state.floor == floor
+
+
+def test_no_version_is_refused_or_released_over_files_that_somebody_has_deleted() -> None:
+    assert play(_publishes_after_deletions_that_no_repair_lacks_room_for)

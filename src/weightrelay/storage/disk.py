@@ -147,6 +147,7 @@ class DiskBlobStore(BlobStore):
         self._reservations: dict[Attempt, _Reservation] = {}
         self._outgrown_bytes: dict[Attempt, int] = {}  # what a keyframe is known to need at least
         self._writing_bytes = 0
+        self._named_bytes = 0  # of all the files that it has ever placed or renamed
         self._may_have_quota = False  # It has refused an optional write that seemed to fit.
         shutil.rmtree(self._partial, ignore_errors=True)
         self.used_bytes = _size_of(self._root)
@@ -193,13 +194,14 @@ class DiskBlobStore(BlobStore):
         return max(min(self._free_under_limit(), self._free_on_file_system()), 0)
 
     def recount(self) -> None:
-        """Somebody else may have deleted files. A count that a change has overtaken is dropped."""
-        before_bytes = self.used_bytes
+        """Somebody else may have deleted files. The walk may miss those that get their names
+        meanwhile, so they are added: the count may stay too high, but is never too low."""
+        named_bytes = self._named_bytes
         with contextlib.suppress(OSError):
             size_bytes = _size_of(self._root)
             with self._rearranging, self._lock:
-                if self.used_bytes == before_bytes:
-                    self.used_bytes = min(size_bytes, before_bytes)
+                size_bytes += self._named_bytes - named_bytes
+                self.used_bytes = min(size_bytes, self.used_bytes)
 
     def shortfall_bytes(self, size_bytes: int, attempt: Attempt | None = None) -> int:
         """How much room is lacking for optional work of this size, or 0.
@@ -472,6 +474,7 @@ class DiskBlobStore(BlobStore):
         with contextlib.suppress(FileNotFoundError):
             with self._lock:
                 replaced_bytes = target.stat().st_size if target.exists() else 0
+                self._named_bytes += source.stat().st_size
                 source.rename(target)
                 self.used_bytes -= replaced_bytes
             sync_folder(target.parent)
@@ -488,6 +491,7 @@ class DiskBlobStore(BlobStore):
             added_bytes = 0 if self.holds(item) else len(data)
             partial.replace(self._name(item))
             self.used_bytes += added_bytes
+            self._named_bytes += len(data)
             self._writing_bytes -= len(data)
 
     def _path(self, item: Item) -> Path:

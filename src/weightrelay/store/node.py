@@ -130,6 +130,7 @@ class Store:
         self._replicator = Replicator(cluster, node.name, client, cache, log, reader, durables)
         self._repaired_count = 0  # of the damaged files that have been found
         self._recount_at_s = -math.inf
+        self._recounting = asyncio.Lock()
         self._open_requests = OpenRequests()
         read = self._open_requests.counted_blocks(cache.blocks)
         self._for_stores = Uploader(cache.held, read)
@@ -160,7 +161,7 @@ class Store:
             forever("replace a slow leader of etcd", self._reader.watch_the_leader),
             self._on_change("collect garbage", disk, replicator.collect),
             self._on_change("repair", disk, self._repair_disk),
-            self._on_change("compact a keyframe", disk, lambda _, state: replicator.compact(state)),
+            self._on_change("compact a keyframe", disk, self._compact),
             forever("scrub", self._scrub),
             forever("save the history", self._history.save_changes),
             forever("copy the history", self._copy_histories),
@@ -199,12 +200,23 @@ class Store:
             await self._replicator.repair(disk, state)
         except NoSpace:  # What it has no room for shows in the versions that it reports.
             self._repaired_count = found_count
-            if now_s() >= self._recount_at_s:
-                began_s = now_s()
-                await in_thread(None, self._cache.blobs.recount)
-                self._recount_at_s = now_s() + _LOOK_AGAIN_S + (now_s() - began_s) / _RECOUNT_DUTY
+            await self._recount()
             raise
         self._repaired_count = found_count
+
+    async def _compact(self, _: DurableStore, state: LogState) -> None:
+        try:
+            await self._replicator.compact(state)
+        except NoSpace:
+            await self._recount()
+            raise
+
+    async def _recount(self) -> None:
+        """For whatever finds no room, as the files that fill the count may have been deleted."""
+        async with self._recounting:
+            if (began_s := now_s()) >= self._recount_at_s:
+                await in_thread(None, self._cache.blobs.recount)
+                self._recount_at_s = now_s() + _LOOK_AGAIN_S + (now_s() - began_s) / _RECOUNT_DUTY
 
     def _is_rotting(self) -> bool:
         """Then it may hold less than its last repair found."""
@@ -375,6 +387,7 @@ class Store:
         except NoSpace:  # Garbage, such as a dead trainer's pieces, may not be collected yet.
             with contextlib.suppress(BadLog):  # A restore must hear only that this store is full.
                 await self._collect_now()
+            await self._recount()
             await self._cache.put(item, data)
         if self._bucket:
             self._bucket.uploads.note(item)
@@ -388,9 +401,10 @@ class Store:
             int(request.match_info["size_bytes"]),
             self._high_water.seen.compacting,
         )
-        if self._cache.blobs.shortfall_bytes(
-            size_bytes, compacting.attempt if compacting else None
-        ):
+        attempt = compacting.attempt if compacting else None
+        if self._cache.blobs.shortfall_bytes(size_bytes, attempt):
+            await self._recount()
+        if self._cache.blobs.shortfall_bytes(size_bytes, attempt):
             raise NoSpace(f"there is no room to spare for {size_bytes} bytes")
         return web.Response(text=self._name)
 
