@@ -15,3 +15,6 @@ and proved on real processes with unsigned marks and with damaged ones.
 **A failed attempt could pass for the head.** A name gives no more than a number. So if the head was not whole, a plain `restore` took a failed attempt at that number which had not yet been deleted: weights that were never published.
 Found by reading, and proved on real processes. If only a mark's name tells of a number and it has several attempts, that now takes `--accept-loss`, even if all are whole, and the latest that is whole is then taken
 (`test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_mark`). If every object of the head is lost too, nothing is left to tell that the failed attempt had a rival.
+
+**Trying to break it.** A tester brought the stores and etcd back from a backup. They counted as witnesses, so the name of a damaged mark didn't, and `restore` passed over a keyframe that was whole in the bucket.
+A name now also counts if an attempt of that number is held (`test_beside_old_disks_a_restore_takes_a_keyframe_whose_mark_is_damaged`). And a rival that signed marks show to have failed no longer makes it ask for `--accept-loss`.

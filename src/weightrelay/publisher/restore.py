@@ -97,9 +97,19 @@ class _Survey:
         return max((each.marked_version for each in self.inventories.values()), default=0)
 
     @property
+    def live_attempts(self) -> set[Attempt]:
+        """Those that are held, whole or not, and are not known to have failed or been released."""
+        held = {it for each in self.inventories.values() for it in each.attempts}
+        last = self.last
+        return {it for it in held if not is_garbage(it, last, None)}
+
+    @property
     def highest_committed(self) -> int:
-        """Where a mark stands in for the stores' disks, its name counts even with no signature."""
-        return max(self.last.version, 0 if self.has_witness else self.marked_version)
+        """A mark's name counts even with no signature, if it stands in for the stores' disks, or
+        an attempt bears it out: the disks that say otherwise may be old ones."""
+        marked = self.marked_version
+        counts = not self.has_witness or any(it.version == marked for it in self.live_attempts)
+        return max(self.last.version, marked if counts else 0)
 
     @property
     def highest_published(self) -> float:
@@ -115,8 +125,7 @@ class _Survey:
 
     def may_have_failed(self, attempt: Attempt) -> bool:
         """Whether it has a rival for a number of which only a mark's name tells."""
-        held = (it for each in self.inventories.values() for it in each.attempts)
-        has_rival = any(it.version == attempt.version and it != attempt for it in held)
+        has_rival = any(it.version == attempt.version for it in self.live_attempts - {attempt})
         return has_rival and self.last.version < attempt.version <= self.highest_committed
 
     def refusal(self, accept_loss: bool) -> WeightRelayError | None:
