@@ -56,7 +56,7 @@ dist: | $(BIN)/pip
 
 # These clusters are small and wait much, so a core can carry one.
 test: setup
-	$(BIN)/python -m pytest -n $$(nproc) --maxprocesses 8 --dist worksteal $(ARGS)
+	$(BIN)/python -m pytest -n $$(nproc) --maxprocesses 12 --dist worksteal $(ARGS)
 
 test-bench: setup
 	$(BIN)/python -m pytest -n auto $(or $(ARGS),tests/benchmarks)
