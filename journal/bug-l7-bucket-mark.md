@@ -61,3 +61,5 @@ heard from one that counts does without a bucket that has failed, and one that w
 
 **Trying to break the two steps** found that a damaged prepared mark let a number be used again, and that one older store failed every publish. Both are fixed. Otherwise it held
 through 83 rounds of kills, pauses, wipes, new trainers, rollbacks and restores between the steps.
+
+After the last change, restarting the stores in turn with a version prepared, beside a failing or frozen bucket, cost none of 522 rollouts. With a frozen bucket and a store down as well, 1 of 220 was refused.

@@ -92,3 +92,5 @@ Leaving those to the peer for 5 s gave 10.1, but a peer that trickles would gain
 and the 30 s come before the 4 copies, which were broken there anyway.
 
 **Trying to break it again.** With one relay dead, late workers shunned the other, and deltas of 21% took up to 36 s. That was a regression, and is fixed. A lone worker whose NIC is the bottleneck had dense deltas in a row within 23 s.
+
+A second reader accepted the change of `test_workers_are_in_time_though_none_has_an_honest_peer` to a usual delta: the old one needed 112 s or more of the relays' NICs, and the limit, the victims and the seed are the same.

@@ -23,3 +23,6 @@ Now a store that is asked to hold a chain (`/replicate`) makes the piece again b
 If the older chain doesn't give the piece either, the answer is still "lost", and a keyframe replaces the head.
 The tests are `test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_make_again` and `test_a_keyframe_replaces_a_chain_that_the_older_one_does_not_give_either`.
 The first used to hold off all compacting again, and now holds off the repair. The cost: that one publish may raise `Unavailable` ("publish again"), and the next sends a delta.
+
+**Trying to break that.** A trainer that found the rot first kept its old versions, also with a store down. With the older chain lost too, it sent a keyframe within 9 s. With every piece rotten on all three stores, `publish` took nine calls.
+**H23 is open:** with a store down, a piece that was deleted on both others is not made again, as only rot leaves a trace. The tester found it, and we did not try a fix.

@@ -10,3 +10,5 @@ which forward-mode autograd uses, was published with other values. Found by a te
 **Tests.** `test_a_name_with_no_tensor_is_refused` and `test_zeros_that_have_no_memory_are_published_as_zeros`.
 
 **Cost.** A trainer that relied on `None` being dropped must leave those names out.
+
+**Trying to break it.** Lazy zeros were right in other dtypes, as views, and as a module's parameters. A `None` in a module's own `state_dict()` is still left out: torch's quantized layers say so that they have no bias.

@@ -6,15 +6,16 @@ and proved on real processes with unsigned marks and with damaged ones.
 
 **Cause.** Any mark's name could stand in for the stores' lost disks, but only a signed mark said which version had to be whole.
 
-**Fix.** Where a mark stands in for the disks, the version in its name must be whole too. Otherwise it takes `--accept-loss`.
+**Fix.** The version in a mark's name must be whole too, if a manifest that the trainer signed bears the name out. Otherwise it takes `--accept-loss`.
+At first any name counted, and a forged mark then stopped a plain `restore`, which `test_a_forged_version_and_its_mark_do_not_move_the_head` caught. So if the head's manifest is lost as well as its signed marks, `restore` still says nothing of it.
 
-**Test.** `test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tells`. It replaces one that expected the silent loss beside a damaged mark.
+**Test.** `test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tells`.
 
-**Cost.** If the stores' disks are lost, a false mark now makes `restore` ask for `--accept-loss`. So does a version that was only prepared and is not whole.
+**Cost.** A version that was only prepared, and is not whole, now makes `restore` ask for `--accept-loss`.
 
 **A failed attempt could pass for the head.** A name gives no more than a number. So if the head was not whole, a plain `restore` took a failed attempt at that number which had not yet been deleted: weights that were never published.
 Found by reading, and proved on real processes. If only a mark's name tells of a number and it has several attempts, that now takes `--accept-loss`, even if all are whole, and the latest that is whole is then taken
 (`test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_mark`). If every object of the head is lost too, nothing is left to tell that the failed attempt had a rival.
 
 **Trying to break it.** A tester brought the stores and etcd back from a backup. They counted as witnesses, so the name of a damaged mark didn't, and `restore` passed over a keyframe that was whole in the bucket.
-A name now also counts if an attempt of that number is held (`test_beside_old_disks_a_restore_takes_a_keyframe_whose_mark_is_damaged`). And a rival that signed marks show to have failed no longer makes it ask for `--accept-loss`.
+A name now counts beside witnesses too (`test_beside_old_disks_a_restore_takes_a_keyframe_whose_mark_is_damaged`). And a rival that signed marks show to have failed no longer makes it ask for `--accept-loss`.

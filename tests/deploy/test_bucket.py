@@ -211,6 +211,24 @@ def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
     assert cli("restore", *config).stdout.split()[-1] == head.hash
 
 
+def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -> None:
+    older = lab.trainer.publish(2)
+    lab.trainer.assert_served(lab.trainer.publish().number)
+    marks, blobs = BucketHighWaterMarks(lab.bucket), BucketBlobStore(lab.bucket)
+    wait_until(lambda: (mark := marks.newest()) and mark.version == 3, "its mark")
+    lab.lose(*STORES, *MEMBERS)
+    for name in lab.bucket.sizes_in("seen"):
+        if name.endswith(f"-{3:019}"):
+            lab.bucket.put(f"seen/{name}", b"rot")
+    blobs.remove(max(blobs.attempts()))
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["4", older.hash], restored.stderr
+    wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
+
+
 @pytest.mark.parametrize("are_unsigned", [False, True], ids=["damaged", "unsigned"])
 def test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tells(
     lab: Lab, are_unsigned: bool

@@ -374,6 +374,21 @@ def test_a_rotten_keyframe_is_made_again_though_a_store_is_down() -> None:
     assert play(_copies_after_rot_on_both_stores_that_are_up) >= 2
 
 
+def _copies_after_a_deletion_on_both_stores_that_are_up(fleet: RealFleet) -> int:
+    _stop_with_an_older_chain(fleet)
+    fleet.kill(STORES[0])
+    for store in STORES[1:]:
+        (fleet._folder(store) / "attempts" / str(fleet.ledger.chain()[0].pieces()[0])).unlink()
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+    fleet.world.run(60)
+    return _fewest_copies(fleet)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H23: they wait for the third store")
+def test_a_deleted_piece_of_a_keyframe_is_made_again_though_a_store_is_down() -> None:
+    assert play(_copies_after_a_deletion_on_both_stores_that_are_up) >= 2
+
+
 def _keeps_the_chain_if_the_trainer_finds_the_rot_first(fleet: RealFleet, is_lost: bool) -> bool:
     _stop_with_an_older_chain(fleet)
     head = fleet.ledger.head

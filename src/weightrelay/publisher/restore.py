@@ -68,6 +68,7 @@ class _Survey:
     seen: list[LogState]  # also what they said before
     inventories: dict[StoreNode, Inventory] = field(default_factory=dict)
     silences: dict[StoreNode, str] = field(default_factory=dict)
+    is_mark_borne_out: bool = False
 
     def add(self, store: StoreNode, inventory: Inventory) -> None:
         check_cluster(inventory.seen, self.cluster.cluster)
@@ -105,16 +106,15 @@ class _Survey:
 
     @property
     def highest_committed(self) -> int:
-        """A mark's name counts even with no signature, if it stands in for the stores' disks, or
-        an attempt bears it out: the disks that say otherwise may be old ones."""
-        marked = self.marked_version
-        counts = not self.has_witness or any(it.version == marked for it in self.live_attempts)
-        return max(self.last.version, marked if counts else 0)
+        """Disks that have not seen it may be old ones."""
+        return max(self.last.version, self.marked_version if self.is_mark_borne_out else 0)
 
     @property
     def highest_published(self) -> float:
         """No `publish` of a later version has returned."""
-        return math.inf if self.is_blind else self.highest_committed
+        if self.has_witness:
+            return self.highest_committed
+        return math.inf if self.is_blind else max(self.last.version, self.marked_version)
 
     @property
     def is_blind(self) -> bool:
@@ -249,7 +249,22 @@ async def _survey(client: Client, seen: list[LogState], accept_loss: bool) -> _S
         await cancel(asks)
     if refusal := survey.refusal(accept_loss):
         raise refusal
+    survey.is_mark_borne_out = await _is_mark_borne_out(client, survey)
     return survey
+
+
+async def _is_mark_borne_out(client: Client, survey: _Survey) -> bool:
+    """Whoever can write to the bucket can name a mark, but only the trainer signs a manifest."""
+    for attempt in survey.live_attempts:
+        if attempt.version == survey.marked_version > survey.last.version:
+            with contextlib.suppress(Missing, Corrupt):
+                await _supply(client, survey).manifest(attempt)
+                return True
+    return False
+
+
+def _supply(client: Client, survey: _Survey) -> Remote:
+    return Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
 
 
 def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
@@ -271,7 +286,7 @@ def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
 
 async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
     inventories, last = survey.inventories.values(), survey.last
-    supply = Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
+    supply = _supply(client, survey)
     whole = {it for each in inventories for it in each.whole if not is_garbage(it, last, None)}
     keyframes = {
         attempt: keyframe
