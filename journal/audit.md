@@ -198,6 +198,20 @@ and what `log`, `explain`, `doctor` and the page report.
 - B19, D30, D34, D40, D42, D44, D49 and D50 have no check here, and D19, D27 and D43 only one of a part. [The list](../docs/promises.md) names the test of each.
 - The first version crosses on a quick link, and no link is slower than 500 kbit/s. So T21 and T22 don't show here.
 
+## Run 30, at eb9a2639
+
+All 64 scenarios, with seed 731905, 14 at a time on 22 cores: 590 faults, 1,169 publishes, 64,862 rollouts and 10,950 pins. Only `restore` and a store's inventory have changed since.
+It exercised 61 promises and caught their 61 lies. 55 held, and nothing was unsure. **It lost no version, and gave no wrong bits, wrong tag or step back.** `drain_before_dense` and `swept_disks` now hold.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `overtaken_delta` | B8 | Known as T27. 94 s. |
+| | B12 | 558 bytes crossed in an interval of under a second that had no version, where the check allows 428. It looks like one control message. We left the check as it is. |
+| `slow_relay` | B13 | Known as T14. 1.33 and 1.23 copies. |
+| `rot_beside_empty_relays` | B13, D20 | Known as T29. |
+| `small_tensors` | B17 | Known. |
+| `swept_memory` | D14 | Known as H21. |
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

@@ -18,4 +18,8 @@ Found by reading, and proved on real processes. If only a mark's name tells of a
 (`test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_mark`). If every object of the head is lost too, nothing is left to tell that the failed attempt had a rival.
 
 **Trying to break it.** A tester brought the stores and etcd back from a backup. They counted as witnesses, so the name of a damaged mark didn't, and `restore` passed over a keyframe that was whole in the bucket.
-A name now counts beside witnesses too (`test_beside_old_disks_a_restore_takes_a_keyframe_whose_mark_is_damaged`). And a rival that signed marks show to have failed no longer makes it ask for `--accept-loss`.
+A name now counts beside witnesses too (`test_a_restore_asks_before_it_gives_up_a_keyframe_…`). And a rival that signed marks show to have failed no longer makes it ask for `--accept-loss`.
+
+Another then broke that three ways. A false mark beside a keyframe that was never committed made `restore` take that keyframe. And since it fetched the manifests to check them, a store that died failed it, and each junk attempt cost 16 s.
+Now a name is only a reason to refuse, and the stores list the signed manifests in their `Inventory`. So beside old disks such a keyframe can be given up knowingly, but not restored, and beside a failed attempt
+a false mark makes `restore` ask for `--accept-loss`. Nobody has tried to break this last form.

@@ -26,7 +26,7 @@ Pieces, manifests and delta files are unchanged.
 |---|---|---|
 | `POST /confirm`, `GET /mark`, `Mark` | l1, l2, w3 | No: a new trainer raises `Uncertain` beside old stores. |
 | `SignedHead.is_confirmed` | w3 | Old nodes reject an unconfirmed head as badly signed. |
-| `Replicate.frees_others`, `.epoch`; `Progress.has_bucket`; `Inventory.caught_up`, `.signed_mark` | x-bad-vouchers; l7; l4, l8 | Trailing fields with defaults: they decode, and old nodes ignore them. |
+| `Replicate.frees_others`, `.epoch`; `Progress.has_bucket`; `Inventory.caught_up`, `.signed_mark`, `.signed` | x-bad-vouchers; l7; l4, l8 | Trailing fields with defaults: they decode, and old nodes ignore them. |
 | `Note`, `Waiting`; a relay's `Hello` to a store | t1 | No: old nodes take them for corrupt. |
 | `Lacking` | t6 | An old worker hangs up, and reconnects. |
 | `Leaving` | x-rotation-crosses-again | An unknown tag to old nodes (r). |

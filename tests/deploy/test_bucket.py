@@ -277,11 +277,15 @@ def test_a_restore_does_not_take_a_failed_attempt_for_the_head_of_an_unsigned_ma
     assert "3 was attempted more than once" in " ".join(refused.stderr.split()), refused.stdout
 
 
-def test_beside_old_disks_a_restore_takes_a_keyframe_whose_mark_is_damaged(lab: Lab) -> None:
-    lab.wait_for_stores("version", lab.trainer.publish(2).number)
+def test_a_restore_asks_before_it_gives_up_a_keyframe_of_which_only_a_mark_s_name_tells(
+    lab: Lab,
+) -> None:
+    """The disks are old. A false mark beside a keyframe that never committed looks the same."""
+    older = lab.trainer.publish(2)
+    lab.wait_for_stores("version", older.number)
     lab.back_up(*MEMBERS, *STORES)
     lab.trainer.synth.step()
-    head = lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
     lab.lose(*STORES, *MEMBERS)
     for name in lab.bucket.sizes_in("seen"):
         if name.removesuffix("-prepared").endswith(f"-{3:019}"):
@@ -290,8 +294,10 @@ def test_beside_old_disks_a_restore_takes_a_keyframe_whose_mark_is_damaged(lab: 
     lab.start(*MEMBERS, *STORES)
 
     lab.wait_for_stores("reason", "gone backwards")
-    restored = cli("restore", "--config", lab.local.config_path)
-    assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
+    refused = cli("restore", "--config", lab.local.config_path)
+    assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
+    restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["4", older.hash], restored.stderr
 
 
 def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:

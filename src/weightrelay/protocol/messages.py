@@ -43,6 +43,7 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     marked_epoch: int = 0
     caught_up: bool = False  # If not, `seen` may be short of what it saw before it lost its disk.
     signed_mark: LogState | None = None  # the bucket's newest that a store is known to have made
+    signed: list[Attempt] = []  # those whose manifest it holds, with the trainer's signature
 
 
 class Mark(msgspec.Struct, frozen=True, array_like=True):

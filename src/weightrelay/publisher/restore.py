@@ -68,7 +68,6 @@ class _Survey:
     seen: list[LogState]  # also what they said before
     inventories: dict[StoreNode, Inventory] = field(default_factory=dict)
     silences: dict[StoreNode, str] = field(default_factory=dict)
-    is_mark_borne_out: bool = False
 
     def add(self, store: StoreNode, inventory: Inventory) -> None:
         check_cluster(inventory.seen, self.cluster.cluster)
@@ -106,14 +105,17 @@ class _Survey:
 
     @property
     def highest_committed(self) -> int:
-        """Disks that have not seen it may be old ones."""
-        return max(self.last.version, self.marked_version if self.is_mark_borne_out else 0)
+        """Perhaps: disks may be old ones, and a mark's name may be false. It counts if the trainer
+        signed a manifest of that number, but only as a reason to refuse."""
+        signed = {it for each in self.inventories.values() for it in each.signed}
+        is_borne_out = any(it.version == self.marked_version for it in signed & self.live_attempts)
+        return max(self.last.version, self.marked_version if is_borne_out else 0)
 
     @property
     def highest_published(self) -> float:
         """No `publish` of a later version has returned."""
         if self.has_witness:
-            return self.highest_committed
+            return self.last.version
         return math.inf if self.is_blind else max(self.last.version, self.marked_version)
 
     @property
@@ -209,9 +211,11 @@ async def _plan(
             f"the stores hold no whole version: {silent}start a new cluster, under a new name"
         )
     if (version := choice.manifest.version) < survey.highest_committed and not accept_loss:
+        doubt = "" if survey.highest_committed == survey.last.version else " if a mark is true"
         raise Missing(
-            f"version {survey.highest_committed} was committed, but the newest that the stores hold"
-            f" whole is {version}: {survey.way_on(f'every version after {version}')}"
+            f"version {survey.highest_committed} was committed{doubt}, but the newest that the"
+            f" stores {'can vouch for' if doubt else 'hold whole'} is {version}:"
+            f" {survey.way_on(f'every version after {version}')}"
         )
     if survey.may_have_failed(choice.manifest.attempt) and not accept_loss:
         raise Missing(
@@ -249,22 +253,7 @@ async def _survey(client: Client, seen: list[LogState], accept_loss: bool) -> _S
         await cancel(asks)
     if refusal := survey.refusal(accept_loss):
         raise refusal
-    survey.is_mark_borne_out = await _is_mark_borne_out(client, survey)
     return survey
-
-
-async def _is_mark_borne_out(client: Client, survey: _Survey) -> bool:
-    """Whoever can write to the bucket can name a mark, but only the trainer signs a manifest."""
-    for attempt in survey.live_attempts:
-        if attempt.version == survey.marked_version > survey.last.version:
-            with contextlib.suppress(Missing, Corrupt):
-                await _supply(client, survey).manifest(attempt)
-                return True
-    return False
-
-
-def _supply(client: Client, survey: _Survey) -> Remote:
-    return Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
 
 
 def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
@@ -286,7 +275,7 @@ def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
 
 async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
     inventories, last = survey.inventories.values(), survey.last
-    supply = _supply(client, survey)
+    supply = Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
     whole = {it for each in inventories for it in each.whole if not is_garbage(it, last, None)}
     keyframes = {
         attempt: keyframe

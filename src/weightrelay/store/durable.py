@@ -188,6 +188,7 @@ async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory)
             blobs.recover(item)
         with contextlib.suppress(Missing, Corrupt):
             manifest = open_manifest(keys, attempt, blobs.read(attempt))
+            inventory.signed.append(attempt)
             if not blobs.missing_pieces(Step(manifest)):
                 inventory.whole.append(attempt)
             step = Step(manifest, compacted=manifest.base is not None)
