@@ -7,6 +7,8 @@ Found by the reviews of flaky and of weakened tests. These changes cost the prod
 - The ranks' tests freed a port and bound it seconds later, when anyone might have it. It now stays reserved (`tests/ports.py`).
 - Seeds 21 and 23 of `_long_cut` are back in `test_heal.py`. They pass, but only because they now draw other runs: of seeds 1 to 40, 26 fails (T19).
 - `test_up.py` once failed because some other process ended while `glob` was looking into its folder in `/proc`. That look is now inside the guard.
+- `test_a_stalled_worker_is_fetched_only_the_pieces_that_exist` once counted four fetches too many: the first keyframe's, which ran beside it. Its set-up now waits
+  for that keyframe as well as for the deltas. With the keyframe held back, it failed before and passes now.
 - Two limits are back as they were: 200 Mbit/s in `test_in_flight.py`, and 1.1 copies in `test_a_lone_piece_crosses_a_slow_link_once`.
 - CI runs every kind of fault, however few its cores.
 - The simulation's ledger forgives no rot at a swap, since [W2](bug-w2-old-hashes.md). `test_a_rank_lost_in_mid_publish_…` loses a rank whose own

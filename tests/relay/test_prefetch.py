@@ -113,6 +113,9 @@ async def level_at_version_2() -> AsyncIterator[Region]:
         async with asyncio.timeout(20):
             region.commit()
             await region.changes.until(lambda: prefetcher._caught_up == region.state.head)
+            # The keyframe is fetched beside the deltas, and nothing announces its end.
+            while Series(Attempt(1, 1, 1), compacted=True) not in prefetcher._fetched:
+                await asyncio.sleep(0.001)
             region.asked.clear()
             yield region
     finally:
