@@ -284,3 +284,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-nan-logits](bug-x-sglang-nan-logits.md): W18, SGLang sampled at random from logits that were NaN (in part open)
 - [bug-x-vllm-seed-on-a-cpu](bug-x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU
 - [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang drops whole characters before a split one (in part open)
+- [bug-t30-reads-on-a-full-link](bug-t30-reads-on-a-full-link.md): T30, reads of the head are too slow on a full link (open)

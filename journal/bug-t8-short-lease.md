@@ -46,4 +46,4 @@ A pause of 1.2 s cost nothing.
 **A frozen store** still had 2.5 s whatever the lease. A tester of the link saw workers refuse in 4 of 6 freezes under a lease of 2 s. A store now has as long as a sibling, and 6 freezes cost no refusal
 (`test_a_frozen_store_is_given_up_within_a_short_lease`). Under a lease shorter than 5 s, a store that is silent for that long is disconnected sooner, and what it was sending crosses again.
 
-**Trying to break it again.** On real processes, freezes of a relay cost no refusal under leases of 1 and 2 s. Those of a store did, which is fixed. Under such leases workers still refuse for much of a dense delta that fills the link, and one of 0.6 s often ran out on busy cores.
+**Trying to break it again.** On real processes, freezes of a relay cost no refusal under leases of 1 and 2 s. Those of a store did, which is fixed. Under such leases workers still refuse for much of a dense delta that fills the link ([T30](bug-t30-reads-on-a-full-link.md)), and one of 0.6 s often ran out on busy cores.
