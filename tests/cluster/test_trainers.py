@@ -1,3 +1,4 @@
+import asyncio
 import gc
 import subprocess
 import sys
@@ -7,6 +8,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
+from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -337,6 +339,36 @@ with weightrelay.Publisher(sys.argv[1]) as publisher:
 """
     config = launch(settings=QUICK).config_path
     assert subprocess.check_output([sys.executable, "-c", script, config]) == b"read\n"
+
+
+def test_a_publish_that_is_interrupted_as_it_starts_reads_nothing_once_it_has_raised(
+    launch: Launch,
+) -> None:
+    start, interrupts = asyncio.run_coroutine_threadsafe, [KeyboardInterrupt()]
+    has_raised, were_late = threading.Event(), list[bool]()
+
+    def interrupted(*arguments: Any) -> object:
+        future = start(*arguments)
+        if interrupts:
+            raise interrupts.pop()
+        return future
+
+    class Watched(Lazy):
+        shape, array_name = (4,), "float32"
+
+        def fetch(self, box: Box, dtype: DType) -> Any:
+            were_late.append(has_raised.wait(1))
+            return np.ones(4, "float32")
+
+    with weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path) as publisher:
+        with (
+            patch("asyncio.run_coroutine_threadsafe", interrupted),
+            pytest.raises(KeyboardInterrupt),
+        ):
+            publisher.publish({"w": Watched()})
+        has_raised.set()
+        publisher.publish({"w": np.zeros(4, "float32")})
+    assert not any(were_late)
 
 
 def test_a_signal_handler_may_close_the_publisher_and_exit(launch: Launch) -> None:

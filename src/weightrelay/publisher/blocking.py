@@ -184,16 +184,15 @@ class Publisher:
             self._check_left_collectives()
             return future
         publish = partial(self._role.publish, tensors, options)
-        future = self._start_call(publishing, publish, tensors.stuck_s)
-        # A call that fails early never reads them.
-        future.add_done_callback(lambda _: tensors.released.set())
         try:
+            future = self._start_call(publishing, publish, tensors.stuck_s)
+            # A call that fails early never reads them.
+            future.add_done_callback(lambda _: tensors.released.set())
             tensors.released.wait()
-        except BaseException:  # a KeyboardInterrupt
-            future.cancel()
-            # Its threads are still reading, and the caller may free the tensors next.
+        except BaseException:  # a KeyboardInterrupt, perhaps before there is a future to cancel
+            # Its threads are still reading, and the caller may change or free the tensors next.
             if not self._loop.is_closed():  # A signal's handler may have called `close`.
-                self._start(partial(asyncio.sleep, 0)).result()
+                asyncio.run_coroutine_threadsafe(_cancel_call(publishing), self._loop).result()
             raise
         return future
 
@@ -261,10 +260,12 @@ class Publisher:
             await self._keys.renew_now()  # So no key that was replaced before the call signs it.
             return await self._group.call(number, work, stuck_s)
 
-        return self._start(partial(measured, call))
+        return self._start(partial(measured, call), name=f"call {number}")
 
-    def _start(self, work: Callable[[], Awaitable[T]]) -> Future[T]:
+    def _start(self, work: Callable[[], Awaitable[T]], name: str = "") -> Future[T]:
         async def alone() -> T:
+            if name and (task := asyncio.current_task()):
+                task.set_name(name)
             async with self._one_at_a_time:
                 return await work()
 
@@ -317,6 +318,11 @@ def _wait_for(future: Future[T]) -> T:
         return future.result()
     finally:
         future.cancel()  # after a KeyboardInterrupt
+
+
+async def _cancel_call(number: int) -> None:
+    """The loop starts its work in order, so a call that has been handed to it has its name."""
+    await cancel(task for task in asyncio.all_tasks() if task.get_name() == f"call {number}")
 
 
 async def _fail(error: WeightRelayError) -> NoReturn:
