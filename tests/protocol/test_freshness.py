@@ -1,3 +1,5 @@
+import math
+
 from hypothesis import given
 from hypothesis import strategies as st
 
@@ -40,3 +42,12 @@ def test_a_publisher_with_a_shorter_lease_cannot_outrun_a_worker() -> None:
     after = take_fence(take_fence(before, 2, 3.0), 3, 3.0)
     assert earliest_commit_s(0.0, after) > Read.of(before, 0.0, LEASE_S).lease_s
     assert Read.of(after, 0.0, LEASE_S).lease_s == 3.0
+
+
+def test_the_first_version_is_judged_by_its_publisher_s_lease_and_not_the_empty_log_s() -> None:
+    empty = Read.of(LogState("test"), 100.0, own_lease_s=4 * LEASE_S)
+    notified = Read(1, -math.inf, LEASE_S)
+    for read in (empty.merged(notified), notified.merged(empty)):
+        assert judge(read, 1, 100.0 + LEASE_S, 100.0 + LEASE_S) is Verdict.CUT_OFF
+    raised = Read(1, 101.0, 4 * LEASE_S)
+    assert empty.merged(notified).merged(raised) == raised

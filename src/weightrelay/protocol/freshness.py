@@ -31,9 +31,11 @@ class Read:
         return cls(state.version, asked_at_s, lease_in(state, own_lease_s))
 
     def merged(self, other: "Read") -> "Read":
-        """Answers overtake each other. The higher head with the later time is still true."""
+        """Answers overtake each other. The higher head with the later time is still true, but its
+        publisher may space commits by a shorter lease than the lower head showed."""
         later = max(self, other, key=lambda read: read.asked_at_s)
-        return Read(max(self.version, other.version), later.asked_at_s, later.lease_s)
+        higher = max(later, self, other, key=lambda read: read.version)
+        return Read(higher.version, later.asked_at_s, min(later.lease_s, higher.lease_s))
 
 
 def lease_in(state: LogState, own_lease_s: float) -> float:
