@@ -23,6 +23,7 @@ from weightrelay.protocol.messages import Inventory
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore, key_of
+from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.durable import DurableDisk, take_stock
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
@@ -184,3 +185,19 @@ def test_a_damaged_file_lends_its_room_to_its_own_repair(folder: Path) -> None:
     store = Store(folder)
     store.blobs.discard(FIRST)
     assert store.blobs.lacking_bytes(Step(MANIFEST), MANIFEST.size_bytes) == 0
+
+
+def test_a_high_water_mark_that_is_deleted_is_written_again(tmp_path: Path) -> None:
+    async def scenario() -> None:
+        mark = HighWaterMark("test", tmp_path, of_store=True)
+        mark.adopt(LogState("test", revision=3))
+        await mark.scrub()
+        assert not any(tmp_path.iterdir())  # It has not caught up.
+        mark.note_caught_up()
+        await mark.save()
+        (tmp_path / "seen").unlink()
+        await mark.scrub()
+        restarted = HighWaterMark("test", tmp_path, of_store=True)
+        assert restarted.caught_up and restarted.seen.revision == 3
+
+    asyncio.run(scenario())

@@ -132,18 +132,20 @@ class HighWaterMark:
             self._saved = state
 
     async def scrub(self) -> None:
-        """While the log stands still, nothing else would replace a file that has rotted."""
+        """While the log stands still, nothing else would replace a file that is rotten or gone."""
         async with self._saving:
             if await in_thread(None, self._is_rotten):
-                logger.warning("replacing %s, which is damaged on disk", self._path)
+                logger.warning("replacing %s, which is damaged on disk, or missing", self._path)
                 self._saved = None
         await self.save()
 
     def _is_rotten(self) -> bool:
         try:
             self._read()
-        except (Corrupt, OSError) as error:
-            return not isinstance(error, FileNotFoundError)
+        except FileNotFoundError:
+            return self._saved is not None and self._saved.revision > 0
+        except (Corrupt, OSError):
+            return True
         return False
 
     def _load(self) -> LogState | None:
