@@ -1,13 +1,15 @@
-# A publish that was interrupted as it started committed a mixture of steps
+# An interrupted publish committed a mixture of steps, or hung the publisher
 
-Found by a tester of the core.
+Both were found by a tester of the core.
 
 **How it showed.** A signal raised in `publish` within its first millisecond, and the trainer caught that and trained on. In 3 calls of 40, workers then served weights of several steps under the first one's label.
+After 33 to 88 such interrupts, a call never returned.
 
 **Cause.** The signal came after the call had been handed to the publisher's loop, and before there was a future to cancel. So the call went on reading the tensors.
+Or it came just as the caller had taken the lock of a `Future` or an `Event`, which Python then leaves held, and the loop waited for that lock.
 
-**Fix.** The handing over is inside the guard, and the call is cancelled by its number, on the loop, which needs no future.
+**Fix.** A call can be cancelled from before it is handed over, and its caller waits on a queue that is written in C. The future that `submit` returns is settled on a thread of its own.
 
-**Test.** `test_a_publish_that_is_interrupted_as_it_starts_reads_nothing_once_it_has_raised`.
+**Tests.** `test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_usable` raises at each step of the handing over in turn. And `test_an_interrupt_that_leaves_a_future_locked_holds_up_no_later_version`.
 
-**Cost.** None.
+**Cost.** A short-lived thread for each `submit`, on which the future's callbacks now run.

@@ -1,14 +1,16 @@
-import asyncio
 import gc
+import itertools
 import subprocess
 import sys
 import threading
+import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
 from pathlib import Path
+from types import FrameType
 from typing import Any, TypeVar
-from unittest.mock import patch
 
 import numpy as np
 import pytest
@@ -341,34 +343,62 @@ with weightrelay.Publisher(sys.argv[1]) as publisher:
     assert subprocess.check_output([sys.executable, "-c", script, config]) == b"read\n"
 
 
-def test_a_publish_that_is_interrupted_as_it_starts_reads_nothing_once_it_has_raised(
-    launch: Launch,
-) -> None:
-    start, interrupts = asyncio.run_coroutine_threadsafe, [KeyboardInterrupt()]
-    has_raised, were_late = threading.Event(), list[bool]()
+@contextmanager
+def interrupted_at(moment: int) -> Iterator[None]:
+    """A signal's handler runs as a function begins, or as one in C returns."""
+    moments = itertools.count()
+    places = ("blocking.py", "threads.py", "threading.py", "futures/_base.py", "asyncio/tasks.py")
 
-    def interrupted(*arguments: Any) -> object:
-        future = start(*arguments)
-        if interrupts:
-            raise interrupts.pop()
-        return future
+    def interrupt(frame: FrameType, event: str, _: object) -> None:
+        may_run = event in ("call", "c_return") and frame.f_code.co_filename.endswith(places)
+        if may_run and next(moments) == moment:
+            raise KeyboardInterrupt
+
+    sys.setprofile(interrupt)
+    try:
+        yield
+    finally:
+        sys.setprofile(None)
+
+
+@pytest.mark.parametrize("call", ["publish", "submit"])
+def test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_usable(
+    launch: Launch, call: str
+) -> None:
+    read_too_late = list[int]()
 
     class Watched(Lazy):
         shape, array_name = (4,), "float32"
+        has_raised = False
 
         def fetch(self, box: Box, dtype: DType) -> Any:
-            were_late.append(has_raised.wait(1))
+            time.sleep(0.02)  # An interrupted caller that doesn't wait for this gets ahead.
+            read_too_late.extend([moment] * self.has_raised)
             return np.ones(4, "float32")
 
     with weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path) as publisher:
-        with (
-            patch("asyncio.run_coroutine_threadsafe", interrupted),
-            pytest.raises(KeyboardInterrupt),
-        ):
-            publisher.publish({"w": Watched()})
-        has_raised.set()
+        for moment in itertools.count():
+            tensor = Watched()
+            try:
+                with interrupted_at(moment):
+                    getattr(publisher, call)({"w": tensor})
+                break
+            except KeyboardInterrupt:
+                tensor.has_raised = True
         publisher.publish({"w": np.zeros(4, "float32")})
-    assert not any(were_late)
+    assert moment > 10
+    assert not read_too_late
+
+
+def test_an_interrupt_that_leaves_a_future_locked_holds_up_no_later_version(launch: Launch) -> None:
+    weights = {"w": np.zeros(4, "float32")}
+    with weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path) as publisher:
+        publisher.publish(weights)
+        future = publisher.submit(weights)  # Its commit has to wait its turn.
+        for moment in range(4):
+            with suppress(KeyboardInterrupt), interrupted_at(moment):
+                future.done()
+        assert publisher.publish(weights).number == 3
 
 
 def test_a_signal_handler_may_close_the_publisher_and_exit(launch: Launch) -> None:

@@ -7,12 +7,12 @@ import os
 import sys
 import threading
 import weakref
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Any, NoReturn, Protocol, Self, TypeVar
+from typing import Any, Generic, NoReturn, Protocol, Self, TypeVar
 
 import uvloop
 
@@ -32,11 +32,12 @@ from weightrelay.publisher.tensors import Arrays, OnDisk, Tensors, Timed
 from weightrelay.publisher.version import Version
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
-from weightrelay.runtime.threads import core_count
+from weightrelay.runtime.threads import Latch, core_count
 from weightrelay.runtime.unexpected import report_loop_error
 from weightrelay.storage.tensorfile import TensorFiles
 
 T = TypeVar("T")
+_SETTLE_S = 1.0  # for which the loop waits for a future's lock and its callbacks
 
 
 class Module(Protocol):
@@ -44,6 +45,55 @@ class Module(Protocol):
 
 
 Model = Module | Mapping[str, Any] | TensorFiles
+_OnEnd = Callable[[asyncio.Task[Version]], None]
+
+
+class _Job(Generic[T]):
+    """Work on the loop, for a thread in which a signal's handler may raise at any moment.
+
+    It can be cancelled whether or not `start` got as far as the loop, and shares no lock with it.
+    """
+
+    def __init__(
+        self, loop: asyncio.AbstractEventLoop, work: Callable[[], Coroutine[Any, Any, T]]
+    ) -> None:
+        self._loop, self._work = loop, work
+        self._task: asyncio.Task[T] | None = None
+        self.ended = Latch()
+
+    def start(self, *on_end: Callable[[asyncio.Task[T]], None]) -> None:
+        def begin() -> None:
+            self._task = self._loop.create_task(self._work())
+            for callback in (*on_end, self._end):
+                self._task.add_done_callback(callback)
+
+        self._loop.call_soon_threadsafe(begin)
+
+    def cancel(self) -> None:
+        if self._loop.is_closed():  # A signal's handler has called `close`.
+            self.ended.set()
+        else:
+            self._loop.call_soon_threadsafe(
+                lambda: self._task.cancel() if self._task else self.ended.set()
+            )
+
+    def run(self) -> T:
+        self.start()
+        return self.result()
+
+    def result(self) -> T:
+        try:
+            self.ended.wait()
+        except BaseException:  # a KeyboardInterrupt
+            self.cancel()
+            raise
+        assert self._task
+        return self._task.result()
+
+    def _end(self, task: asyncio.Task[T]) -> None:
+        if not task.cancelled():
+            task.exception()  # The caller may have left, and asyncio would log it as a bug.
+        self.ended.set()
 
 
 class Publisher:
@@ -69,7 +119,7 @@ class Publisher:
         self._thread.start()
         _PUBLISHERS.add(self)
         try:
-            _wait_for(self._start(partial(self._open, ranks, threads or _threads(ranks))))
+            self._job(partial(self._open, ranks, threads or _threads(ranks))).run()
         except BaseException:
             self.close()
             raise
@@ -104,7 +154,7 @@ class Publisher:
         keeps in FP32, and a quantised model's scales keep their own, unless a pattern names them.
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
-        return _wait_for(self._submit(weights, dtype, files, options))
+        return self._submit(weights, dtype, files, options, lambda _: None).result()
 
     def submit(
         self,
@@ -124,10 +174,10 @@ class Publisher:
         Versions are published in order: the next call, and `close`, wait for this one to finish.
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
-        # The loop's own future would agree to be cancelled, though the commit may be on its way.
+        # It must not agree to be cancelled, since the commit may be on its way.
         outcome = Future[Version]()
         outcome.set_running_or_notify_cancel()
-        self._submit(weights, dtype, files, options).add_done_callback(partial(_pass_on, outcome))
+        self._submit(weights, dtype, files, options, partial(_pass_on, outcome))
         return outcome
 
     def close(self) -> None:
@@ -137,7 +187,7 @@ class Publisher:
         self._is_closing = True
         with self._calling:
             if not self._loop.is_closed():
-                _wait_for(self._start(self._close))
+                self._job(self._close).run()
                 self._loop.call_soon_threadsafe(self._loop.stop)
                 self._thread.join()
                 self._loop.close()
@@ -149,19 +199,29 @@ class Publisher:
         self.close()
 
     def _submit(
-        self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
-    ) -> Future[Version]:
+        self,
+        weights: Model,
+        dtype: object,
+        files: SmallFiles | None,
+        options: Options,
+        on_end: _OnEnd,
+    ) -> _Job[Version]:
         if os.getpid() != self._pid:
             raise BadConfig("this publisher was opened before a fork: call it from that process")
         with self._calling:
             if self._is_closing:
                 raise BadConfig("this publisher is closed: open another")
             self._check_left_collectives()
-            return self._hand_over(weights, dtype, files, options)
+            return self._hand_over(weights, dtype, files, options, on_end)
 
     def _hand_over(
-        self, weights: Model, dtype: object, files: SmallFiles | None, options: Options
-    ) -> Future[Version]:
+        self,
+        weights: Model,
+        dtype: object,
+        files: SmallFiles | None,
+        options: Options,
+        on_end: _OnEnd,
+    ) -> _Job[Version]:
         """Returns once the tensors are no longer read."""
         meeting, exchanging, publishing = (next(self._calls) for _ in range(3))
         due = meeting  # the call that the other ranks are waiting for
@@ -174,27 +234,27 @@ class Publisher:
             if self._group.followers:
                 due = exchanging
                 # No rank may enter a collective that another stays away from.
-                _wait_for(self._start(partial(self._group.call, meeting, self._group.meet)))
+                self._job(partial(self._group.call, meeting, self._group.meet)).run()
                 due = publishing
                 tensors = Timed(self._exchange(exchanging, exchange))
             else:
                 tensors = Timed(exchange())
         except WeightRelayError as error:  # The other ranks are to hear of it too.
-            future = self._start_call(due, partial(_fail, error))
+            job = self._call(due, partial(_fail, error))
+            job.start(on_end)
             self._check_left_collectives()
-            return future
-        publish = partial(self._role.publish, tensors, options)
+            return job
+        job = self._call(publishing, partial(self._role.publish, tensors, options), tensors.stuck_s)
         try:
-            future = self._start_call(publishing, publish, tensors.stuck_s)
             # A call that fails early never reads them.
-            future.add_done_callback(lambda _: tensors.released.set())
+            job.start(on_end, lambda _: tensors.released.set())
             tensors.released.wait()
-        except BaseException:  # a KeyboardInterrupt, perhaps before there is a future to cancel
+        except BaseException:  # a KeyboardInterrupt
+            job.cancel()
             # Its threads are still reading, and the caller may change or free the tensors next.
-            if not self._loop.is_closed():  # A signal's handler may have called `close`.
-                asyncio.run_coroutine_threadsafe(_cancel_call(publishing), self._loop).result()
+            job.ended.wait()
             raise
-        return future
+        return job
 
     def _exchange(self, number: int, exchange: Callable[[], Tensors]) -> Tensors:
         """Nothing can end a collective, so they run on a thread that can be left in one."""
@@ -213,7 +273,7 @@ class Publisher:
         try:
             self._exchanged = exchanged
             threading.Thread(target=run, name="weightrelay-exchange", daemon=True).start()
-            _wait_for(self._start(partial(self._group.call, number, meet)))
+            self._job(partial(self._group.call, number, meet)).run()
         finally:  # Another rank may have failed after its last collective, and before this one's.
             exchanged.wait(self._cluster.settings.publish_timeout_s / 2)
         return made.result()
@@ -250,26 +310,24 @@ class Publisher:
         await self._resources.aclose()
         await cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
-    def _start_call(
+    def _call(
         self,
         number: int,
         work: Callable[[], Awaitable[Version]],
         stuck_s: Callable[[], float] = lambda: 0.0,
-    ) -> Future[Version]:
+    ) -> _Job[Version]:
         async def call() -> Version:
             await self._keys.renew_now()  # So no key that was replaced before the call signs it.
             return await self._group.call(number, work, stuck_s)
 
-        return self._start(partial(measured, call), name=f"call {number}")
+        return self._job(partial(measured, call))
 
-    def _start(self, work: Callable[[], Awaitable[T]], name: str = "") -> Future[T]:
+    def _job(self, work: Callable[[], Awaitable[T]]) -> _Job[T]:
         async def alone() -> T:
-            if name and (task := asyncio.current_task()):
-                task.set_name(name)
             async with self._one_at_a_time:
                 return await work()
 
-        return asyncio.run_coroutine_threadsafe(alone(), self._loop)
+        return _Job(self._loop, alone)
 
 
 def _close_all() -> None:
@@ -313,27 +371,16 @@ def _plan_tensors(weights: Any, dtype: object) -> Callable[[], Tensors]:
     return lambda: tensors
 
 
-def _wait_for(future: Future[T]) -> T:
-    try:
-        return future.result()
-    finally:
-        future.cancel()  # after a KeyboardInterrupt
-
-
-async def _cancel_call(number: int) -> None:
-    """The loop starts its work in order, so a call that has been handed to it has its name."""
-    await cancel(task for task in asyncio.all_tasks() if task.get_name() == f"call {number}")
-
-
 async def _fail(error: WeightRelayError) -> NoReturn:
     raise error
 
 
-def _pass_on(outcome: Future[Version], future: Future[Version]) -> None:
+def _pass_on(outcome: Future[Version], task: asyncio.Task[Version]) -> None:
+    """On a thread that can be left behind, as an interrupted caller may hold the future's lock."""
     try:
-        version = future.result()
+        settle: Callable[[], None] = partial(outcome.set_result, task.result())
     except BaseException as error:
         logger.error("a publish failed: %s", error)
-        outcome.set_exception(error)
-    else:
-        outcome.set_result(version)
+        settle = partial(outcome.set_exception, error)
+    (settling := threading.Thread(target=settle, name="weightrelay-outcome", daemon=True)).start()
+    settling.join(_SETTLE_S)

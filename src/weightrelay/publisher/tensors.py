@@ -16,6 +16,7 @@ from weightrelay.errors import BadWeights
 from weightrelay.publisher.casting import Cast, convert, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.threads import Latch
 from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
@@ -46,7 +47,7 @@ class Tensors(Readable):
 
     def __init__(self, holdings: list[Holding]) -> None:
         self.holdings = holdings
-        self.released = threading.Event()
+        self.released = Latch()
 
     def release(self) -> None:
         """They will not be read again."""

@@ -14,6 +14,26 @@ from weightrelay.runtime.tasks import outlast
 T = TypeVar("T")
 
 
+class Latch:
+    """An Event for one waiter, in whose thread a signal's handler may raise at any moment. That can
+    leave the lock of an Event or a Future held, and then whoever sets it would wait for ever."""
+
+    def __init__(self) -> None:
+        self._is_set = False
+        self._wakeups = queue.SimpleQueue[None]()
+
+    def is_set(self) -> bool:
+        return self._is_set
+
+    def set(self) -> None:
+        self._is_set = True
+        self._wakeups.put(None)
+
+    def wait(self) -> None:
+        while not self._is_set:
+            self._wakeups.get()
+
+
 def core_count() -> int:
     return len(os.sched_getaffinity(0))
 
