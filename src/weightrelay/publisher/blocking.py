@@ -380,7 +380,7 @@ def _pass_on(outcome: Future[Version], task: asyncio.Task[Version]) -> None:
     try:
         settle: Callable[[], None] = partial(outcome.set_result, task.result())
     except BaseException as error:
-        logger.error("a publish failed: %s", error)
+        logger.error("a publish failed: %s", str(error) or "it was interrupted")
         settle = partial(outcome.set_exception, error)
     (settling := threading.Thread(target=settle, name="weightrelay-outcome", daemon=True)).start()
     settling.join(_SETTLE_S)
