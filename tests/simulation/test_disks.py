@@ -384,9 +384,24 @@ def _copies_after_a_deletion_on_both_stores_that_are_up(fleet: RealFleet) -> int
     return _fewest_copies(fleet)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="H23: they wait for the third store")
 def test_a_deleted_piece_of_a_keyframe_is_made_again_though_a_store_is_down() -> None:
     assert play(_copies_after_a_deletion_on_both_stores_that_are_up) >= 2
+
+
+def _publishes_after_both_stores_that_are_up_lose_the_keyframe(fleet: RealFleet) -> bool:
+    _stop_with_an_older_chain(fleet)
+    head = fleet.ledger.head
+    fleet.kill(STORES[0])
+    for store in STORES[1:]:
+        for name in fleet.ledger.chain()[0].pieces():
+            (fleet._folder(store) / "attempts" / str(name)).unlink()
+    fleet.ledger.disk_harmed_s = fleet.world.now_s
+    with _asking_for_no_keyframe():
+        return _publishes_again(fleet) and _are_all_deltas_after(fleet, head)
+
+
+def test_publishing_goes_on_with_a_store_down_and_the_keyframe_deleted_on_the_others() -> None:
+    assert play(_publishes_after_both_stores_that_are_up_lose_the_keyframe)
 
 
 def _keeps_the_chain_if_the_trainer_finds_the_rot_first(fleet: RealFleet, is_lost: bool) -> bool:

@@ -223,11 +223,12 @@ class PieceCache:
             await in_thread(None, self.blobs.reserve, step, size_bytes)
 
     async def compact_again(self, step: Step, name: PieceName) -> None:
-        """A piece that no other node holds, if the keyframe before it is held here.
+        """A piece that no other node supplies, if the keyframe before it is held here.
 
         `obtain` must not do this: compactions call that, and could all wait for each other's turn.
         """
-        await self._compact(step, name, is_lost=True)
+        if not self._holds(name):  # It may have been copied since the caller looked.
+            await self._compact(step, name, is_lost=True)
 
     async def collect(self, state: LogState) -> None:
         """Deletes what `state` shows to be garbage. Making space needs no other node."""

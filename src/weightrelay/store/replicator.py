@@ -102,7 +102,7 @@ class Replicator:
             if durable.blobs is not self._blobs or not any(map(is_compacted, missing)):
                 raise
             with contextlib.suppress(Corrupt):  # The older chain doesn't give it either.
-                await self._compact_again(route.steps[0], is_lost=True)
+                await self._compact_again(route.steps[0])
             await durable.fill(missing)
 
     async def _route_to_replicate(self, wish: Replicate) -> Route:
@@ -154,9 +154,9 @@ class Replicator:
                 if durable.blobs is not self._blobs or not await self._leave_older_to_others(state):
                     raise
                 await durable.fill(await durable.missing(route.steps))
-            except (Missing, Unavailable) as error:
+            except (Missing, Unavailable):
                 if durable.blobs is self._blobs:
-                    await self._compact_again(route.steps[0], is_lost=isinstance(error, Missing))
+                    await self._compact_again(route.steps[0])
                 raise
         await durable.sync(route.steps)
         durable.whole_version = head.version
@@ -205,15 +205,13 @@ class Replicator:
             await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
             logger.info("compacted a keyframe", extra={"version": keyframe.version})
 
-    async def _compact_again(self, step: Step, *, is_lost: bool) -> None:
-        """A keyframe that every store has lost can still be made from the older chain.
+    async def _compact_again(self, step: Step) -> None:
+        """A keyframe that no other store supplies can still be made from the older chain.
 
-        While a silent store may have it, only what has rotted here is made, and not a whole one.
+        A silent store may have it, but may never come back, and no publish succeeds meanwhile.
         """
         if step.compacted:
             missing = await in_thread(None, self._blobs.missing_pieces, step)
-            if not is_lost:
-                missing = await in_thread(None, list, filter(self._blobs.is_set_aside, missing))
             compact = partial(self._cache.compact_again, step)
             await map_bounded(missing, compact, width=COMPACTION_THREADS)
 
