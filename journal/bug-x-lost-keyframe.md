@@ -25,4 +25,8 @@ The tests are `test_no_keyframe_replaces_a_chain_that_the_stores_have_yet_to_mak
 The first used to hold off all compacting again, and now holds off the repair. The cost: that one publish may raise `Unavailable` ("publish again"), and the next sends a delta.
 
 **Trying to break that.** A trainer that found the rot first kept its old versions, also with a store down. With the older chain lost too, it sent a keyframe within 9 s. With every piece rotten on all three stores, `publish` took nine calls.
-**H23 is open:** with a store down, a piece that was deleted on both others is not made again, as only rot leaves a trace. The tester found it, and we did not try a fix.
+
+**H23: deleted, with a store down.** The tester found that such a piece was not made again, as only rot leaves a trace, so `publish` raised until the third store was back.
+Now a repair that the others don't supply makes whatever it lacks of the newest keyframe, however that was lost, and skips what has been copied meanwhile.
+The tests are `test_a_deleted_piece_of_a_keyframe_is_made_again_though_a_store_is_down` and `test_publishing_goes_on_with_a_store_down_and_the_keyframe_deleted_on_the_others`.
+The cost: a store that lacks the keyframe and is cut off from the others may compact it, where it would have waited to copy it.

@@ -1,7 +1,5 @@
 """Known issues of a worker whose memory is harmed from outside."""
 
-import shutil
-
 import pytest
 
 import weightrelay
@@ -12,19 +10,6 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 
 WORKER, RELAYS = "us-worker-1", ("us-relay-1", "us-relay-2")
-
-
-@pytest.mark.xfail(strict=True, raises=weightrelay.Stale, reason="H21: its files are made once")
-def test_a_worker_whose_shared_memory_is_emptied_gives_pins_again(launch: Launch) -> None:
-    local = launch()
-    trainer = Trainer(local)
-    with trainer.publisher:
-        local.wait_for_version(trainer.publish().number)
-        for path in local.cluster.shm_dir(WORKER).iterdir():
-            shutil.rmtree(path) if path.is_dir() else path.unlink()
-        local.wait_for_version(trainer.publish(2).number)
-    with weightrelay.attach(local.config_path, WORKER).pin():
-        pass
 
 
 @pytest.mark.xfail(strict=True, raises=BugShows, reason="T29: only relays are asked for a chunk")

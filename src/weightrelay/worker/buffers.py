@@ -7,6 +7,9 @@ A chunk has one writer at a time (`Buffer.writing`), so the hash noted for it is
 A version with other tensors needs a new buffer, and there is room for only two. So the standby
 buffer goes first, whoever here still refers to it, and leaves its memory (see `mapping`).
 Readers in other processes notice that its file is gone and unmap it too (see `attachment`).
+
+A cleaner may delete a buffer's files. Its bytes stay, but no reader can open them, and Linux can't
+give them a name again. So that buffer is replaced in the same way, once it is the standby one.
 """
 
 import asyncio
@@ -65,6 +68,7 @@ class Buffer:
         self.manifest: Manifest | None = None  # from its swap until it is claimed again
         self.scrubbed_at_s = 0.0  # The hashing before its swap counts as a scrub.
         self.pins: set[Pin] = set()
+        self.is_deleted = False  # by someone else, as far as `look_for_files` has found
         self._being_written: set[int] = set()  # the chunks that have a writer
         self._write_ends = Notifier()
         self._weights_file: MappedFile | None = None
@@ -98,6 +102,12 @@ class Buffer:
             path = place_for(self.folder, name, 0o750)
             self._small_files[file.name] = MappedFile.create(path, file.size_bytes)
         return self._weights_file.view
+
+    def look_for_files(self) -> bool:
+        """Whether all that a reader opens is still there."""
+        in_folder = (self.folder / name for name in (WEIGHTS_FILE, *self.layout.files))
+        self.is_deleted |= not all(map(Path.exists, (self.path, pins_file(self.path), *in_folder)))
+        return not self.is_deleted
 
     def map_privately(self) -> MappedFile:
         """The weights' file for an engine, whose code must not be able to change it."""
@@ -200,7 +210,7 @@ class Buffers:
         self._pin_timer: asyncio.TimerHandle | None = None
         self.changes = Notifier()
         self.active: Buffer | None = None
-        self.damaged = False  # The active buffer has rotted.
+        self.damaged = False  # The active buffer has rotted, or its files have been deleted.
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
 
     @property
@@ -251,17 +261,17 @@ class Buffers:
         if not (standby and active and standby.layout.weights == active.layout.weights):
             return None
         await self.changes.until(lambda: not standby.pins)
-        return await self.claim_standby(active.layout)
+        return await self.claim_standby(active.layout) if standby.look_for_files() else None
 
     async def claim_standby(self, layout: Layout) -> Buffer:
         """A buffer of this layout, once it has been drained."""
         if self._standby is not None:
             assert not self._standby.pins
             self._standby.manifest = None
+            if self._standby.layout.weights != layout.weights or not self._standby.look_for_files():
+                return await self._replace_standby(self._standby, layout)
             if self._standby.layout == layout:
                 return self._standby
-            if self._standby.layout.weights != layout.weights:
-                return await self._replace_standby(self._standby, layout)
         if self.active is None:  # Both at once, so that no later version waits for the second.
             await self._allocate_standby(layout)
             self.active, self._standby = self._standby, None
@@ -371,6 +381,14 @@ class Buffers:
             pin.unsound = True
         self._revoke(buffer)
         self.on_condemned(buffer)
+
+    def notice_deletion(self) -> bool:
+        """Whether the active buffer turns out to need a repair. Its pins are sound, and stay."""
+        if self.damaged or not (self.active and self.manifest) or self.active.look_for_files():
+            return False
+        self.damaged = True
+        self.changes.announce()
+        return True
 
     def _revoke(self, buffer: Buffer | None) -> None:
         pins = buffer.pins if buffer else ()

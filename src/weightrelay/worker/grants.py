@@ -14,6 +14,7 @@ from typing import Annotated
 
 import msgspec
 
+SOCKET = "socket"
 SOUND = b"sound\n"
 REVOKED = b"revoked\n"
 
@@ -32,6 +33,6 @@ def socket_path(folder: Path) -> Iterator[str]:
     """A short name for the socket in `folder`, since a socket's may have only 107 bytes."""
     fd = os.open(folder, os.O_PATH)
     try:
-        yield f"/proc/self/fd/{fd}/socket"
+        yield f"/proc/self/fd/{fd}/{SOCKET}"
     finally:
         os.close(fd)

@@ -4,11 +4,13 @@
 the `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
 """
 
+import asyncio
 import contextlib
 import os
 import shutil
 import zlib
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NoReturn
 
@@ -26,6 +28,7 @@ from weightrelay.net.service import own_folder
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests, run_and_drain
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
@@ -34,7 +37,7 @@ from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
-from weightrelay.worker.mapping import delete_mapped, pins_file, spares_in
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, delete_mapped, pins_file, spares_in
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
@@ -51,7 +54,7 @@ async def run_worker(
     cluster: Cluster, node: RegionNode, make_engine: "MakeEngine | None" = None
 ) -> None:
     shm_dir = cluster.shm_dir(node.name)
-    with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir):
+    with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir) as restore_folder:
         async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
             if make_engine is None:
                 worker = Worker(cluster, node, client)
@@ -62,26 +65,69 @@ async def run_worker(
             async with serving(cluster, node, client.keys, worker):
                 # Freeing a crashed worker's buffers takes long, so the server starts first.
                 await in_thread(None, _empty, shm_dir)
-                async with serving_readers(shm_dir, worker.admission):
+                async with serving_readers(shm_dir, worker.admission) as restore_socket:
                     try:
-                        await run_and_drain(worker)
+                        await run_and_drain(_OnHost(worker, restore_folder, restore_socket))
                     finally:
                         await worker.close()
 
 
+@dataclass
+class _OnHost:
+    """A worker, and the loop that makes again what a cleaner deletes of its shared memory."""
+
+    worker: "Worker"
+    restore_folder: Callable[[], None]
+    restore_socket: Callable[[], Awaitable[None]]
+
+    async def run(self) -> None:
+        await gather_or_cancel(self.worker.run(), forever("restore deleted files", self._restore))
+
+    async def drain(self) -> None:
+        await self.worker.drain()
+
+    async def _restore(self) -> None:
+        await asyncio.sleep(LOOK_FOR_DELETED_S)
+        self.restore_folder()
+        self.worker.notice_deletion()
+        await self.restore_socket()
+
+
 @contextlib.contextmanager
-def _own_shared_memory(folder: Path) -> Iterator[None]:
-    with own_folder(folder):
-        # Anyone can write to /dev/shm, and whoever made this folder could swap the buffers in it.
-        if folder.is_symlink() or folder.lstat().st_uid != os.geteuid():
-            raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
-        folder.chmod(0o750)
+def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
+    """Gives a function that makes the folder again if it has been deleted."""
+    with contextlib.ExitStack() as locks:
+
+        def own() -> os.stat_result:
+            with contextlib.ExitStack() as lock:
+                lock.enter_context(own_folder(folder))
+                # Anyone can write to /dev/shm, and whoever made this folder could swap the buffers.
+                if folder.is_symlink() or (status := folder.lstat()).st_uid != os.geteuid():
+                    raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
+                folder.chmod(0o750)
+                locks.enter_context(lock.pop_all())
+                return status
+
+        def is_owned() -> bool:
+            with contextlib.suppress(FileNotFoundError):
+                return os.path.samestat(owned, folder.lstat())
+            return False
+
+        def restore() -> None:
+            nonlocal owned
+            if not is_owned():
+                owned = own()
+
+        owned = own()
         try:
-            yield
+            yield restore
         finally:
             with contextlib.suppress(OSError):
-                _empty(folder)
-            shutil.rmtree(folder, ignore_errors=True)  # with any spares
+                if is_owned():
+                    try:
+                        _empty(folder)
+                    finally:
+                        shutil.rmtree(folder, ignore_errors=True)  # with any spares
 
 
 def _empty(folder: Path) -> None:
@@ -126,6 +172,11 @@ class Worker:
             forever("scrub", self._builder.scrubber.work_once),
             self._swarm.run(),
         )
+
+    def notice_deletion(self) -> None:
+        if self._buffers.notice_deletion():
+            logger.warning("a buffer's files have been deleted: keep cleaners out of shm_dir")
+            self._watcher.changes.announce()
 
     async def _build_until_closed(self) -> None:
         """A new version would only cut short the rollouts that are being drained."""

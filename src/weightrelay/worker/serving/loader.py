@@ -288,7 +288,9 @@ class Loader:
 
         def is_over() -> object:
             blocks_repair = self._buffers.damaged and held.pin in self._buffers.standby_pins
-            return self._preflight.approved or self._trouble or blocks_repair
+            # Its replacement has the same version, and the next one will need the room.
+            maps_deleted = self._engine.maps_buffer and held.pin.buffer.is_deleted
+            return self._preflight.approved or self._trouble or blocks_repair or maps_deleted
 
         await first_of(self._changes.until(is_over), self._watch(held.load))
         self._closed_at_s = began_s = self._closed_at_s or now_s()

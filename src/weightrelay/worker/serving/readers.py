@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from pathlib import Path
 
 import msgspec
@@ -10,12 +10,15 @@ import msgspec
 from weightrelay.errors import Stale
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
-from weightrelay.worker.grants import REVOKED, SOUND, Grant, socket_path
+from weightrelay.worker.grants import REVOKED, SOCKET, SOUND, Grant, socket_path
 from weightrelay.worker.serving.admission import Admission
 
 
 @contextlib.asynccontextmanager
-async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[None]:
+async def serving_readers(
+    folder: Path, admission: Admission
+) -> AsyncIterator[Callable[[], Awaitable[None]]]:
+    """Gives a function that makes the socket again if it has been deleted. That ends no pin."""
     links: set[asyncio.StreamWriter] = set()
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
@@ -30,10 +33,19 @@ async def serving_readers(folder: Path, admission: Admission) -> AsyncIterator[N
             finally:
                 links.remove(writer)
 
-    with socket_path(folder) as path:
-        server = await asyncio.start_unix_server(serve, path, backlog=1024)
+    async def listen() -> asyncio.Server:
+        with socket_path(folder) as path:
+            return await asyncio.start_unix_server(serve, path, backlog=1024)
+
+    async def restore_socket() -> None:
+        nonlocal server
+        if not (folder / SOCKET).exists():
+            server.close()
+            server = await listen()
+
+    server = await listen()
     try:
-        yield
+        yield restore_socket
     finally:
         server.close()
         for writer in links:  # A reader unmaps a deleted buffer only once its pins have ended.
