@@ -27,6 +27,7 @@ Pieces, manifests and delta files are unchanged.
 | `POST /confirm`, `GET /mark`, `Mark` | l1, l2, w3 | No: a new trainer raises `Uncertain` beside old stores. |
 | `SignedHead.is_confirmed` | w3 | Old nodes reject an unconfirmed head as badly signed. |
 | `Replicate.frees_others`, `.epoch`; `Progress.has_bucket`; `Inventory.caught_up`, `.signed_mark`, `.signed` | x-bad-vouchers; l7; l4, l8 | Trailing fields with defaults: they decode, and old nodes ignore them. |
+| `Condition.has_outdated_keys`, also in `/status` | x-keys-that-do-not-load | A trailing field with a default. Old relays drop it (r). |
 | `Note`, `Waiting`; a relay's `Hello` to a store | t1 | No: old nodes take them for corrupt. |
 | `Lacking` | t6 | An old worker hangs up, and reconnects. |
 | `Leaving` | x-rotation-crosses-again | An unknown tag to old nodes (r). |
@@ -71,6 +72,7 @@ No key was added or removed, and no default changed.
 | `rollback` pins its chain, and may raise `NoSpace`. `export` starts again if overtaken. | l6; x-export-overtaken |
 | `log` and `explain` refuse another cluster. `status` shows more troubles, and may ask twice. | w15; x-unseen-outages, f6-h16 |
 | `rotate retire` waits up to 30 s. Stores refuse an older key than the head's. | x-rotation-crosses-again; x-operators-leads |
+| `rotate switch` and `retire` refuse while a node can't load its keys, unless given `--force`. `status` and `wait` say so. | x-keys-that-do-not-load |
 | `store` and `relay` exit 2 s after `stop_timeout_s`, whatever hangs | x-frozen-bucket-stop |
 | `publish` raises `Unavailable` where it sent a keyframe, and `Uncertain` in more cases | l5; l1, l7, x-copy-lost-before-commit |
 | More tensors stay uncast, and some names change: a running job may need `new_layout` once | w11, w12, x-fsdp1, x-peft-names |

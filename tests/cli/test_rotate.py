@@ -15,6 +15,7 @@ def test_the_old_keys_are_retired_only_once_the_relays_have_reconnected() -> Non
         Client=MagicMock(),
         Authority=lambda _: authority,
         _check_chain=AsyncMock(),
+        _check_loaded=AsyncMock(),
         until_relays_have_reconnected=wait,
     ):
         rotate.run(rotate.Stage.RETIRE, Path("cluster.toml"))

@@ -9,6 +9,8 @@ import typer
 from weightrelay.cli.options import Config
 from weightrelay.config import Cluster, addresses_of, load_cluster
 from weightrelay.errors import BadConfig, WeightRelayError
+from weightrelay.monitor.collector import read_fleet_status
+from weightrelay.monitor.fleet import key_trouble
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
@@ -27,7 +29,14 @@ class Stage(StrEnum):
     RETIRE = "retire"
 
 
-def run(stage: Annotated[Stage, typer.Argument(help="In this order.")], config: Config) -> None:
+def run(
+    stage: Annotated[Stage, typer.Argument(help="In this order.")],
+    config: Config,
+    # A node in the wrong hands must not keep its keys by saying that it can't load the new ones.
+    force: Annotated[
+        bool, typer.Option("--force", help="Go on though a node can't load its keys.")
+    ] = False,
+) -> None:
     """Replace every key and certificate, in three stages, while the fleet keeps serving."""
     cluster = load_cluster(config)
     authority = Authority(cluster)
@@ -36,14 +45,23 @@ def run(stage: Annotated[Stage, typer.Argument(help="In this order.")], config: 
             authority.add_generation()
             print("copy keys/trust to every machine, restart etcd's members in turn, then switch")
         case Stage.SWITCH:
+            if authority.is_rotating and not force:
+                asyncio.run(_check_loaded(cluster))
             authority.issue()
             print("copy each role's folder to its machines and the API key to clients, then retire")
         case Stage.RETIRE:
             authority.check_switched()
             asyncio.run(_check_chain(cluster, authority))
             asyncio.run(_wait_for_relays(cluster))
+            if not force:
+                asyncio.run(_check_loaded(cluster))
             authority.retire()
             print("copy keys/trust to every machine, and restart etcd's members in turn")
+
+
+async def _check_loaded(cluster: Cluster) -> None:
+    if trouble := key_trouble(await read_fleet_status(cluster)):
+        raise BadConfig(f"{trouble}, and mend them, or give --force to cut that node off")
 
 
 async def _wait_for_relays(cluster: Cluster) -> None:

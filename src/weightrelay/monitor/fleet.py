@@ -40,6 +40,7 @@ class NodeReport(msgspec.Struct, kw_only=True):
     state: str = "up"  # or unready or unreachable, unless it is a worker
     reason: str | None = None
     members_tag: int | None = None  # of the cluster.toml that it goes by
+    has_outdated_keys: bool = False  # It can't load its files, and goes by those from before.
 
 
 class DiskReport(NodeReport, kw_only=True):
@@ -168,7 +169,19 @@ def risks(fleet_status: FleetStatus) -> list[Risk]:
 
     Empty for a healthy fleet, also while a version spreads and while workers start.
     """
-    return [*_risks_to_versions(fleet_status), *_risks_to_workers(fleet_status)]
+    found = [*_risks_to_versions(fleet_status), *_risks_to_workers(fleet_status)]
+    if trouble := key_trouble(fleet_status):
+        found.append(Risk("fresh", trouble))
+    return found
+
+
+def key_trouble(fleet_status: FleetStatus) -> str | None:
+    """Such a node works for now, but the next stage of a rotation would cut it off."""
+    nodes: list[NodeReport] = [*fleet_status.stores, *fleet_status.relays, *fleet_status.workers]
+    gone = ("stopped", "unreachable")  # Their last word may be old.
+    if outdated := [it for it in nodes if it.has_outdated_keys and it.state not in gone]:
+        return f"{_names(outdated)} can't load the keys on disk: see the log there"
+    return None
 
 
 def _sum_up_region(region: RegionReport, workers: list[WorkerReport], head: int) -> None:

@@ -97,6 +97,7 @@ class _WorkerStatus(msgspec.Struct):
     staging: bool = False
     connected_s: Natural = 0
     members_tag: Natural | None = None
+    has_outdated_keys: bool = False
 
 
 class Questions:

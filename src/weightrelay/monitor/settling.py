@@ -2,7 +2,7 @@
 
 from collections.abc import Collection, Iterator
 
-from weightrelay.monitor.fleet import FleetStatus, NodeReport
+from weightrelay.monitor.fleet import FleetStatus, NodeReport, key_trouble
 from weightrelay.monitor.history import VersionRecord
 from weightrelay.storage.stores import COPIES
 
@@ -19,6 +19,8 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
     for node in [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays]:
         if node.state != "up":
             yield f"{node.name} is {node.state}"
+    if trouble := key_trouble(fleet_status):
+        yield trouble
     oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
     machines_with_older = {it.machine for it in fleet_status.stores if it.oldest <= oldest}
     older = [it.name for it in fleet_status.stores if it.state == "up" and it.bucket_place is None]

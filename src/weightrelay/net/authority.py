@@ -85,6 +85,10 @@ class Authority:
             shutil.rmtree(generation)
         self._write_trust()
 
+    @property
+    def is_rotating(self) -> bool:
+        return len(self._generations()) > 1
+
     def check_switched(self) -> None:
         newest = self._generations()[-1]
         if (self._folder / "client" / "api-key").read_text() != (newest / "api-key").read_text():

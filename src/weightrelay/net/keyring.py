@@ -79,6 +79,7 @@ class Keyring:
         self._folder = cluster.keys_dir
         self._loaded: _Loaded | None = None
         self._stamp: object = None
+        self._failed_loads = 0  # in a row
         self._trouble = Trouble("renew the keys")
         self._thread: DaemonThread | None = None
         self.renew()
@@ -99,6 +100,11 @@ class Keyring:
         """It changes with this role's own certificate."""
         return self._loaded.identity if self._loaded else None
 
+    @property
+    def is_outdated(self) -> bool:
+        """Its files won't load. One failure says nothing, as they may be being copied."""
+        return self._failed_loads > 1
+
     async def follow(self) -> None:
         with DaemonThread() as self._thread:
             while True:
@@ -117,8 +123,10 @@ class Keyring:
             return
         try:
             self._reload(self._folder)
+            self._failed_loads = 0
             self._trouble.end()
         except (OSError, ValueError) as error:
+            self._failed_loads += 1
             problem = f"can't load {self._folder}/{{trust,{self.role}}} ({error})"
             if self._loaded is None:
                 raise BadConfig(f"{problem}: copy them from where `init` ran") from None

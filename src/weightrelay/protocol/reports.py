@@ -65,6 +65,7 @@ class Condition(_Record, frozen=True):
     staging: bool
     connected_s: Natural  # since it joined, or was last cut off
     members_tag: Natural | None = None
+    has_outdated_keys: bool = False
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
@@ -72,7 +73,8 @@ class Condition(_Record, frozen=True):
         reason = "; ".join(filter(None, (refusal, status.get("delay"))))[:MAX_TEXT] or None
         known = status["version"], status["hash"], status["state"], reason
         staging, connected_s = status.get("staging", False), status.get("connected_s", 0)
-        return cls(name, *known, staging, connected_s, status.get("members_tag"))
+        tag, has_outdated_keys = status.get("members_tag"), status.get("has_outdated_keys", False)
+        return cls(name, *known, staging, connected_s, tag, has_outdated_keys)
 
 
 class Report(_Record, frozen=True):

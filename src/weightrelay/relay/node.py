@@ -111,6 +111,7 @@ class Relay:
             "disk_bytes": self._cache.blobs.used_bytes,
             "disk_free_bytes": self._cache.blobs.free_bytes(),
             "members_tag": self._client.cluster.members_tag,
+            "has_outdated_keys": self._client.keys.is_outdated,
         }
 
     async def check_ready(self) -> None:

@@ -267,6 +267,7 @@ class Store:
             "compaction_shortfall_bytes": self._shortfall_bytes(),
             "leaving_relays": self._for_relays.count_leaving(),
             "members_tag": self._client.cluster.members_tag,
+            "has_outdated_keys": self._client.keys.is_outdated,
             "bucket_place": self._bucket_place,
             **(self._bucket.status() if self._bucket else {}),
         }

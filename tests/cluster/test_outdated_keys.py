@@ -1,0 +1,36 @@
+"""Nodes whose files of keys don't load."""
+
+import pytest
+
+from tests.cluster.kit import Trainer, assert_one_clear_line, cli
+from tests.conftest import Launch
+from tests.waiting import wait_until
+from weightrelay.protocol import messages
+from weightrelay.protocol.reports import Condition
+
+
+@pytest.mark.parametrize(("role", "name"), [("worker", "us-worker-1"), ("store", "store-1")])
+def test_a_rotation_does_not_go_past_a_node_that_cannot_load_its_keys(
+    launch: Launch, role: str, name: str
+) -> None:
+    local = launch()
+    trainer, config = Trainer(local), f"--config={local.config_path}"
+    with trainer.publisher:
+        local.wait_for_version(trainer.publish().number)
+    (dangling := local.dir / "keys" / role / "dangling").symlink_to("nowhere")
+    wait_until(lambda: "can't load the keys" in cli("status", config).stdout)
+    assert_one_clear_line(cli("wait", config, "--timeout=0"), "can't load the keys")
+    assert_one_clear_line(cli("rotate", "retire", config), name)
+    assert cli("rotate", "trust", config).returncode == 0
+    assert_one_clear_line(cli("rotate", "switch", config), name)
+    dangling.unlink()
+    wait_until(lambda: not local.status(name)["has_outdated_keys"])
+    dangling.symlink_to("nowhere")
+    wait_until(lambda: local.status(name)["has_outdated_keys"])
+    assert cli("rotate", "switch", config, "--force").returncode == 0
+
+
+def test_a_worker_tells_its_relay_of_outdated_keys() -> None:
+    status = {"version": 1, "hash": None, "state": "serving", "has_outdated_keys": True}
+    told = messages.encode(Condition.of("worker", status, None))
+    assert messages.decode(told, Condition).has_outdated_keys
