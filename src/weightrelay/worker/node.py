@@ -108,6 +108,8 @@ def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
                 locks.enter_context(lock.pop_all())
                 return status
 
+        owned = own()
+
         def is_owned() -> bool:
             with contextlib.suppress(FileNotFoundError):
                 return os.path.samestat(owned, folder.lstat())
@@ -118,7 +120,6 @@ def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
             if not is_owned():
                 owned = own()
 
-        owned = own()
         try:
             yield restore
         finally:

@@ -37,13 +37,14 @@ async def serving_readers(
         with socket_path(folder) as path:
             return await asyncio.start_unix_server(serve, path, backlog=1024)
 
+    server = await listen()
+
     async def restore_socket() -> None:
         nonlocal server
         if not (folder / SOCKET).exists():
             server.close()
             server = await listen()
 
-    server = await listen()
     try:
         yield restore_socket
     finally:
