@@ -2,6 +2,7 @@
 
 import asyncio
 from typing import Any
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -127,12 +128,49 @@ def test_limits_on_the_length_are_of_the_whole_rollout() -> None:
 def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
     image = {"type": "image_url", "image_url": {"url": "data:"}}
     seen = [{"role": "user", "content": [image, {"type": "text", "text": "What?"}]}]
-    by_ids: Any = Scripted({"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]})
+    cut = {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}
+    by_ids: Any = Scripted(cut, cut | {"prompt_token_ids": [1, 3]})  # "a" is tokenized otherwise.
     rollout = asyncio.run(segments.chat(by_ids, messages=seen, max_tokens=9))
     assert (rollout.token_ids, rollout.finish_reason) == ([2], "abort")
+    assert all(body["messages"][0] == seen[0] for _, body in by_ids.asked)
     by_text: Any = Scripted(*[{"message": {"content": "a"}}] * 2)
     asyncio.run(segments.chat(by_text, messages=seen, max_tokens=9, max_segments=2))
     assert by_text.asked[-1][1]["messages"][0] == seen[0]
+
+
+@pytest.mark.parametrize(
+    ("url", "more", "made"),
+    [("data:", {}, [2, 3]), ("https://a/b", {}, [2]), ("data:", {"tools": [{}]}, [2])],
+)
+def test_a_chat_with_an_image_goes_on_by_text_if_that_is_the_same_context(
+    url: str, more: dict[str, Any], made: list[int]
+) -> None:
+    seen = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": url}}]}]
+    client: Any = Scripted(
+        {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]},
+        {"message": {"content": ""}},  # cut before its first token
+        {"message": {"content": "b"}, "prompt_token_ids": [1, 2], "token_ids": [3]},
+    )
+    rollout = asyncio.run(segments.chat(client, messages=seen, max_tokens=2, **more))
+    assert (rollout.prompt_token_ids, rollout.token_ids) == ([1], made)
+    for _, body in client.asked[1:]:
+        assert body["messages"] == [*seen, {"role": "assistant", "content": "a"}]
+
+
+def test_a_chat_with_an_image_keeps_its_tokens_if_its_template_cannot_go_on() -> None:
+    class RefusalError(Exception):
+        status_code = 400
+
+    cut = {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}
+    reply = {
+        "choices": [cut | {"finish_reason": "abort"}],
+        "weights_version": 1,
+        "weights_hash": "",
+    }
+    client = AsyncMock(post=AsyncMock(side_effect=[reply, RefusalError()]))
+    seen = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:"}}]}]
+    rollout = asyncio.run(segments.chat(client, messages=seen, max_tokens=9))
+    assert (rollout.token_ids, rollout.finish_reason, client.post.call_count) == ([2], "abort", 2)
 
 
 @pytest.mark.parametrize(

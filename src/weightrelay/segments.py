@@ -122,17 +122,21 @@ async def _roll_out(
     for _ in range(max_segments):
         route = "/chat/completions" if "messages" in body else "/completions"
         body = body | {"max_tokens": max_tokens}
-        reply: Any = await client.post(route, body=body, cast_to=object)
+        if "messages" in body and _has_ids(rollout):
+            reply: Any = await _ask_by_text(client, body, rollout)
+            if reply is None:
+                break
+        else:
+            reply = await client.post(route, body=body, cast_to=object)
         choice, segment = reply["choices"][0], _segment(reply)
         max_tokens -= (count := _token_count(reply, segment))
         if first.get("min_tokens"):
             first = first | {"min_tokens": max(0, first["min_tokens"] - count)}
         is_spent = choice["finish_reason"] == _UNFINISHED and max_tokens <= 0
-        prompt_ids = reply.get("prompt_token_ids") or choice.get("prompt_token_ids") or []
         rollout = Rollout(
             rollout.segments
             + ([segment] if segment.text or segment.reasoning or segment.token_ids else []),
-            rollout.prompt_token_ids or prompt_ids,
+            rollout.prompt_token_ids or _prompt_ids(reply),
             "length" if is_spent else choice["finish_reason"],
         )
         if rollout.finish_reason != _UNFINISHED or not _can_continue(first, rollout):
@@ -142,6 +146,30 @@ async def _roll_out(
         first = first | {name: it for name, it in defaults.items() if first.get(name) is None}
         body = _continuation(first, rollout) | {"min_weights_version": segment.version}
     return rollout
+
+
+async def _ask_by_text(client: "AsyncOpenAI", body: _Json, rollout: Rollout) -> _Json | None:
+    """The reply, unless the engine made other tokens of the text than those of the rollout."""
+    try:
+        reply: Any = await client.post("/chat/completions", body=body, cast_to=object)
+    except Exception as error:
+        if getattr(error, "status_code", None) == 400:  # Its template can't go on from that text.
+            return None
+        raise
+    is_same = _prompt_ids(reply) == rollout.prompt_token_ids + rollout.token_ids
+    segment = _segment(reply)
+    is_empty = reply["choices"][0]["finish_reason"] == _UNFINISHED and not (
+        segment.token_ids or segment.text or segment.reasoning
+    )
+    return reply if is_same or is_empty else None
+
+
+def _prompt_ids(reply: _Json) -> list[int]:
+    return reply.get("prompt_token_ids") or reply["choices"][0].get("prompt_token_ids") or []
+
+
+def _has_ids(rollout: Rollout) -> bool:
+    return bool(rollout.prompt_token_ids and rollout.token_ids)
 
 
 def _segment(reply: _Json) -> Segment:
@@ -164,8 +192,8 @@ def _token_count(reply: _Json, segment: Segment) -> int:
 
 def _can_continue(first: _Json, rollout: Rollout) -> bool:
     """Text can't be added to a prompt of token ids, and ids hold only the place of an image."""
-    if rollout.prompt_token_ids and rollout.token_ids:
-        return not has_media(first)
+    if _has_ids(rollout):
+        return not has_media(first) or _can_send_media_again(first, rollout)
     if not rollout.segments:
         return True
     if rollout.reasoning or first.get("include_reasoning") is False:  # The text lacks it.
@@ -175,6 +203,14 @@ def _can_continue(first: _Json, rollout: Rollout) -> bool:
     if first.get("truncate_prompt_tokens") is not None or first.get("input_ids"):
         return False  # The engine would cut or ignore the text.
     return not isinstance(first.get("prompt"), list)
+
+
+def _can_send_media_again(first: _Json, rollout: Rollout) -> bool:
+    """An address may give another image the second time, and no token id would show it. A parser
+    would take the rest of the reasoning, or of a call, for the start of a reply."""
+    lists = [it["content"] for it in first["messages"] if isinstance(it.get("content"), list)]
+    media = [part for parts in lists for part in parts if "text" not in part]
+    return "://" not in str(media) and not (rollout.reasoning or first.get("tools"))
 
 
 def has_media(body: _Json) -> bool:
@@ -195,7 +231,7 @@ def _continuation(first: _Json, rollout: Rollout) -> _Json:
     body = dict(first)
     if body.get("seed") is not None:  # The same draws again would not be a fair sample.
         body["seed"] = hash((body["seed"], len(rollout.segments))) % (1 << 31)
-    if rollout.prompt_token_ids and rollout.token_ids:
+    if _has_ids(rollout) and not has_media(first):
         body = {key: value for key, value in body.items() if key not in _TRUNCATION}
         return _as_completion(body) | {"prompt": rollout.prompt_token_ids + rollout.token_ids}
     if "messages" not in body:

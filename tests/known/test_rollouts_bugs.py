@@ -28,7 +28,7 @@ _IMAGE = {"type": "image_url", "image_url": {"url": "data:"}}
         ([_IMAGE], {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}),
         ("hi", {"message": {"content": "a", "reasoning": "b"}}),
     ],
-    ids=["an image", "by text after reasoning"],
+    ids=["an image, and text that is tokenized otherwise", "by text after reasoning"],
 )
 def test_every_chat_that_is_cut_is_continued(content: object, cut: Json) -> None:
     client: Any = Scripted(cut, {"message": {"content": "c"}, "finish_reason": "stop"})
