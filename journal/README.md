@@ -241,7 +241,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-sglang-tool-calls](bug-x-sglang-tool-calls.md): a call that the model never made
 - [bug-x-continuation-options](bug-x-continuation-options.md): options that mean something else after a cut
 - [bug-x-vllm-warm-up](bug-x-vllm-warm-up.md): a sound model was never served
-- [bug-x-sglang-dead-ends](bug-x-sglang-dead-ends.md): a grammar killed SGLang
+- [bug-x-sglang-dead-ends](bug-x-sglang-dead-ends.md): a grammar killed SGLang, and W21
 - [bug-x-cancelled-submit](bug-x-cancelled-submit.md): a cancelled `submit` could still commit
 - [bug-x-conjugate-views](bug-x-conjugate-views.md): a conjugate view was dropped as a tied weight
 - [bug-x-tensor-as-file](bug-x-tensor-as-file.md): a tensor could pass for a small file
@@ -283,4 +283,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-closed-socket](bug-x-closed-socket.md): a peer that left tripped an "unexpected error" in a relay
 - [bug-x-sglang-nan-logits](bug-x-sglang-nan-logits.md): W18, SGLang sampled at random from logits that were NaN (in part open)
 - [bug-x-vllm-seed-on-a-cpu](bug-x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU
-- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang drops whole characters before a split one (in part open)
+- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one (in part open)

@@ -25,6 +25,10 @@ Each choice is now held one chunk behind, and not only the reply, and a whole ch
 With the added logprobs, 76 of 76 streams with grammars and tools equalled SGLang's own.
 The same tester killed such a server by a tool's `patternProperties`, which now count as a `pattern` does.
 
-**Trying to break it again.** After those fixes, all of 1,176 dead ends were refused or ended with an error, and twelve schemas of tools killed no server. `--rl-on-policy-target`, whose logprobs are BF16, was not tried.
-**Still open (W21).** That plain chat, which ends with `stop` where it should fail. It came to light with the fix by logprobs, which can't see it. Running such a chat as a completion would give the logprob,
-but [that differs from a chat](bug-x-sglang-chat-as-completion.md) in other ways, and was not tried. `test_a_dead_end_fails_a_chat_though_its_random_token_has_no_text` shows it with a stand-in server.
+**Trying to break it again.** After those fixes, all of 1,176 dead ends were refused or ended with an error, and twelve schemas of tools killed no server.
+
+**W21** was that plain chat, which ended with `stop` where it should fail. A server with a tool or reasoning parser streams the logprob of a token without text, so it never had the bug.
+On any other, a chat that may have a dead end now goes the way of one with `logprobs`: [as a completion](bug-x-sglang-chat-as-completion.md) where that is the same, and otherwise whole.
+So there a chat with a JSON schema comes in one chunk, and loses its tokens if SGLang dies. `--tool-call-parser` avoids that.
+The tests are `test_a_dead_end_fails_a_chat_though_its_random_token_has_no_text` and, on the real server, `test_a_dead_end_fails_a_chat_whose_last_token_has_no_text`.
+An even draw is now told [by the likeliest token's logprob](bug-x-sglang-nan-logits.md), which works in BF16 too.

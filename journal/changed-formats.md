@@ -58,6 +58,7 @@ No key was added or removed, and no default changed.
 | A drain may be shortened. vLLM's `step_timeout_s` also bounds a load's tensors, and a quarter of it starts refusals. | x-slow-engine; x-vllm-frozen-load, h15-vllm |
 | Engines refuse a dtype or quantization that rounds, outer caches, and a version with no tokenizer | w5, x-outer-caches, x-no-tokenizer |
 | SGLang needs variables for grammars and images | x-sglang-dead-ends, x-sglang-images |
+| With them, every request asks SGLang for logprobs. On a server without a parser, a chat with a JSON schema comes whole. | x-sglang-nan-logits, x-sglang-dead-ends |
 | A worker heeds its cgroup's memory limit | h15-container-limit |
 
 ## Commands and the Python API

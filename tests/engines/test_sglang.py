@@ -331,7 +331,6 @@ class TestSglang(Contract):
         driver.assert_refuses(load)
         driver.assert_serves(driver.load(version), version)
 
-    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W18: one prompt is tried")
     def test_a_prompt_whose_logits_are_nan_is_not_sampled_at_random(
         self, driver: Driver, tmp_path: Path
     ) -> None:
@@ -341,6 +340,19 @@ class TestSglang(Contract):
         )
         with pytest.raises(Rejected):
             driver.ask(load, prompt=[290])
+        chat = {"messages": [{"role": "user", "content": "<290>"}], "return_token_ids": False}
+        for more in ({}, {"temperature": 1, "n": 2}, {"tools": TOOLS}):
+            with pytest.raises(Rejected, match="NaN"):
+                driver.ask(load, "chat/completions", **chat | more)
+
+    def test_a_client_gets_only_the_logprobs_and_ids_that_it_asked_for(
+        self, driver: Driver
+    ) -> None:
+        load = driver.load(driver.subject.versions[0])
+        assert not any(it["logprobs"] for it in choices(driver.ask(load)))
+        for it in choices(driver.ask(load, logprobs=0, return_token_ids=False)):
+            assert it["logprobs"]["token_logprobs"] and not it["logprobs"]["top_logprobs"]
+            assert not it.keys() & {"token_ids", "prompt_token_ids"}
 
     @pytest.mark.parametrize("way", ["stream", "return_token_ids", "return_meta_info"])
     def test_a_chat_s_dead_end_is_its_own_fault(
@@ -472,3 +484,69 @@ def test_a_chat_with_a_grammar_reasons_first_or_is_refused(tmp_path: Path) -> No
             chunks = ask(**asked)
             assert "".join(it["delta"].get("content") or "" for it in choices(chunks)) == "no"
             assert chunks[-1]["usage"]["completion_tokens"] > len("no") + 1  # It has reasoned.
+
+
+class TestEndings:
+    """The server has no parser, and token 299 is "ab" and the first byte of a character."""
+
+    @pytest.fixture(scope="class")
+    @classmethod
+    def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
+        root = tmp_path_factory.mktemp("endings")
+        path = (folder := save(tiny_model(1).float(), root / "model")) / "tokenizer.json"
+        path.write_text(path.read_text().replace("<299>", "abâ"))
+        (root / "key").write_text(API_KEY)
+        server = Server(folder, root / "log", "--dtype=float32")
+        options = {"url": server.url, "model_dir": str(folder), "api_key_file": f"{root}/key"}
+        setup = Setup("worker", MODEL, options, root)
+        with ExitStack() as stack:
+            server.start()
+            stack.callback(server.kill)
+            server.wait()
+            subject = Subject(lambda: SglangEngine(setup), (folder, folder), greedy)
+            driver = Driver(subject, stack.enter_context(asyncio.Runner()), root)
+            stack.callback(lambda: driver.run(driver.engine.close()))
+            yield driver
+
+    @pytest.mark.parametrize(
+        "asked",
+        [
+            {"prompt": "hi", "logprobs": 0},
+            {"prompt": "hi", "logprobs": 0, "echo": True},
+            {"prompt": "hi", "logprobs": 0, "return_token_ids": False},
+            {"messages": HELLO, "logprobs": True},
+            {"messages": HELLO, "logprobs": True, "return_token_ids": False},
+        ],
+    )
+    def test_a_cut_has_the_text_of_all_its_tokens(self, driver: Driver, asked: Json) -> None:
+        load, engine = driver.load(driver.subject.versions[0]), driver.engine
+        assert isinstance(engine, SglangEngine)
+        asked = asked | {"logit_bias": {"299": 100}, "max_tokens": 2000}
+        is_chat = "messages" in asked
+        request = driver.request(load, "chat/completions" if is_chat else "completions", **asked)
+
+        async def cut() -> Json:
+            whole: Json = {}
+            async for chunk in engine.generate(request):
+                join(whole, chunk)
+                assert engine.hurry(request)
+            return dict(json.loads(encode(as_reply(whole))))
+
+        [choice] = driver.run(cut())["choices"]
+        text = choice["message"]["content"] if is_chat else choice["text"]
+        count = len(choice["logprobs"]["content" if is_chat else "tokens"])
+        assert text == "hi" * asked.get("echo", False) + "\ufffd".join(["ab"] * count)
+
+    @pytest.mark.parametrize("max_tokens", [8, None], ids=["by ids", "whole"])
+    def test_a_dead_end_fails_a_chat_whose_last_token_has_no_text(
+        self, driver: Driver, max_tokens: int | None
+    ) -> None:
+        """Of equal logits SGLang picks the first, which is "!"."""
+        ask = partial(driver.ask, driver.load(driver.subject.versions[0]), "chat/completions")
+        asked: Json = {"messages": HELLO, "return_token_ids": False, "stream": True}
+        asked |= {"stop": "!", "max_tokens": max_tokens, "ignore_eos": False}
+        with pytest.raises(Rejected, match="no token to pick"):
+            ask(**asked, ebnf='root ::= "a" []')
+        parts = choices(ask(**asked, ebnf='root ::= "a"'))
+        assert "".join((it.get("delta") or it["message"])["content"] for it in parts) == "a"
+        assert not any(it["logprobs"] or it.get("token_ids") for it in parts)

@@ -20,6 +20,7 @@ from aiohttp import web
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, Rejected, Unavailable
 from weightrelay.integrations import sglang
+from weightrelay.integrations.sglang_text import LaggingText
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
@@ -174,7 +175,7 @@ def test_ids_that_sglang_sends_early_wait_for_their_logprobs(
         monkeypatch.setattr(engine, "_post", AsyncMock(return_value=b'{"tokens": [0]}'))
         chat = {"max_tokens": 3, "logprobs": True, "return_token_ids": True}
         async with engine._session:
-            return [chunk async for chunk in engine._chat_by_ids(chat)]
+            return [chunk async for chunk in engine._chat_by_ids(chat, LaggingText(AsyncMock()))]
 
     monkeypatch.setattr(sglang, "posting", lambda *_: contextlib.nullcontext())
     monkeypatch.setattr(sglang, "read_chunks", read_chunks)

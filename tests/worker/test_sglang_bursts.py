@@ -97,18 +97,6 @@ def test_a_cut_aborts_also_what_reaches_the_scheduler_after_it() -> None:
     asyncio.run(run())
 
 
-def test_a_cut_has_a_stream_of_long_steps_ended_so_that_its_text_catches_up_with_its_ids() -> None:
-    async def run() -> None:
-        async with running() as busy:
-            request = Request(TOKEN, "completions", {"return_token_ids": True})
-            assert not busy.engine.hurry(request)
-            busy.engine._has_long_steps = True
-            assert busy.engine.hurry(request)
-            await until(lambda: busy.aborts)
-
-    asyncio.run(run())
-
-
 def test_the_reasoning_of_every_choice_is_counted() -> None:
     async def stream(count: int) -> Chunks:
         reasoned = {"reasoning_tokens": count}

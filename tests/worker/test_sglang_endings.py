@@ -1,32 +1,45 @@
-"""Known issues of how a choice ends on SGLang, with a stand-in that streams what it would."""
+"""How a choice ends on SGLang, with a stand-in that streams what it would."""
 
 import asyncio
 import json
+import math
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from weightrelay.errors import Rejected
+from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
+from weightrelay.integrations.sglang_choices import Chunks
+from weightrelay.integrations.sglang_text import LaggingText
 from weightrelay.worker.engine import Json, Request, Route, Setup
 from weightrelay.worker.serving.replies import Tally
 
 TOKEN = "a"
+EVEN = -math.log(300)
 SPELLINGS = [b"a", b"\xe2", b"\x82\xac\xe2"]  # by id
 
 
-async def passed_on(route: Route, body: Json, choices: list[Json]) -> list[Json]:
-    """What a client gets of a stream that goes no further than these choices."""
+async def passed_on(
+    route: Route, body: Json, choices: list[Json], whole: Json | None = None, dies: bool = False
+) -> list[Json]:
+    """What a client gets of a stream that goes no further than these choices. `whole` is the
+    choice of a reply that is not streamed."""
 
     async def answer(http: web.BaseRequest) -> web.Response:
         if http.path == "/model_info":
             return web.json_response({"weight_version": TOKEN})
         if http.path == "/v1/detokenize":
+            if dies:
+                return web.Response(status=503)
             spelled = b"".join(SPELLINGS[it] for it in (await http.json())["tokens"])
             return web.json_response({"text": spelled.decode(errors="replace")})
-        events = [*(json.dumps({"choices": [{"index": 0} | it]}) for it in choices), "[DONE]"]
+        if whole and not (await http.json())["stream"]:
+            return web.json_response({"choices": [{"index": 0} | whole]})
+        events = [json.dumps({"choices": [{"index": 0} | it]}) for it in choices]
+        events += [] if dies else ["[DONE]"]
         return web.Response(text="".join(f"data: {it}\n\n" for it in events))
 
     request = Request(TOKEN, route, body | {"model": "policy", "stream": True})
@@ -39,12 +52,14 @@ async def passed_on(route: Route, body: Json, choices: list[Json]) -> list[Json]
             async for chunk in engine.generate(request):
                 tally.note(chunk)
                 got += chunk["choices"]
+        except Unavailable:
+            if not dies:
+                raise
         finally:
             await engine.close()
     return [*got, *tally.ending()["choices"]]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W20: SGLang holds that text back")
 def test_a_cut_keeps_the_whole_characters_before_a_split_one() -> None:
     """Each step has one token, as by default, but several in a row end inside a character."""
     steps = [
@@ -56,11 +71,58 @@ def test_a_cut_keeps_the_whole_characters_before_a_split_one() -> None:
     assert "".join(it["text"] for it in got).rstrip("\ufffd") == "a€"
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W21: it has no logprob")
+def test_a_cut_does_not_wait_for_the_next_step_to_give_that_text() -> None:
+    async def steps() -> Chunks:
+        yield {"choices": [{"index": 0, "text": "a", "token_ids": [0]}]}
+        assert not text.hurry()
+        yield {"choices": [{"index": 0, "text": "", "token_ids": [1, 2]}]}
+        asyncio.get_running_loop().call_soon(text.hurry)
+        await asyncio.Event().wait()
+
+    async def run() -> list[str]:
+        async with asyncio.timeout(20):
+            return [it["choices"][0]["text"] async for it in text.follow(steps(), False)]
+
+    text = LaggingText(AsyncMock(return_value="a€\ufffd"))
+    assert asyncio.run(run()) == ["a", "", "€"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W20: only SGLang has the tokenizer")
+def test_the_whole_characters_before_a_split_one_outlast_sglang_s_death() -> None:
+    steps = [{"text": "a", "token_ids": [0]}, {"text": "", "token_ids": [1, 2]}]
+    body = {"prompt": "hi", "return_token_ids": True}
+    got = asyncio.run(passed_on("completions", body, steps, dies=True))
+    assert "".join(it["text"] for it in got) == "a€"
+
+
 def test_a_dead_end_fails_a_chat_though_its_random_token_has_no_text() -> None:
+    entries = [{"logprob": 0.0}, {"logprob": EVEN}]
     steps: list[Json] = [
-        {"delta": {"content": "a"}, "logprobs": {"content": [{"logprob": 0.0}]}},
+        {"delta": {"content": "a"}, "logprobs": {"content": entries[:1]}},
         {"delta": {}, "logprobs": None, "finish_reason": "stop"},
     ]
+    whole = {"message": {"content": "a"}, "logprobs": {"content": entries}, "finish_reason": "stop"}
+    body = {"messages": [], "regex": r"a[^\s\S]"}
     with pytest.raises(Rejected, match="no token to pick"):
-        asyncio.run(passed_on("chat/completions", {"messages": [], "regex": r"a[^\s\S]"}, steps))
+        asyncio.run(passed_on("chat/completions", body, steps, whole))
+
+
+@pytest.mark.parametrize("even", [EVEN, -5.71875], ids=["FP32", "BF16"])
+def test_an_even_draw_is_told_by_the_likeliest_token(even: float) -> None:
+    def ask(likeliest: float) -> list[Json]:
+        logprobs = {"token_logprobs": [even], "top_logprobs": [{"b": likeliest}]}
+        step = {"text": "a", "logprobs": logprobs, "finish_reason": "length"}
+        return asyncio.run(passed_on("completions", {"prompt": "hi"}, [step]))
+
+    assert [(it["text"], it["logprobs"]) for it in ask(-1.0)] == [("a", None)]
+    with pytest.raises(Rejected, match="NaN"):
+        ask(even)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W18: it has no logprob")
+def test_logits_that_are_nan_fail_a_chat_though_its_random_tokens_have_no_text() -> None:
+    steps: list[Json] = [{"delta": {}, "logprobs": None, "finish_reason": "stop"}]
+    entries = [{"logprob": EVEN}]
+    whole = {"message": {"content": ""}, "logprobs": {"content": entries}, "finish_reason": "stop"}
+    with pytest.raises(Rejected, match="NaN"):
+        asyncio.run(passed_on("chat/completions", {"messages": []}, steps, whole))

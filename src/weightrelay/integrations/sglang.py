@@ -24,8 +24,13 @@ import msgspec
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.sglang_choices import Chunks, as_choices, ids_in_step
-from weightrelay.integrations.sglang_dead_ends import check_logits, without_dead_ends
+from weightrelay.integrations.sglang_dead_ends import (
+    check_logits,
+    without_dead_ends,
+    without_even_draws,
+)
 from weightrelay.integrations.sglang_folder import check_unchanged
+from weightrelay.integrations.sglang_text import LaggingText
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
     check_sizes,
@@ -69,6 +74,7 @@ _PATTERN = re.compile(rb'"pattern":"|"patternProperties":\{')  # in a JSON schem
 _UNSTREAMED: Json = {"stream": False, "stream_options": None}
 # A chat's stream refuses these, or serves them badly.
 _NOT_STREAMED = ("return_token_ids", "return_prompt_token_ids", "return_meta_info", "logprobs")
+_IN_SGLEXT = ("return_input_ids_in_sglext", "return_output_ids_in_sglext")  # for chats alone
 # A chat ignores these, and a completion or the tokenizing route doesn't.
 _NOT_FOR_CHATS = ("prompt", "echo", "suffix", "best_of", "json_schema", "add_generation_prompt")
 # What a chat takes from generation_config.json, and a completion doesn't.
@@ -129,9 +135,10 @@ class SglangEngine:
         self._vocabulary_size = math.inf
         self._chat_defaults: Json = {}
         self._splits_reasoning = self._steers_reasoning = self._template_stops = False
-        self._has_long_steps = False
+        self._texts: dict[int, LaggingText] = {}  # by the identity of a running request
         self._token_texts: dict[int, str] = {}
-        self._caches_media = self._dies_of_dead_ends = True
+        self._caches_media = self._dies_of_dead_ends = self._gives_logprobs = True
+        self._streams_every_logprob = False
         self._opening = asyncio.Semaphore(_OPENING_CHOICES)
         self._proving = asyncio.Lock()
         self._proofs_asked = 0
@@ -151,8 +158,8 @@ class SglangEngine:
         config, server, folder_hash = await self._check(load)
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
+        self._streams_every_logprob = self._splits_reasoning or bool(server.get("tool_call_parser"))
         self._steers_reasoning = bool(server.get("enable_strict_thinking"))
-        self._has_long_steps = (server.get("stream_interval") or 1) > 1
         self._template_stops, self._token_texts = await self._has_built_in_template(), {}
         # It keeps the embeddings of images, and neither a flush nor a load drops them.
         self._caches_media = not _has_variable(server, _MEDIA_CACHE, "0")
@@ -161,7 +168,10 @@ class SglangEngine:
         self._update = asyncio.create_task(self._replace_weights(load, folder_hash))
         await asyncio.shield(self._update)
         if not self._dies_of_dead_ends:
-            await check_logits(partial(self._stream, "completions"), self._vocabulary_size)
+            ask = partial(self._post_stream, "completions")
+            self._gives_logprobs = await check_logits(
+                lambda body: ask(streamed(body)), self._vocabulary_size
+            )
         self._token = load.token
 
     async def holds(self, token: str) -> bool:
@@ -171,13 +181,11 @@ class SglangEngine:
         return False
 
     def hurry(self, request: Request) -> bool:
-        """A step that ends inside a character comes with all its ids, but SGLang holds back its
-        text until the next step, or the reply's end."""
-        may_lack_text = self._has_long_steps and bool(request.body.get("return_token_ids"))
-        is_worth_it = may_lack_text or self._is_whole(request)
-        if is_worth_it and self._abort is None:
+        if not self._is_whole(request):
+            return id(request) in self._texts and self._texts[id(request)].hurry()
+        if self._abort is None:
             self._abort = asyncio.create_task(self._abort_all())
-        return is_worth_it
+        return True
 
     async def close(self) -> None:
         await cancel([task for task in (self._update, self._abort) if task])
@@ -202,9 +210,14 @@ class SglangEngine:
                 "a grammar, a constrained tool, or min_tokens may leave no token to pick, and"
                 f" SGLang would die: start it with {_SANITIZE}=1 and SGLANG_EXPOSE_OWN_ENV_VARS=1"
             )
-        async with contextlib.aclosing(self._ask(request)) as chunks:
-            async for chunk in chunks:
-                yield chunk
+        skips = request.body.get("skip_special_tokens", True)
+        text = self._texts[id(request)] = LaggingText(partial(self._detokenize, skips=skips))
+        try:
+            async with contextlib.aclosing(self._ask(request, text)) as chunks:
+                async for chunk in chunks:
+                    yield chunk
+        finally:
+            self._texts.pop(id(request), None)
 
     async def _proven(self, token: str, chunks: Chunks, is_choice: bool = False) -> Chunks:
         """Of one reply of the server's."""
@@ -293,16 +306,16 @@ class SglangEngine:
         async with posting(_NAME, self._session, route, body) as reply:
             return await reply.read()
 
-    def _ask(self, request: Request) -> Chunks:
+    def _ask(self, request: Request, text: LaggingText) -> Chunks:
         """SGLang's chat stream has no token ids, and no logprobs for a token that has no text. Nor
         does it say that a choice has ended until all have, so a cut would leave it unfinished."""
         route, body, proven = request.route, request.body, partial(self._proven, request.token)
         if route == "completions":
-            return proven(self._stream(route, body))
+            return proven(self._completion(body, text))
         if self._is_whole(request):
             return proven(self._whole_chat(body))
-        if any(map(body.get, _NOT_STREAMED)):
-            return proven(self._chat_by_ids(body))
+        if self._needs_more_than_a_stream(body):
+            return proven(self._chat_by_ids(body, text))
         if (count := body.get("n") or 1) == 1:
             return proven(self._stream(route, body))
         one = body | {"n": 1}
@@ -316,9 +329,31 @@ class SglangEngine:
             return False
         if not body.get("stream") and _callable_tools(body):
             return True
-        if not any(map(body.get, _NOT_STREAMED)):
+        if not self._needs_more_than_a_stream(body):
             return False
+        if any(map(body.get, _IN_SGLEXT)):
+            return True
         return not _is_plain(body) or self._splits_reasoning or self._template_stops
+
+    def _needs_more_than_a_stream(self, chat: Json) -> bool:
+        """A dead end may show only in the logprob of a last token without text, and a chat's stream
+        has that only if the server has a parser."""
+        may_hide_it = not self._streams_every_logprob and _may_bar_every_token(
+            chat, self._vocabulary_size
+        )
+        return may_hide_it or any(map(chat.get, _NOT_STREAMED))
+
+    async def _completion(self, body: Json, text: LaggingText) -> Chunks:
+        """Its text must keep up with its logprobs too, and that takes its ids."""
+        adds_ids = body.get("logprobs") is not None and not body.get("return_token_ids")
+        asked = body | {"return_token_ids": True} if adds_ids else body
+        chunks = text.follow(self._stream("completions", asked), bool(body.get("echo")))
+        async with contextlib.aclosing(chunks):
+            async for chunk in chunks:
+                for choice in chunk["choices"] if adds_ids else ():
+                    choice.pop("token_ids", None)
+                    choice.pop("prompt_token_ids", None)
+                yield chunk
 
     def _whole_chat(self, chat: Json) -> Chunks:
         async def ask(body: Json) -> Chunks:
@@ -327,22 +362,24 @@ class SglangEngine:
         return self._watched(ask, "chat/completions", chat | _UNSTREAMED)
 
     def _stream(self, route: Route, body: Json) -> Chunks:
-        async def ask(body: Json) -> Chunks:
-            async with posting(_NAME, self._session, f"/v1/{route}", body) as reply:
-                async for chunk in read_chunks(_NAME, reply):
-                    yield chunk
-
+        ask = partial(self._post_stream, route)
         has_ids = route == "completions" and body.get("return_token_ids")
         return self._watched(partial(ids_in_step, ask) if has_ids else ask, route, streamed(body))
 
-    def _watched(self, ask: Callable[[Json], Chunks], route: Route, body: Json) -> Chunks:
-        if _may_bar_every_token(body, self._vocabulary_size):
-            return without_dead_ends(ask, route, body, self._vocabulary_size)
-        if _callable_tools(body):  # A server may make a grammar of any, but seldom with a dead end.
-            return without_dead_ends(ask, route, body, None)
-        return ask(body)
+    async def _post_stream(self, route: Route, body: Json) -> Chunks:
+        async with posting(_NAME, self._session, f"/v1/{route}", body) as reply:
+            async for chunk in read_chunks(_NAME, reply):
+                yield chunk
 
-    async def _chat_by_ids(self, chat: Json) -> AsyncGenerator[Json, None]:
+    def _watched(self, ask: Callable[[Json], Chunks], route: Route, body: Json) -> Chunks:
+        may_bar = _may_bar_every_token(body, self._vocabulary_size)
+        hides_nan = not self._dies_of_dead_ends and self._gives_logprobs
+        if may_bar or (hides_nan and _max_tokens(body) != 0):  # With 0 it draws no token.
+            ask = partial(without_even_draws, ask, route, self._vocabulary_size)
+        # A server may make a grammar of any tool.
+        return without_dead_ends(ask(body)) if may_bar or _callable_tools(body) else ask(body)
+
+    async def _chat_by_ids(self, chat: Json, text: LaggingText) -> Chunks:
         """SGLang streams token ids for completions alone, so the chat is run as one."""
         if not _is_plain(chat):
             raise Rejected(
@@ -367,7 +404,7 @@ class SglangEngine:
         body = self._chat_defaults | {name: it for name, it in chat.items() if it is not None}
         body |= {"prompt": prompt, "max_tokens": _max_tokens(chat), "logprobs": logprobs}
         body["return_token_ids"] = True  # They mark a choice's first chunk.
-        async with contextlib.aclosing(self._stream("completions", body)) as chunks:
+        async with contextlib.aclosing(self._completion(body, text)) as chunks:
             async for chunk in chunks:
                 for choice in chunk["choices"]:
                     if found := choice.get("logprobs"):
@@ -394,9 +431,12 @@ class SglangEngine:
 
     async def _text_of(self, token: int) -> str:
         if token not in self._token_texts:
-            asked = {"tokens": [token], "skip_special_tokens": False}
-            self._token_texts[token] = json.loads(await self._post("/v1/detokenize", asked))["text"]
+            self._token_texts[token] = await self._detokenize([token], skips=False)
         return self._token_texts[token]
+
+    async def _detokenize(self, ids: list[int], skips: object) -> str:
+        asked = {"tokens": ids, "skip_special_tokens": skips}
+        return str(json.loads(await self._post("/v1/detokenize", asked))["text"])
 
 
 def _max_tokens(chat: Json) -> object:

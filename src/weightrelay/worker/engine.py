@@ -118,7 +118,7 @@ class StallingEngine(Protocol):
 
 @runtime_checkable
 class HurryingEngine(Protocol):
-    """An engine may have this method too, if it answers some requests by one whole reply."""
+    """An engine may have this method too, if a request may have more to give at a cut."""
 
     def hurry(self, request: Request) -> bool:
         """Every running request is being cut. Returns true if this one will now end by itself, with
