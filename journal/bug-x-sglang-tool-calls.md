@@ -17,3 +17,8 @@ Since the text of such a reply lacks an unfinished call and its logprobs don't, 
 A chat with both `return_token_ids` and `return_meta_info`, which used to ignore the second, is a 400.
 
 **Trying to break it.** Ten clients sent such chats across six swaps. All 81 replies were sound, and their logprobs matched their tags.
+
+**That abort could pass a stop string.** SGLang gives an aborted choice one more token, and doesn't check it for an end. With a likely stop string, 26 of 148 aborted choices had it in their text,
+and `segments` would have gone on after it. The worker now ends such a choice there, with `stop` (`test_a_whole_chat_that_is_cut_at_its_stop_string_has_stopped`).
+By SGLang's code, a choice still says `abort` if that token is a stop token, or if it has a tool call. Neither was run on the server, and no fix was tried (W19).
+After the fix, none of 384 choices in eight cuts had the stop string in its text.

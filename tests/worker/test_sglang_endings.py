@@ -126,3 +126,28 @@ def test_logits_that_are_nan_fail_a_chat_though_its_random_tokens_have_no_text()
     whole = {"message": {"content": ""}, "logprobs": {"content": entries}, "finish_reason": "stop"}
     with pytest.raises(Rejected, match="NaN"):
         asyncio.run(passed_on("chat/completions", {"messages": []}, steps, whole))
+
+
+@pytest.mark.parametrize(
+    ("said", "more", "ending"),
+    [
+        ("aB", {}, ("a", "stop")),
+        ("aBc", {"stop": ["x", "B"], "no_stop_trim": True}, ("aB", "stop")),
+        ("a", {}, ("a", "abort")),
+    ],
+)
+def test_a_whole_chat_that_is_cut_at_its_stop_string_has_stopped(
+    said: str, more: Json, ending: tuple[str, str]
+) -> None:
+    whole = {"message": {"content": said}, "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop": "B"} | more
+    [got] = asyncio.run(passed_on("chat/completions", body, [], whole))
+    assert (got["message"]["content"], got["finish_reason"]) == ending
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W19: SGLang puts its abort first")
+def test_a_whole_chat_that_is_cut_at_its_stop_token_has_stopped() -> None:
+    whole = {"message": {"content": "a"}, "token_ids": [0, 1], "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [1]}
+    [got] = asyncio.run(passed_on("chat/completions", body, [], whole))
+    assert got["finish_reason"] == "stop"

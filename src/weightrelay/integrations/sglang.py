@@ -357,7 +357,10 @@ class SglangEngine:
 
     def _whole_chat(self, chat: Json) -> Chunks:
         async def ask(body: Json) -> Chunks:
-            yield msgspec.json.decode(await self._post("/v1/chat/completions", body))
+            reply = msgspec.json.decode(await self._post("/v1/chat/completions", body))
+            for choice in reply["choices"]:
+                _heed_stops(choice, body)
+            yield reply
 
         return self._watched(ask, "chat/completions", chat | _UNSTREAMED)
 
@@ -437,6 +440,20 @@ class SglangEngine:
     async def _detokenize(self, ids: list[int], skips: object) -> str:
         asked = {"tokens": ids, "skip_special_tokens": skips}
         return str(json.loads(await self._post("/v1/detokenize", asked))["text"])
+
+
+def _heed_stops(choice: Json, chat: Json) -> None:
+    """An abort gives a choice one more token, and SGLang doesn't look for a stop string in that."""
+    message, stops = choice["message"], chat.get("stop") or ()
+    if choice["finish_reason"] != "abort" or message.get("tool_calls"):
+        return
+    field = "content" if message.get("content") else "reasoning_content"
+    text = message.get(field) or ""
+    for stop in [stops] if isinstance(stops, str) else stops:
+        if stop and stop in text:
+            message[field] = text.partition(stop)[0] + (stop if chat.get("no_stop_trim") else "")
+            choice.update(finish_reason="stop", matched_stop=stop)
+            return
 
 
 def _max_tokens(chat: Json) -> object:
