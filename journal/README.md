@@ -279,6 +279,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-h21-emptied-shared-memory](bug-h21-emptied-shared-memory.md): H21, a worker whose shared memory is emptied refuses every pin
 - [bug-t29-rot-beside-empty-relays](bug-t29-rot-beside-empty-relays.md): T29, beside emptied relays, a worker's rot is repaired over the link
 - [bug-x-tensors-without-values](bug-x-tensors-without-values.md): a `None` was left out of a version, and lazy zeros were published as garbage
+- [bug-x-restore-ignores-prepared](bug-x-restore-ignores-prepared.md): `restore` dropped or refused a version that a signed mark showed prepared
 - [bug-x-unsigned-marks-restore](bug-x-unsigned-marks-restore.md): with no signed mark of the head, `restore` passed over it
 - [bug-x-closed-socket](bug-x-closed-socket.md): a peer that left tripped an "unexpected error" in a relay
 - [bug-x-sglang-nan-logits](bug-x-sglang-nan-logits.md): W18, SGLang sampled at random from logits that were NaN (in part open)

@@ -37,6 +37,7 @@ STORES = ("store-1", "store-2", "store-3")
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")
 WORKER = "us-worker-1"
 SETTINGS = Settings(cutoff_s=2.0, publish_timeout_s=9.0, keyframe_every=4, scrub_pause_s=0.3)
+THIRD_PREPARED, THIRD_COMMITTED = f"-{2:019}-prepared", f"-{3:019}"  # how their marks' names end
 
 
 class Lab:
@@ -73,6 +74,11 @@ class Lab:
             self.trainer.publish()
         self.trainer.restart()
         return entries[0], objects
+
+    def damage_marks(self, *endings: str) -> None:
+        for name in self.bucket.sizes_in("seen"):
+            if name.endswith(endings):
+                self.bucket.put(f"seen/{name}", b"rot")
 
     def lose(self, *names: str) -> None:
         for name in names:
@@ -217,9 +223,7 @@ def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -
     marks, blobs = BucketHighWaterMarks(lab.bucket), BucketBlobStore(lab.bucket)
     wait_until(lambda: (mark := marks.newest()) and mark.version == 3, "its mark")
     lab.lose(*STORES, *MEMBERS)
-    for name in lab.bucket.sizes_in("seen"):
-        if name.endswith(f"-{3:019}"):
-            lab.bucket.put(f"seen/{name}", b"rot")
+    lab.damage_marks(THIRD_PREPARED, THIRD_COMMITTED)
     blobs.remove(max(blobs.attempts()))
     lab.start(*MEMBERS, *STORES)
 
@@ -243,7 +247,7 @@ def test_a_restore_does_not_pass_over_a_version_of_which_only_a_mark_s_name_tell
         if are_unsigned:
             body = envelope.unseal(lab.bucket.get(key), key).body
             lab.bucket.put(key, envelope.seal([bytes(body)]))
-        elif key.endswith(f"-{3:019}"):
+        elif key.endswith((THIRD_PREPARED, THIRD_COMMITTED)):
             lab.bucket.put(key, b"rot")
     lab.bucket.delete([lab.key(3, 0)])
     lab.start(*MEMBERS, *STORES)
@@ -287,9 +291,7 @@ def test_a_restore_asks_before_it_gives_up_a_keyframe_of_which_only_a_mark_s_nam
     lab.trainer.synth.step()
     lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
     lab.lose(*STORES, *MEMBERS)
-    for name in lab.bucket.sizes_in("seen"):
-        if name.removesuffix("-prepared").endswith(f"-{3:019}"):
-            lab.bucket.put(f"seen/{name}", b"rot")
+    lab.damage_marks(THIRD_PREPARED, THIRD_COMMITTED)
     lab.put_back(*MEMBERS, *STORES)
     lab.start(*MEMBERS, *STORES)
 
@@ -298,6 +300,71 @@ def test_a_restore_asks_before_it_gives_up_a_keyframe_of_which_only_a_mark_s_nam
     assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
     restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
     assert restored.stdout.split()[-2:] == ["4", older.hash], restored.stderr
+
+
+@pytest.mark.parametrize("keyframe", [False, True], ids=["delta", "keyframe"])
+def test_a_restore_asks_before_it_gives_up_a_version_that_a_signed_mark_shows_prepared(
+    lab: Lab, keyframe: bool
+) -> None:
+    older, config = lab.trainer.publish(2), ("--config", lab.local.config_path)
+    lab.trainer.synth.step()
+    with patch.object(Session, "_commit", keeping_objects(lab, objects := {})):
+        lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=keyframe)
+    lab.lose(*STORES, *MEMBERS)
+    for key, data in objects.items():  # The stores may have begun to delete what was released.
+        lab.bucket.put(key, data)
+    lab.damage_marks(THIRD_COMMITTED)
+    blobs = BucketBlobStore(lab.bucket)
+    blobs.remove(max(blobs.attempts()))
+    lab.start(*MEMBERS, *STORES)
+
+    lab.wait_for_stores("reason", "gone backwards")
+    refused = cli("restore", *config)
+    assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
+    # What one that is cut short leaves is no consent for the next.
+    with (
+        patch("weightrelay.publisher.restore.finish_restore", side_effect=Fenced("cut short")),
+        pytest.raises(Fenced),
+    ):
+        asyncio.run(restore(lab.local.cluster, accept_loss=True))
+    refused = cli("restore", *config)
+    assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
+    restored = cli("restore", "--accept-loss", *config)
+    assert restored.stdout.split()[-2:] == ["5", older.hash], restored.stderr
+    # Once it has been given up, nobody is asked again.
+    restored = cli("restore", *config)
+    assert restored.stdout.split()[-2:] == ["6", older.hash], restored.stderr
+
+
+def keeping_objects(lab: Lab, objects: dict[str, bytes]) -> Any:
+    """A `Session._commit` that first copies every version in the bucket."""
+    commit = Session._commit
+
+    async def copy_and_commit(*arguments: Any) -> None:
+        for folder in (f"attempts/{it}" for it in BucketBlobStore(lab.bucket).attempts()):
+            for leaf in lab.bucket.sizes_in(folder):
+                objects[f"{folder}/{leaf}"] = lab.bucket.get(f"{folder}/{leaf}")
+        await commit(*arguments)
+
+    return copy_and_commit
+
+
+def test_a_restore_takes_a_keyframe_that_a_signed_mark_shows_prepared(lab: Lab) -> None:
+    """The stores' disks are witnesses, and don't know of its commit."""
+    lab.wait_for_stores("version", lab.trainer.publish(2).number)
+    lab.back_up(*STORES)
+    lab.trainer.synth.step()
+    head = lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    lab.lose(*STORES, *MEMBERS)
+    lab.bucket.delete(
+        [f"seen/{it}" for it in lab.bucket.sizes_in("seen") if it.endswith(THIRD_COMMITTED)]
+    )
+    lab.put_back(*STORES)
+    lab.start(*MEMBERS, *STORES)
+
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
+    lab.assert_exported(head)
 
 
 def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
@@ -565,7 +632,7 @@ def test_new_fences_do_not_hide_a_commit_that_was_lost_while_the_bucket_was_down
     lab.back_up(*MEMBERS, *STORES)
     refuse_marks(gate, f"-{2:019}")
     publish_and_give_up(lab)
-    served_hash(lab, 2)
+    served = served_hash(lab, 2)
 
     lab.lose(*STORES, *MEMBERS)
     gate.refuses = lambda *_: True
@@ -576,7 +643,7 @@ def test_new_fences_do_not_hide_a_commit_that_was_lost_while_the_bucket_was_down
     gate.refuses = lambda *_: False
     with pytest.raises(BadLog, match="lost the commit of version 2"):
         lab.trainer.publish()
-    assert cli("restore", "--config", lab.local.config_path).stdout.split()[-2] == "3"
+    assert cli("restore", "--config", lab.local.config_path).stdout.split()[-2:] == ["3", served]
 
 
 @pytest.mark.parametrize(("aged", "delay_s"), [((), 0), (STORES, 0), (STORES, 2)])

@@ -3,6 +3,8 @@
 It carries on from the last state of the log that the stores saw: it keeps what that state kept, and
 builds on nothing that was garbage by it, which some store may be deleting. If the stores can't show
 that state, or its head is not whole, published versions may be at stake, and it refuses.
+
+A version that a signed mark shows prepared counts as that head, since the stores commit it next.
 """
 
 import asyncio
@@ -10,7 +12,7 @@ import contextlib
 import math
 import secrets
 from contextlib import AsyncExitStack
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 
 from weightrelay.codec import envelope
@@ -29,6 +31,7 @@ from weightrelay.protocol.log import (
     begin_restore,
     best_to_restore,
     check_cluster,
+    commit_prepared,
     finish_restore,
     last_seen,
 )
@@ -68,18 +71,39 @@ class _Survey:
     seen: list[LogState]  # also what they said before
     inventories: dict[StoreNode, Inventory] = field(default_factory=dict)
     silences: dict[StoreNode, str] = field(default_factory=dict)
+    signed_marks: list[LogState] = field(default_factory=list)  # They are in `seen` too.
 
     def add(self, store: StoreNode, inventory: Inventory) -> None:
         check_cluster(inventory.seen, self.cluster.cluster)
         self.seen.append(inventory.seen)
         if inventory.signed_mark and inventory.signed_mark.cluster == self.cluster.cluster:
             self.seen.append(inventory.signed_mark)
+            self.signed_marks.append(inventory.signed_mark)
         self.inventories[store] = inventory
         del self.silences[store]
 
     @property
+    def decided(self) -> list[LogState]:
+        """What follows from the signed marks of a version that is prepared, and above every head.
+
+        Such a mark bars every log without that commit. A store's own state doesn't: the log may
+        have gone back before there was a mark, and the number have gone to other weights.
+        """
+        version = last_seen(self.seen).version
+        marked = [it.prepared for it in self.signed_marks if it.decided_version > version]
+        # A store's state may be later than the mark, and have released a chain that the mark kept.
+        return [
+            commit_prepared(state, state.prepared)
+            for state in self.seen
+            if state.prepared and state.prepared in marked
+        ]
+
+    @property
     def last(self) -> LogState:
-        return last_seen(self.seen)
+        return last_seen([*self.seen, *self.decided])
+
+    def is_reached_by(self, choice: _Choice | None) -> bool:
+        return (choice.manifest.version if choice else 0) >= self.last.version
 
     @property
     def emptied(self) -> list[StoreNode]:
@@ -106,10 +130,14 @@ class _Survey:
     @property
     def highest_committed(self) -> int:
         """Perhaps: disks may be old ones, and a mark's name may be false. It counts if the trainer
-        signed a manifest of that number, but only as a reason to refuse."""
+        signed a manifest of that number, or a store saw it prepared, but only as a reason to
+        refuse."""
         signed = {it for each in self.inventories.values() for it in each.signed}
         is_borne_out = any(it.version == self.marked_version for it in signed & self.live_attempts)
-        return max(self.last.version, self.marked_version if is_borne_out else 0)
+        named = [
+            it.decided_version for it in self.seen if it.decided_version <= self.marked_version
+        ]
+        return max(self.last.version, self.marked_version if is_borne_out else 0, *named)
 
     @property
     def highest_published(self) -> float:
@@ -198,19 +226,31 @@ async def _plan(
     client: Client, stores: Stores, seen: list[LogState], accept_loss: bool
 ) -> tuple[_Survey, _Choice]:
     survey = await _survey(client, seen, accept_loss)
-    choice, last = await _newest_whole(client, survey), survey.last
-    if last.head and (choice is None or choice.manifest.version < last.version):
+    choice = await _newest_whole(client, survey)
+    if not survey.is_reached_by(choice):
         # Stores don't repair themselves without a log, and each may have what another lacks.
-        with contextlib.suppress(WeightRelayError):
-            await stores.replicate(Replicate(last.head.attempt, last.keyframes[-1]))
+        for state in dict.fromkeys([last_seen(survey.seen), survey.last]):
+            if state.head:
+                with contextlib.suppress(WeightRelayError):
+                    await stores.replicate(Replicate(state.head.attempt, state.keyframes[-1]))
         survey = await _survey(client, survey.seen, accept_loss)
         choice = await _newest_whole(client, survey)
+    lacks_prepared = bool(survey.decided) and not survey.is_reached_by(choice)
+    if lacks_prepared:  # Its commit may never have been made, and then it has released nothing.
+        choice = await _newest_whole(client, replace(survey, signed_marks=[]))
     if choice is None:
         silent = "".join(f"start {store.name} with its disk, or else " for store in survey.silences)
         raise Missing(
             f"the stores hold no whole version: {silent}start a new cluster, under a new name"
         )
-    if (version := choice.manifest.version) < survey.highest_committed and not accept_loss:
+    version = choice.manifest.version
+    if lacks_prepared and not accept_loss:
+        safe = min(version, survey.last.version - 1)
+        raise Missing(
+            f"version {survey.last.version} was committed, or about to be, but the stores don't"
+            f" hold it whole: {survey.way_on(f'every version after {safe}')}"
+        )
+    if version < survey.highest_committed and not accept_loss:
         doubt = "" if survey.highest_committed == survey.last.version else " if a mark is true"
         raise Missing(
             f"version {survey.highest_committed} was committed{doubt}, but the newest that the"
@@ -260,7 +300,7 @@ def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
     """That may have been used. Most are unsigned, and false ones could use up all numbers."""
     inventories = survey.inventories.values()
     known = [
-        *(_Numbers(each.version, each.fence, each.epoch) for each in survey.seen),
+        *(_Numbers(each.decided_version, each.fence, each.epoch) for each in survey.seen),
         *(_Numbers(each.marked_version, 0, each.marked_epoch) for each in inventories),
         *(_Numbers(it.version, it.fence, 0) for each in inventories for it in each.attempts),
     ]
@@ -285,7 +325,7 @@ async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
         and not is_superseded(attempt, last)
     }
     unpublished = None
-    for candidate in best_to_restore(whole | keyframes.keys(), survey.seen):
+    for candidate in best_to_restore(whole | keyframes.keys(), [*survey.seen, *survey.decided]):
         manifest = await supply.manifest(candidate)
         if kept := await _keyframes_to_keep(supply, manifest, whole, keyframes, last):
             if kept[0].version <= survey.highest_published:
