@@ -12,3 +12,14 @@ then gave version 3's weights. The stores deleted 4 and 5.
 **Cost.** None.
 
 **Trying to break it.** Five minutes of random restores, rollbacks and faults, with a bucket, found nothing.
+
+## The next one named a version that never was
+
+A tester of the operator's tools killed `restore --accept-loss` and ran it again. It built on the first run's attempt, and printed that attempt's number as
+the one restored. That was above the trainer's last, so nothing seemed lost.
+
+**Fix.** If the chosen attempt is above the last head seen, and has the weights of its base, its own `restored_from` is kept.
+
+**Test.** `test_a_restore_does_not_name_what_an_interrupted_one_left_as_its_source`.
+
+**Cost.** If a finished restore's version is the newest and no store remembers it, the number printed is that of the earlier version with the same weights.

@@ -308,7 +308,8 @@ def test_a_restore_asks_before_it_gives_up_a_version_that_a_signed_mark_shows_pr
 ) -> None:
     older, config = lab.trainer.publish(2), ("--config", lab.local.config_path)
     lab.trainer.synth.step()
-    with patch.object(Session, "_commit", keeping_objects(lab, objects := {})):
+    objects: dict[str, bytes] = {}
+    with patch.object(Session, "_commit", keeping_objects(lab, objects)):
         lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=keyframe)
     lab.lose(*STORES, *MEMBERS)
     for key, data in objects.items():  # The stores may have begun to delete what was released.

@@ -19,7 +19,7 @@ from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.config import Cluster
-from weightrelay.errors import NoSpace, Unavailable, WeightRelayError
+from weightrelay.errors import Fenced, NoSpace, Unavailable, WeightRelayError
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.restore import restore
@@ -150,6 +150,31 @@ def _lose_two_disks(fleet: RealFleet) -> None:
 
 def test_a_restore_that_accepts_the_loss_of_two_disks_reuses_no_number() -> None:
     play(_lose_two_disks)
+
+
+def _lose_two_disks_and_restore_thrice(fleet: RealFleet) -> None:
+    _stop_training(fleet)
+    behind = fleet.ledger.head
+    fleet.kill(THIRD)
+    _train_until(fleet, lambda: fleet.ledger.head >= behind + 2)
+    fleet.kill(SECOND)
+    fleet.lose_log({})
+    _empty(fleet, FIRST)
+    _empty(fleet, SECOND)
+    fleet.start(THIRD)
+    fleet.world.run(2)
+    _give_up_after(fleet, behind)
+    for _ in range(2):
+        with patch("weightrelay.publisher.restore.finish_restore", side_effect=Fenced("cut short")):
+            assert _restore(fleet, accept_loss=True) == "cut short"
+    assert _restore(fleet, accept_loss=True) == str(behind)
+    assert _all_come_back(fleet)
+    restored = fleet.ledger.head
+    assert _restore(fleet) == str(restored)
+
+
+def test_a_restore_does_not_name_what_an_interrupted_one_left_as_its_source() -> None:
+    play(_lose_two_disks_and_restore_thrice)
 
 
 def _lose_two_disks_and_list_one_spare(fleet: RealFleet) -> None:

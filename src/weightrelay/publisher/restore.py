@@ -210,7 +210,8 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         survey, (newest, keyframes) = await _plan(client, stores, survey.seen, accept_loss)
         version = max(state.version, _highest(survey, newest).version)
         attempt = Attempt(version + 1, state.fence, secrets.randbits(63))
-        manifest = await _upload_again(stores, newest, attempt, client.keys.sign)
+        source = _source_of(newest, survey.last)
+        manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
         await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch))
         entry = manifest.entry
         await retry(
@@ -360,8 +361,19 @@ async def _keyframes_to_keep(
         manifest = await named_manifest(supply, base)
 
 
+def _source_of(manifest: Manifest, last: LogState) -> str:
+    """The number by which the operator tells what is lost. An unfinished restore's would hide that.
+
+    A rollback copies the label too, but changes the weights.
+    """
+    is_copy = manifest.base is not None and manifest.base.hash == manifest.hash
+    if is_copy and manifest.version > last.version:
+        return manifest.labels.get("restored_from", str(manifest.version))
+    return str(manifest.version)
+
+
 async def _upload_again(
-    stores: Stores, old: Manifest, attempt: Attempt, sign: envelope.Sign
+    stores: Stores, old: Manifest, source: str, attempt: Attempt, sign: envelope.Sign
 ) -> Manifest:
     """A delta on `old` in which nothing changes."""
     stage, pieces = progress.begin("restoring", old.layout.size_bytes), []
@@ -372,7 +384,7 @@ async def _upload_again(
         pieces.append(PieceInfo.of(index, span, data))
         await stores.put(name, data)
         stage.done_bytes += old.layout.span_bytes(span)
-    labels = {**old.labels, "restored_from": str(old.version)}
+    labels = {**old.labels, "restored_from": source}
     manifest = Manifest.make(attempt, old.entry, old.layout, old.chunk_hashes, pieces, labels, sign)
     await stores.put(attempt, manifest.encoded)
     return manifest
