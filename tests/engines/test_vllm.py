@@ -713,6 +713,9 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "gpt_oss": True,  # It writes its experts and sinks without their loaders.
         "deepseek_v3": True,  # Its router and its experts share a parameter.
         "int8": True,  # Its kernels point at their scales.
+        # These have defaults, which neither the dummy start nor an earlier version may replace.
+        **dict.fromkeys(["fp8 cache", "with its scales", "and without again"], True),
+        **dict.fromkeys(["constants", "one given", "and not again"], True),
         "without sinks": "model.layers.1.attn.sinks is missing, or a part of it",
         "with a copy": "vLLM's reload leaves copy at its random start",
     }

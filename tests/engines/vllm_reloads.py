@@ -9,7 +9,9 @@ import sys
 from pathlib import Path
 from typing import Any
 
-from vllm import LLM, SamplingParams
+import torch
+from vllm import LLM, ModelRegistry, SamplingParams
+from vllm.model_executor.models.qwen2 import Qwen2ForCausalLM
 
 from tests.engines import models
 from weightrelay.integrations.vllm import rank
@@ -27,6 +29,18 @@ KINDS: dict[str, dict[str, Any]] = {
 _STARTED: list[Any] = []  # The end of one would take the others' process groups with it.
 
 
+class _WithConstants(Qwen2ForCausalLM):  # type: ignore[misc]
+    """One is alone in its layer, as an image's normalisation is. The other is beside a weight."""
+
+    def __init__(self, *, vllm_config: Any, prefix: str = "") -> None:
+        super().__init__(vllm_config=vllm_config, prefix=prefix)
+        self.register_buffer("gain", torch.tensor(1.5))
+        self.model.norm.register_buffer("shift", torch.linspace(-1, 1, 256))
+
+    def compute_logits(self, hidden_states: Any) -> Any:
+        return super().compute_logits(hidden_states * self.gain + self.model.norm.shift)
+
+
 def _start(folder: Path, **options: object) -> Any:
     sizes = {"kv_cache_memory_bytes": 1 << 27, "max_num_seqs": 4, "max_model_len": 512}
     engine = LLM(str(folder), enforce_eager=True, enable_prefix_caching=False, **sizes, **options)
@@ -34,8 +48,9 @@ def _start(folder: Path, **options: object) -> Any:
     return engine
 
 
-def _start_on_dummies(folder: Path) -> Any:
-    return _start(folder, load_format="dummy", worker_extension_cls=f"{rank.__name__}.Rank")
+def _start_on_dummies(folder: Path, **options: object) -> Any:
+    extension = f"{rank.__name__}.Rank"
+    return _start(folder, load_format="dummy", worker_extension_cls=extension, **options)
 
 
 def _load(engine: Any, folder: Path) -> str:
@@ -79,6 +94,22 @@ def _findings(root: Path) -> dict[str, object]:
     first, second = (_in_int8(seed, root) for seed in (1, 2))
     fault = _load(engine := _start_on_dummies(first), first) or _load(engine, second)
     found["int8"] = fault or _answer(engine) == _answer(_start(second))
+
+    engine = _start_on_dummies(first, kv_cache_dtype="fp8")
+    stock = _answer(_start(first, kv_cache_dtype="fp8"))
+    found["fp8 cache"] = _load(engine, first) or _answer(engine) == stock
+    scales = {f"model.layers.0.self_attn.{it}_scale": torch.tensor([0.003]) for it in "kv"}
+    scaled = models.edited(first, root / "scaled", lambda it: it.update(scales))
+    found["with its scales"] = _load(engine, scaled) or _answer(engine) != stock
+    found["and without again"] = _load(engine, first) or _answer(engine) == stock
+
+    ModelRegistry.register_model("WithConstants", _WithConstants)
+    own, plain = {"hf_overrides": {"architectures": ["WithConstants"]}}, root / "plain-1"
+    engine, stock = _start_on_dummies(plain, **own), _answer(_start(plain, **own))
+    found["constants"] = _load(engine, plain) or _answer(engine) == stock
+    gained = models.edited(plain, root / "gained", lambda it: it.update(gain=torch.tensor(3.0)))
+    found["one given"] = _load(engine, gained) or _answer(engine) == _answer(_start(gained, **own))
+    found["and not again"] = _load(engine, plain) or _answer(engine) == stock
 
     sinks = "model.layers.1.self_attn.sinks"
     less = models.edited(root / "gpt_oss-1", root / "less", lambda it: it.pop(sinks))

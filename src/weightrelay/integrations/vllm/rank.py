@@ -33,6 +33,7 @@ from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
 from vllm.utils.torch_utils import set_default_torch_dtype
 
+from weightrelay.integrations.vllm.defaults import Defaults
 from weightrelay.integrations.vllm.leftovers import Leftovers
 
 _SHOWN = 3  # faults, in one error
@@ -68,7 +69,7 @@ class Rank:
 class _Reloader:
     def __init__(self, model: Any, model_config: Any) -> None:
         self._model, self._config = model, model_config
-        self._leftovers = Leftovers(model)
+        self._defaults, self._leftovers = Defaults(model), Leftovers(model)
         # Parameters that the model writes itself. vLLM's reload sees only those that have a loader,
         # and gives the others no memory to be written to. A first try shows which they are.
         self._direct: set[str] = set()
@@ -113,6 +114,7 @@ class _Reloader:
         for name in self._direct:
             materialize_layer(layer := _layer_of(model, name), layerwise.get_layerwise_info(layer))
             model.get_parameter(name).fill_(math.nan)  # to show what is not written
+        self._defaults.restore_buffers()
         loaded = model.load_weights(_showing_progress(tensors, folder))
         unfilled = [
             name for name in _unfilled(model, loaded) if not _needs_no_tensor(model, name, ties)
@@ -124,6 +126,7 @@ class _Reloader:
         self._direct |= {
             it for it in unfilled if it in (loaded or ()) and _had_no_loader(model, it)
         }
+        self._defaults.forget_scales()
         layerwise.finalize_layerwise_reload(model, self._config)
         for name in ties:
             _repack(_layer_of(model, name))

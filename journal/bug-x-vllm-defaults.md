@@ -1,0 +1,16 @@
+# vLLM normalised images with random numbers, and kept a cache's random scales
+
+**How it showed.** On Qwen2.5-VL, every chat with an image had other tokens than a stock vLLM's, with no error. An INT8 model with
+`--kv-cache-dtype fp8` and no scales of its own died in its warm-up. Found by a tester of clients and connectors.
+
+**Cause.** vLLM's dummy start also randomises what a model is built with and no checkpoint has: persistent buffers, and the default
+scales of a cache. No load renews them, and they are too small for `Leftovers` to tell. The reload has two faults of the same kind. It
+fills a buffer that is beside a weight with uninitialised memory, and it keeps a buffer or scale that only an earlier version had.
+
+**Fix.** `vllm/defaults.py` registers a dummy loader, through vLLM's public registry, that leaves these tensors as they were built. Each
+load begins by putting the buffers back to those values, and has vLLM make anew the scales that a version no longer has.
+
+**Test.** `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused`: its findings from "fp8 cache" to "and not again".
+
+**Cost.** A copy of the persistent buffers in the host's memory. A version that lacks a large buffer used to be refused, and now gets its
+default, as in a stock vLLM.
