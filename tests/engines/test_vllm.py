@@ -21,6 +21,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec import structs
 from safetensors.torch import load_file, save_file
+from tokenizers import Tokenizer
 
 from tests.engines import models
 from tests.engines import vllm_kit as kit
@@ -163,6 +164,39 @@ class TestContract(Contract):
             asked = {"messages": [{"role": "user", "content": "hi"}], "logprobs": True}
         assert any(own := rows(prompt_logprobs=0))
         assert rows() == own
+
+    @pytest.mark.parametrize("more", [{}, {"n": 2}, {"prompt_logprobs": 0}], ids=str)
+    def test_a_prompt_that_ends_inside_a_character_is_not_repeated(
+        self, driver: Driver, more: Json
+    ) -> None:
+        def replies(cut_after: int | None = None, **options: Any) -> set[tuple[str, int, str]]:
+            request = driver.request(load, **asked | more | options)
+            whole, tally = dict[str, Any](), Tally(request, more.get("n", 1))
+            for chunk in driver.run(driver.collect(request))[:cut_after]:
+                tally.note(chunk)
+                join(whole, chunk)
+            join(whole, tally.ending())
+            made = json.loads(encode(as_reply(whole)))["choices"]
+            assert all(len(it["logprobs"]["tokens"]) == len(it["token_ids"]) for it in made)
+            return {(it["text"], len(it["token_ids"]), it["finish_reason"]) for it in made}
+
+        load = driver.load(version := driver.subject.versions[0])
+        encoded = Tokenizer.from_file(str(version / "tokenizer.json")).encode
+        *prompt, last = encoded("STOP 天").ids
+        made = [last, *encoded("abcd").ids]
+        asked: Json = {"prompt": prompt, "max_tokens": 5, "logprobs": 0, "temperature": 1}
+        # Each token is the likeliest until it has been said.
+        asked["logit_bias"] = {str(it): 100 - 18 * at for at, it in enumerate(made)}
+        asked["repetition_penalty"] = 100
+        assert replies() == replies(stop="STOP") == {("天abcd", 5, "length")}
+        assert replies(stop="bc") == {("天a", 4, "stop")}
+        assert replies(stop="天") == {("", 1, "stop")}
+        assert replies(stop_token_ids=[made[2]]) == {("天a", 3, "stop")}
+        as_text: Json = {"prompt": "STOP \ufffd", "allowed_token_ids": made[1:], "max_tokens": 4}
+        assert replies(None, **as_text) == {("abcd", 4, "length")}
+        if not more:
+            [(text, count, _)] = replies(cut_after=1, stop="never said")
+            assert text == "天abcd"[:count]
 
     def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])

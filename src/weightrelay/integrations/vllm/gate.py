@@ -19,6 +19,7 @@ from typing import Any
 from weightrelay.integrations.vllm.echo import ECHO_HEADER, Echo
 from weightrelay.integrations.vllm.experts import RoutedExperts
 from weightrelay.integrations.vllm.replay import REPLAY_HEADER, Replay
+from weightrelay.integrations.vllm.split import generate_whole_characters
 from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
 
 LOAD = "/weightrelay/load"
@@ -196,7 +197,12 @@ def _show_outputs_of(engine: Any) -> None:
     generate = engine.generate
 
     def generate_in_sight(prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
-        outputs = generate(prompt, sampling, *more, **options)
+        outputs = generate_whole_characters(
+            lambda it: generate(prompt, it, *more, **options),
+            engine.renderer.tokenizer,
+            prompt,
+            sampling,
+        )
         for follower in _followers.get():
             outputs = follower.follow(outputs, sampling.n)
         return outputs

@@ -24,6 +24,8 @@ STOPS_HEADER = "x-weightrelay-stops"
 _TEXTS = ("reasoning", "reasoning_content", "content", "text")  # in the order in which they come
 _LEAD_TOKENS = 5  # Some tokenizers spell a token by what comes before it.
 _PARTIAL = "\ufffd"  # The rest of this character is in a later token.
+_CHARACTER_TOKENS = 4  # at most
+_MOST_UNSPELLED = 256  # tokens at a prompt's end, which bounds the search for a whole character
 
 
 class Stops(msgspec.Struct, frozen=True):
@@ -60,6 +62,18 @@ def announce_stops(
     return body, {STOPS_HEADER: msgspec.json.encode(stops).decode()}
 
 
+def split_prompt(decode: Callable[[list[int]], str], ids: list[int]) -> tuple[list[int], list[int]]:
+    """The few tokens that lead up to its last whole character, and all those after them."""
+    first = max(0, len(ids) - _MOST_UNSPELLED)
+    for end in range(len(ids), first, -1):
+        # Some tokenizers spell no character of a run of bytes that begins inside one.
+        for count in range(_LEAD_TOKENS, _LEAD_TOKENS + _CHARACTER_TOKENS):
+            lead = ids[max(0, end - count) : end]
+            if not decode(lead).endswith(_PARTIAL):
+                return lead, ids[end:]
+    return [], ids[first:]
+
+
 class Speller:
     """Turns one choice's tokens into text, as they come."""
 
@@ -67,8 +81,7 @@ class Speller:
         self, decode: Callable[..., str], prompt_ids: list[int] | None, skips_special: bool
     ) -> None:
         self._decode = partial(decode, skip_special_tokens=skips_special)
-        self._spelled = (prompt_ids or [])[-_LEAD_TOKENS:]  # the last, from a character's start
-        self._unspelled: list[int] = []
+        self._spelled, self._unspelled = split_prompt(self._decode, prompt_ids or [])
 
     def spell(self, token: int) -> str:
         self._unspelled.append(token)
