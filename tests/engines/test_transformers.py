@@ -342,6 +342,26 @@ def test_true_replacement_characters_are_told_from_halves_wherever_a_prompt_ends
             assert whole + spelled_in_bytes(said[:at], said[at:]) == said.decode(), (said, at)
 
 
+def test_a_cut_in_a_run_of_split_characters_loses_none() -> None:
+    """Every token but the last ends inside a character, so the cut reply has spelled none."""
+    said = "".join(map(chr, range(0x915, 0x935))).encode()
+    pieces = [said[max(0, at) : at + 3] for at in range(-1, len(said), 3)] + [b"a"]
+
+    def made(prompt: list[int], ids: list[int]) -> str:
+        known = Vocabulary(
+            lambda it, _: b"".join(pieces[at] for at in it).decode(errors="replace"),
+            frozenset(),
+            99,
+        )
+        asked = Completion(prompt=prompt, max_tokens=99)
+        [choice] = Reply(MODEL, asked, [prompt], known).prompts[0].choices
+        return text([choice.add(Token(it, 0.0), []) for it in ids])
+
+    *ids, letter = range(len(pieces))
+    for at in range(1, len(ids)):
+        assert made([letter], ids[:at]) + made([letter, *ids[:at]], ids[at:]) == said.decode(), at
+
+
 LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "short_factor": [1.0] * 32}
 LONG_ROPE["long_factor"] = [1.0 + 2 * at for at in range(32)]
 

@@ -11,6 +11,7 @@ from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.worker.engine import WITHHELD, Json
 
 _KEPT_TOKENS = 11  # Some tokenizers spell a token by what comes before it.
+_PROMPT_TOKENS = 256  # at its end, which may all end inside a character
 _CHARACTER_TOKENS = 4  # at most, for one that is spelled in bytes
 _PARTIAL = "\ufffd"  # The rest of this character is in a later token.
 
@@ -74,7 +75,7 @@ class Choice:
         wanted = (isinstance(asked, Chat) and asked.max_completion_tokens) or asked.max_tokens
         room = reply.vocabulary.context_tokens - len(prompt_ids)
         self._max_tokens = min(wanted or room, room)
-        self._spelled, self._unspelled = prompt_ids[-_KEPT_TOKENS:], list[int]()
+        self._spelled, self._unspelled = prompt_ids[-_PROMPT_TOKENS:], list[int]()
         self._held = ""  # It may turn out to begin a stop string.
         self._text_length = 0
 
@@ -102,17 +103,15 @@ class Choice:
         lead, text = self._with_lead()
         if text.endswith(_PARTIAL) and self.finish_reason is None:
             return ""
-        ids = lead + self._unspelled
-        self._spelled, self._unspelled = ids[-_KEPT_TOKENS:], []
-        if _PARTIAL not in text + (before := self._decode(lead)):
-            return text[len(before) :]
-        # A prompt of token ids may end in the middle of a character, which is then the reply's.
-        for end in range(len(lead), max(-1, len(lead) - _CHARACTER_TOKENS), -1):
-            if text.startswith(before := self._decode(ids[:end])) and not (
-                before.endswith(_PARTIAL) and self._parts_a_character(ids, end)
-            ):
-                return text[len(before) :]
-        return text[len(self._decode(lead).rstrip(_PARTIAL)) :]
+        # A prompt of token ids may end inside a character. A reply that was cut there has held back
+        # all the tokens since one that ended with a whole character, so their text is this one's.
+        while (before := self._decode(lead)).endswith(_PARTIAL) and self._parts_a_character(
+            lead + self._unspelled, len(lead)
+        ):
+            self._unspelled.insert(0, self._spelled.pop())
+            lead, text = self._with_lead()
+        self._spelled, self._unspelled = (lead + self._unspelled)[-_KEPT_TOKENS:], []
+        return text[len(before if text.startswith(before) else before.rstrip(_PARTIAL)) :]
 
     def _with_lead(self) -> tuple[list[int], str]:
         """The last few spelled tokens, and their text with the unspelled. Begun inside a character,
