@@ -353,7 +353,7 @@ def test_a_cut_in_a_run_of_split_characters_loses_none() -> None:
             frozenset(),
             99,
         )
-        asked = Completion(prompt=prompt, max_tokens=99)
+        asked = Completion(prompt=[*prompt], max_tokens=99)
         [choice] = Reply(MODEL, asked, [prompt], known).prompts[0].choices
         return text([choice.add(Token(it, 0.0), []) for it in ids])
 

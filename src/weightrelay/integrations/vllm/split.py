@@ -22,10 +22,12 @@ def generate_whole_characters(
     generate: Callable[[Any], Outputs], tokenizer: Any, prompt: Any, sampling: Any
 ) -> Outputs:
     """`generate` takes the sampling parameters. Any other request is left to it."""
+    ids = prompt.get("prompt_token_ids") if isinstance(prompt, dict) else None
+    if not (ids and sampling.detokenize):
+        return generate(sampling)
     from vllm.v1.engine import detokenizer  # The worker imports this module too.
 
-    ids = prompt.get("prompt_token_ids") if isinstance(prompt, dict) else None
-    if not (ids and sampling.detokenize and detokenizer.uses_fast_detokenizer(tokenizer)):
+    if not detokenizer.uses_fast_detokenizer(tokenizer):  # The other kind repeats nothing.
         return generate(sampling)
     decode = partial(tokenizer.decode, skip_special_tokens=sampling.skip_special_tokens)
     try:
