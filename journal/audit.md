@@ -212,6 +212,19 @@ It exercised 61 promises and caught their 61 lies. 55 held, and nothing was unsu
 | `small_tensors` | B17 | Known. |
 | `swept_memory` | D14 | Known as H21. |
 
+## Run 31, at 0fea309
+
+All 64 scenarios, with seed 270107, 9 at a time on 14 cores: 575 faults, 1,156 publishes, 65,198 rollouts and 11,060 pins. It caught the lies of all 61 promises that it exercised, and 51 held.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `masters` | B1, B4, B5, D8, D27 | The rig's mistake. A step turned a zero into a NaN, and the rig expected a cast from FP32 to keep its bits, which [no promise says](../docs/publishing.md). With that one NaN as `0x7fc0`, the hashes are those that were published. The rig now gives such a tensor in BF16. |
+| `overtaken_delta` | B8 | Known as T27. 90 s. |
+| `slow_relay` | B13 | Known as T14. 1.62 and 1.46 copies. |
+| `rot_beside_empty_relays` | B13, D20 | Known as T29. |
+| `small_tensors` | B17 | Known. |
+| `swept_memory` | D14 | H21, which has been fixed since. |
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

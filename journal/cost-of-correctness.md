@@ -18,6 +18,19 @@ Each run has only three deltas.
 All of it comes after `publish` has returned. The likely cause is [hashing the whole buffer before the swap](bug-w2-old-hashes.md), on workers that
 have one core each, but we did not profile it. Every version was exact, no rollout was refused, and the workers' memory did not change.
 
+## Under faults
+
+The same with `--scenario faults`, and without `--versions`. It freezes or kills a node in mid-transfer ten times.
+
+| Three runs each | e7a5425 | 0fea309 |
+|---|---|---|
+| Time-to-fleet with no fault, median | 4.03, 3.48, 3.67 s | 4.58, 4.97, 4.86 s |
+| With a relay killed | 4.13, 4.04, 4.33 s | 5.49, 5.18, 4.90 s |
+| With a member of etcd killed | 4.30, 4.03, 4.48 s | 5.88, 5.55, 8.47 s |
+| A killed worker serves again | 39, 38, 38 s | 39, 40, 41 s |
+
+Of 46,000 to 50,000 rollouts in each run, none was wrong or failed, and 0.00% were refused. The only limit that 0fea309 missed is the aim of 25 times.
+
 ## With 900 workers
 
 `python -m benchmarks.fleet --profile fleet900 --versions 6 --seed 1 --precision bf16 --concentrated-every 0 --compare none`, in turn, on the same kind of machine.

@@ -54,11 +54,14 @@ def as_masters(arrays):
 
     state = {}
     for name, array in arrays.items():
-        if array.dtype.name == "bfloat16":  # Some round up to it, and some down.
+        if array.dtype.name != "bfloat16":
+            state[name] = torch.from_numpy(array)
+        elif np.isnan(array).any():  # A step can make one of a zero, and no cast keeps its bits.
+            state[name] = torch.from_numpy(array.view(np.int16)).view(torch.bfloat16)
+        else:  # Some round up to it, and some down.
             bits = array.view(np.uint16).astype(np.uint32) << 16
             bits += np.where(bits & 0x10000, -0x7FFF, 0x7FFF).astype(np.uint32)
-            array = np.asfortranarray(bits.view(np.float32))
-        state[name] = torch.from_numpy(array)
+            state[name] = torch.from_numpy(np.asfortranarray(bits.view(np.float32)))
     return state | {"tied": state["embed"]}, {"router": None, "*": torch.bfloat16}
 
 
