@@ -225,6 +225,9 @@ All 64 scenarios, with seed 270107, 9 at a time on 14 cores: 575 faults, 1,156 p
 | `small_tensors` | B17 | Known. |
 | `swept_memory` | D14 | H21, which has been fixed since. |
 
+A tester noted two promises that the list lacks. A worker uses the lesser of its own lease and the publisher's, and a call that is interrupted commits whole or not at all.
+Both were broken, and have tests now ([the lease](bug-x-first-version-s-lease.md), [interrupts](bug-x-interrupted-at-the-start.md)).
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

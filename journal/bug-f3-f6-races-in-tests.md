@@ -21,3 +21,5 @@ The upgrade drill still goes from this release to itself unless `UPGRADE_FROM` i
 
 **F4 and starvation.** One cluster of the fault campaign uses about two cores, and took 468 s of CPU against 453 at e7a5425. Eight clusters on 18 shared
 cores had up to 141 runnable threads, and in the same seconds the workers of several refused as cut off: 3,768 violations in one run and 258 in another.
+With its seed, the campaign had 631 such refusals on 14 cores, and none on 21 at a higher priority.
+On starved cores, `test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back` can fail too: its trainer goes on publishing, so the good version is released if the commands before the rollback take about 20 s.

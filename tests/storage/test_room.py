@@ -9,7 +9,9 @@ import pytest
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.errors import NoSpace
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.manifest import Manifest, PieceInfo
+from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
@@ -124,3 +126,21 @@ def test_an_unfinished_keyframe_gives_way_to_another_node_on_its_file_system(
 
     with patch.object(DiskBlobStore, "_free_on_file_system", free_bytes):
         other.put(NEXT_DELTA, bytes(900))
+
+
+def test_a_keyframe_that_is_recorded_in_mid_write_does_not_make_the_disk_seem_full(
+    blobs: DiskBlobStore,
+) -> None:
+    older = Keyframe(Entry(Attempt(0, 1, 1), "", b"", 0), 600, compacted=False)
+    states, put_reserved = [LogState("test", keyframes=(older,))], blobs.put_reserved
+    cache = PieceCache(blobs, Mock(), Mock(), lambda: states[-1], may_compact=lambda *_: False)
+
+    def overtaken(name: PieceName, data: bytes) -> None:
+        recorded = Keyframe(STEP.manifest.entry, 600, compacted=True)
+        states.append(LogState("test", keyframes=(older, recorded)))
+        cache._keep(FIRST, bytes(300))  # as another thread would
+        put_reserved(name, data)
+
+    with patch.object(blobs, "put_reserved", overtaken):
+        cache._keep(LAST, bytes(300))
+    assert not blobs.missing_pieces(STEP)

@@ -325,13 +325,23 @@ class PieceCache:
     def _keep(self, item: Item, data: bytes | bytearray) -> None:
         try:
             if isinstance(item, PieceName) and self._is_optional(item):
-                self.blobs.put_reserved(item, data)
+                self._keep_optional(item, data)
             else:
                 self.blobs.put(item, data)
         except (NoSpace, OSError):
             if self._spill is None:
                 raise
             self._spill.put(item, data)
+
+    def _keep_optional(self, name: PieceName, data: bytes | bytearray) -> None:
+        """The log may record its keyframe meanwhile, which ends the reservation. NoSpace would then
+        tell a repair that the disk is full."""
+        try:
+            self.blobs.put_reserved(name, data)
+        except NoSpace:
+            if self._is_optional(name):
+                raise
+            self.blobs.put(name, data)
 
     def _spilled(self, item: Item) -> bytes | None:
         return self._spill.get(item) if self._spill else None
