@@ -61,7 +61,8 @@ def serve(listener: socket.socket) -> None:
         with path.open("rb") as file, TensorFiles(path) as opened:
             mapped = memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
         layout = opened.layout
-        await engine.load(Load("", 0, "", path, layout, mapped[-layout.size_bytes :], path.parent))
+        data = mapped[-layout.size_bytes :]
+        await engine.load(Load("", 0, "", path, layout, data, path.parent, ()))
         return web.Response()
 
     async def complete(http: web.Request) -> web.StreamResponse:

@@ -76,7 +76,9 @@ class Driver:
             memoryview(mapped)[-layout.size_bytes :],
             partial(mapped.madvise, mmap.MADV_DONTNEED),
         )
-        return Load(token, self._loads, secrets.token_hex(32), path, layout, data, folder, undo)
+        small = (it for it in folder.rglob("*") if it.is_file() and it != path)
+        names, hash = tuple(str(it.relative_to(folder)) for it in small), secrets.token_hex(32)
+        return Load(token, self._loads, hash, path, layout, data, folder, names, undo)
 
     def load(self, version: Path) -> Load:
         self.run(self.engine.load(load := self.offer(version)))

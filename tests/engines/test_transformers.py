@@ -583,3 +583,29 @@ def test_it_serves_on_while_both_buffers_fill_with_unfit_versions(
         assert ask() == (1, text)
         local.wait_for_version(publisher.publish(tensors, files=model).number)
         assert ask() == (4, text)
+
+
+@pytest.mark.parametrize("name", ["config.json", "generation_config.json"])
+@pytest.mark.parametrize("is_midway", [False, True])
+def test_nothing_stands_in_for_a_file_that_is_deleted_from_the_buffer(
+    start: Start,
+    model: Path,
+    monkeypatch: pytest.MonkeyPatch,
+    caplog: pytest.LogCaptureFixture,
+    name: str,
+    is_midway: bool,
+) -> None:
+    driver = start(model_dir=str(model))
+    load, read_tokenizer = driver.offer(model), transformers.AutoTokenizer.from_pretrained
+
+    def delete_and_read(*args: Any, **options: Any) -> Any:
+        (load.folder / name).unlink()
+        return read_tokenizer(*args, **options)
+
+    if is_midway:
+        monkeypatch.setattr(transformers.AutoTokenizer, "from_pretrained", delete_and_read)
+    else:
+        (load.folder / name).unlink()
+    with pytest.raises(Unavailable, match=f"{name} has been deleted"):
+        driver.run(driver.engine.load(load))
+    assert "Traceback" not in caplog.text

@@ -1,15 +1,12 @@
 """A version's small files, as they lie beside its weights in a Hugging Face folder."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
-from weightrelay.weights.layout import TEMPLATES_FOLDER, WEIGHTS_FILE
 
-
-def files_in(folder: Path) -> dict[str, bytes]:
-    paths = sorted([*folder.iterdir(), *folder.glob(f"{TEMPLATES_FOLDER}/*")])
-    named = {str(path.relative_to(folder)): path for path in paths}
-    others = (WEIGHTS_FILE, TEMPLATES_FOLDER)
-    return {name: path.read_bytes() for name, path in named.items() if name not in others}
+def files_in(folder: Path, names: Iterable[str]) -> dict[str, bytes]:
+    """By name, since a listing would silently leave out a file that has been deleted."""
+    return {name: (folder / name).read_bytes() for name in sorted(names)}
 
 
 def place_for(folder: Path, name: str, mode: int = 0o777) -> Path:

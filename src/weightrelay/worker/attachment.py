@@ -44,12 +44,21 @@ class Weights:
         self.path = path  # a safetensors file that any engine can map
         self.tensors = tensors  # read-only views of that file
         self.folder = path.with_suffix("")  # it again, with the small files, as Hugging Face has it
+        self._file_names = grant.file_names or ()
         self._link = link
 
     @cached_property
     def files(self) -> dict[str, bytes]:
-        """The small files that were published with it. Ask while it is pinned."""
-        return files_in(self.folder) if self.folder.exists() else {}  # It may have been revoked.
+        """The small files that were published with it. Ask while it is pinned.
+
+        Raises PinRevoked if one has gone, after a revocation or because someone deleted it.
+        """
+        try:
+            return files_in(self.folder, self._file_names)
+        except FileNotFoundError as error:
+            raise PinRevoked(
+                f"{error.filename} of version {self.version} has been deleted: take a new pin"
+            ) from None
 
     @property
     def revoked(self) -> bool:
@@ -133,6 +142,8 @@ class Attachment:
                 grant = msgspec.json.decode(_read_line(link), type=Grant)
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
+                if grant.file_names is None:
+                    raise Corrupt("its grant does not name the small files")
                 file = self._folder / grant.file
                 stack.enter_context(reading(file))
                 tensors = stack.enter_context(

@@ -15,7 +15,7 @@ from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
 
 import msgspec
 
-from weightrelay.errors import BadConfig
+from weightrelay.errors import BadConfig, Unavailable
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.layout import Layout
 
@@ -39,11 +39,15 @@ class Load:
     layout: Layout  # of that file: the weights alone
     data: memoryview  # that file after its header. What is written to it doesn't reach the file.
     folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
+    file_names: tuple[str, ...]  # of those. A cleaner may delete them, so don't list the folder.
     undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
 
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""
-        return files_in(self.folder)
+        try:
+            return files_in(self.folder, self.file_names)
+        except FileNotFoundError as error:
+            raise Unavailable(f"{error.filename} has been deleted") from None
 
 
 @dataclass(frozen=True, slots=True)

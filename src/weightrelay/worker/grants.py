@@ -26,6 +26,7 @@ class Grant(msgspec.Struct, frozen=True):
     refusal: str | None = None
     labels: dict[str, str] = {}
     header_hash: bytes = b""  # of that file's header, which a reader parses only once
+    file_names: tuple[str, ...] | None = None  # of the small files. An older worker gives none.
 
 
 @contextlib.contextmanager

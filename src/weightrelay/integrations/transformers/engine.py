@@ -154,5 +154,6 @@ class TransformersEngine:
         except WeightRelayError:
             raise
         except Exception as error:
+            load.read_files()  # If one has been deleted, that is the error to give.
             logger.exception("transformers can't load it", extra={"version": load.version})
             raise BadConfig(f"transformers can't load version {load.version}: {error}") from None

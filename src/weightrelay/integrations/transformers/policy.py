@@ -32,8 +32,8 @@ class Policy:
         if options.threads or "OMP_NUM_THREADS" not in os.environ:
             torch.set_num_threads(options.threads or core_count())
         transformers.logging.disable_progress_bar()
-        folder, tensors = _find_folder(load, options), _view_tensors(load)
         self._made_from = load.layout, load.read_files()
+        folder, tensors = _find_folder(load, options), _view_tensors(load)
         self._tokenizer = transformers.AutoTokenizer.from_pretrained(
             folder, trust_remote_code=False
         )
@@ -49,6 +49,8 @@ class Policy:
             _eos_ids(folder, text, self._tokenizer),
             getattr(text, "max_position_embeddings", _DEFAULT_CONTEXT_TOKENS),
         )
+        # This raises if a file was deleted meanwhile, for which a default or model_dir's stood in.
+        load.read_files()
 
     def fits(self, load: Load) -> bool:
         """Whether that version differs from this one in its bits alone."""

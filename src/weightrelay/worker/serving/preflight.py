@@ -101,6 +101,7 @@ def load_of(pin: Pin) -> Load:
     buffer, token = pin.buffer, secrets.token_hex(16)
     layout, file = buffer.layout.weights, buffer.map_privately()
     data = file.view[len(buffer.header) :]
+    folder, names = buffer.folder, tuple(buffer.layout.files)
     return Load(
-        token, pin.version, pin.hash, buffer.path, layout, data, buffer.folder, file.drop_pages
+        token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages
     )

@@ -55,7 +55,8 @@ async def serving_readers(
 
 async def _lend(pin: Pin, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     buffer, labels = pin.buffer, pin.manifest.labels
-    grant = Grant(pin.version, pin.hash, buffer.path.name, None, labels, buffer.header_hash)
+    names = tuple(buffer.layout.files)
+    grant = Grant(pin.version, pin.hash, buffer.path.name, None, labels, buffer.header_hash, names)
     _tell(writer, msgspec.json.encode(grant) + b"\n")
     # Told from inside the revocation, so the reader can know before the first byte is written.
     pin.on_revoked = lambda: _tell(writer, REVOKED)
