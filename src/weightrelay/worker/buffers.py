@@ -212,6 +212,7 @@ class Buffers:
         self.active: Buffer | None = None
         self.damaged = False  # The active buffer has rotted, or its files have been deleted.
         self.on_condemned: Callable[[Buffer], None] = lambda _: None
+        self.on_deleted: Callable[[], None] = lambda: None
 
     @property
     def manifest(self) -> Manifest | None:
@@ -361,15 +362,17 @@ class Buffers:
         """The standby buffer has just been hashed, all of it, and holds this version."""
         assert self.manifest is None or manifest.version >= self.manifest.version
         assert self._standby is not None
+        is_repair = manifest.version == self.version
         self._standby.write_header()  # No hash covers it, and it may have rotted too.
         self._standby.manifest, self._standby.scrubbed_at_s = manifest, hashed_since_s
         self.active, self._standby = self._standby, self.active
         self.damaged = False
         if self._pin_timer:
             self._pin_timer.cancel()
-        self._pin_timer = asyncio.get_running_loop().call_later(
-            self._settings.pin_limit_s, lambda: self._revoke(self._standby)
-        )
+        if not is_repair:  # Pins on the active version last until a newer one needs their buffer.
+            self._pin_timer = asyncio.get_running_loop().call_later(
+                self._settings.pin_limit_s, lambda: self._revoke(self._standby)
+            )
         self.changes.announce()
 
     def condemn(self, buffer: Buffer, chunk_index: int | None) -> None:
@@ -382,13 +385,13 @@ class Buffers:
         self._revoke(buffer)
         self.on_condemned(buffer)
 
-    def notice_deletion(self) -> bool:
-        """Whether the active buffer turns out to need a repair. Its pins are sound, and stay."""
+    def notice_deletion(self) -> None:
+        """Has the active buffer repaired if it has lost files. Its pins are sound, and stay."""
         if self.damaged or not (self.active and self.manifest) or self.active.look_for_files():
-            return False
+            return
         self.damaged = True
         self.changes.announce()
-        return True
+        self.on_deleted()
 
     def _revoke(self, buffer: Buffer | None) -> None:
         pins = buffer.pins if buffer else ()

@@ -153,6 +153,7 @@ class Worker:
         )
         high_water = HighWaterMark(cluster.cluster, cluster.data_dir(node))
         self._buffers = Buffers(cluster.shm_dir(node.name), settings)
+        self._buffers.on_deleted = self._wake_builder_for_repair
         self._watcher = HeadWatcher(cluster, node.address, relays, high_water, self._condition)
         self._swarm = Swarm(node, settings, relays, self._watcher, self._buffers)
         self._builder = Builder(settings, self._swarm, self._watcher, high_water, self._buffers)
@@ -175,9 +176,11 @@ class Worker:
         )
 
     def notice_deletion(self) -> None:
-        if self._buffers.notice_deletion():
-            logger.warning("a buffer's files have been deleted: keep cleaners out of shm_dir")
-            self._watcher.changes.announce()
+        self._buffers.notice_deletion()
+
+    def _wake_builder_for_repair(self) -> None:
+        logger.warning("a buffer's files have been deleted: keep cleaners out of shm_dir")
+        self._watcher.changes.announce()
 
     async def _build_until_closed(self) -> None:
         """A new version would only cut short the rollouts that are being drained."""

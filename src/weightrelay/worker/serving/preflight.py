@@ -62,8 +62,9 @@ class Preflight:
     async def _check(self, pin: Pin, serving: Pin) -> None:
         # An engine that is too far behind to serve has nothing to lose, and its check may be wrong.
         why = await self._ask(pin) if pin.version - serving.version <= MAX_BEHIND else None
-        if pin.unsound:  # It is checked again once it has been repaired.
-            return
+        if pin.unsound or not pin.buffer.look_for_files():
+            self._buffers.notice_deletion()
+            return  # It is checked again once it has been repaired.
         self._checked_version = pin.version
         # An engine that goes on mapping its buffer would leave no room to build a better version.
         if why is None or self._engine.maps_buffer:
@@ -87,7 +88,8 @@ class Preflight:
         except WeightRelayError as error:
             return " ".join(str(error).split())[:500]
         except Exception:  # An engine's bug must not end the worker, which feeds others.
-            logger.exception("the engine could not check version %d", pin.version)
+            if pin.buffer.look_for_files():
+                logger.exception("the engine could not check version %d", pin.version)
         return None
 
     def _pin_active(self) -> Pin:
