@@ -276,7 +276,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-three-timeouts](bug-x-three-timeouts.md): beside a full store and a dead one, `publish` raised only after three timeouts
 - [bug-x-full-and-dead-alert](bug-x-full-and-dead-alert.md): no critical alert fired with one store down and another full
 - [bug-h20-forgotten-worker](bug-h20-forgotten-worker.md): H20, a running worker that was cut off was forgotten after 15 minutes
-- [bug-h21-emptied-shared-memory](bug-h21-emptied-shared-memory.md): H21, a worker whose shared memory was emptied refused every pin
+- [bug-h21-emptied-shared-memory](bug-h21-emptied-shared-memory.md): H21, a worker whose shared memory was emptied refused every pin; a pin or an engine could silently lack a deleted file
 - [bug-x-keys-that-do-not-load](bug-x-keys-that-do-not-load.md): a rotation cut off a node that could not load its new keys
 - [bug-t29-rot-beside-empty-relays](bug-t29-rot-beside-empty-relays.md): T29, beside emptied relays, a worker's rot is repaired over the link
 - [bug-x-tensors-without-values](bug-x-tensors-without-values.md): a `None` was left out of a version, and lazy zeros were published as garbage

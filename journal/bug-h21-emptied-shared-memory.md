@@ -14,3 +14,17 @@ Unlike rot, this revokes no pin on the active buffer. An engine that maps the bu
 
 **Cost.** New rollouts are refused during the repair, also on a worker that nobody attaches to. That takes as long as making a buffer and filling it, and up to `drain_s` more if the standby one is pinned.
 If memory has room for only two buffers, a paused reader that still maps the deleted one holds the repair up, and the worker's reason says so.
+
+**Trying to break that.** Under load, a tester's 167 random deletions and 21 kills left the weights of all 605 pins, and all 520 rollouts, exact. The tester found three bugs, which are fixed.
+
+1. *A pin's `files` were silently empty or short* after a deletion, since they came from a listing of the folder. Now the grant names them, and `files` raises `PinRevoked` if one has gone.
+   An engine's files came from the same listing, so with `model_dir` set, that folder's `config.json` could stand in under the version's tag. The tester saw this by reading, and a test then showed it for transformers.
+   Now `Load` names the files too, and `read_files` raises. Transformers reads the folder itself, so its engine looks again once the model is built.
+   The tests are `test_a_pin_gives_all_of_its_files_or_raises` and `test_nothing_stands_in_for_a_file_that_is_deleted_from_the_buffer`.
+   The cost: a new reader refuses an older worker, and `files` raises after a revocation where it gave `{}`.
+2. *A pin on the head was revoked* `pin_limit_s` after the repair, whose swap started the timer. This was new with the fix. Now only a swap to a newer version starts it.
+   The test is `test_only_a_newer_version_starts_the_limit_on_a_pin`.
+   The cost: such a pin is on the standby buffer, so the next version, or a second repair, waits `drain_s` for it and then revokes it.
+3. *A version was skipped* if its files were deleted before the engine had checked it, and pins were refused until the next publish. The check could also log a traceback.
+   Now a verdict on a buffer that has lost files is discarded, as after rot, and the version is checked again after the repair.
+   The test is `test_a_version_whose_files_are_deleted_during_its_check_is_not_skipped`.

@@ -30,3 +30,6 @@ The first used to hold off all compacting again, and now holds off the repair. T
 Now a repair that the others don't supply makes whatever it lacks of the newest keyframe, however that was lost, and skips what has been copied meanwhile.
 The tests are `test_a_deleted_piece_of_a_keyframe_is_made_again_though_a_store_is_down` and `test_publishing_goes_on_with_a_store_down_and_the_keyframe_deleted_on_the_others`.
 The cost: a store that lacks the keyframe and is cut off from the others may compact it, where it would have waited to copy it.
+
+**Trying to break the fix of H23.** With one store killed, a tester's next publish was a delta after 3 to 4 s, whether one piece was deleted, all were, or one was deleted and one rotten.
+With the store paused, `publish` raised once, and succeeded after 20 s. A bucket and a full disk were not tried.

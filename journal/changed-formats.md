@@ -36,6 +36,7 @@ Pieces, manifests and delta files are unchanged.
 | Only whole binary frames; no chunked, interim or unasked replies | x-empty-frames, x-unasked-replies | Yes, but not through such a proxy. aiohttp is held to 3.14. |
 | Ranks' messages (`Compare`, `Hashes`, meetings, a tag for each) | w8, h9, l11 | No: all ranks must be of one release. |
 | A pin's grant has `header_hash` | w14 | An old reader ignores it. A new reader refuses an old worker. |
+| A pin's grant has `file_names` | h21 | An old reader ignores it. A new reader refuses an old worker (r). |
 | A request for the history names the cluster | w15 | Optional. |
 | `members_tag` covers names, machines and regions | x-operators-leads | `wait` takes both tags. |
 | A store's `/status`: `is_rotting`, `needs_a_second`, `lacks_room_for_older`, `leaving_relays`, `bucket_place`, `bucket_oldest`; `unready` after a failed write | l11, x-wait-*, x-smaller-store, x-rotation-crosses-again, x-unseen-outages, x-unwritable-store | Additions. |
@@ -78,6 +79,7 @@ No key was added or removed, and no default changed.
 | More tensors stay uncast, and some names change: a running job may need `new_layout` once | w11, w12, x-fsdp1, x-peft-names |
 | Replicas that differ, freed tensors and `__file__/` names raise `BadWeights`. No code is taken from a folder. | w8, w10, x-tensor-as-file; s7 |
 | Four errors are exported. Futures can't be cancelled. Exit waits for the last version. A forked child can't publish. | h14; x-cancelled-submit; h11; h10 |
+| A pin's `files` raises `PinRevoked` if one has gone. An engine's `Load` has `file_names`, and its `read_files` raises `Unavailable`. | h21 |
 | Pins wait for the engine's check. `/rollout` heeds a minimum version. | w4; x-minimum-on-rollout |
 | New 400s: costly bodies, long prompts and options, `rid`, `stop_regex`, `logprob_token_ids` | s4, s5-*, x-neighbours-top-logprobs |
 | `segments` has `reasoning` and `reasoning_end`, and ends with `abort` where it went on wrongly | x-reasoning-as-answer, x-lost-image, x-continuation-options |

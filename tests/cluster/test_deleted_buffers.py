@@ -1,8 +1,11 @@
 """A cleaner deletes a running worker's files in shared memory."""
 
+import asyncio
 import contextlib
 import shutil
 from pathlib import Path
+from types import SimpleNamespace
+from typing import Any, cast
 
 import pytest
 
@@ -10,10 +13,13 @@ import weightrelay
 from tests.cluster.kit import Trainer, flatten, rollout
 from tests.cluster.test_gateway import running
 from tests.conftest import Launch
-from tests.faults.engine import FRAIL, FRAIL_MAPPING
+from tests.faults.engine import FRAIL, FRAIL_MAPPING, OPENING
 from tests.waiting import wait_until
-from weightrelay.config import EngineSettings
+from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.buffers import Buffers
 
 WORKER = "us-worker-1"
 
@@ -63,3 +69,56 @@ def test_an_engine_follows_the_head_after_shared_memory_is_emptied(
         wait_until(lambda: _gives_a_whole_pin(lab.local), "a pin, with no new version")
         for _ in range(2):
             assert lab.advance() == lab.assert_sound([lab.ask()])
+
+
+@pytest.mark.parametrize("pattern", ["*", "*/config.json"])
+def test_a_pin_gives_all_of_its_files_or_raises(launch: Launch, pattern: str) -> None:
+    local, files = launch(), {"config.json": b"{}", "tokenizer.json": b"[]"}
+    trainer, reader = Trainer(local), weightrelay.attach(local.config_path, WORKER)
+    with trainer.publisher:
+        local.wait_for_version(trainer.publisher.publish(trainer.synth.tensors, files=files).number)
+    with reader.pin() as weights:
+        _delete(local.cluster.shm_dir(WORKER), pattern)
+        with pytest.raises(weightrelay.PinRevoked, match=r"config\.json"):
+            _ = weights.files
+
+    def has_files() -> bool:
+        with contextlib.suppress(weightrelay.Stale, weightrelay.PinRevoked), reader.pin() as again:
+            assert again.files == files
+            return True
+        return False
+
+    wait_until(has_files, "the repair")
+
+
+@pytest.mark.parametrize(("version", "is_revoked"), [(1, False), (2, True)])
+def test_only_a_newer_version_starts_the_limit_on_a_pin(
+    tmp_path: Path, version: int, is_revoked: bool
+) -> None:
+    buffers = Buffers(tmp_path, Settings(pin_limit_s=0.01))
+
+    async def build(number: int) -> None:
+        await buffers.claim_standby(Layout([Tensor("w", DTYPES["U8"], (8,))]))
+        buffers.swap(cast(Any, SimpleNamespace(version=number, hash="")), 0)
+
+    async def run() -> None:
+        await build(1)
+        with buffers.pin() as pin:
+            await build(version)
+            await asyncio.sleep(0.02)  # The loop runs its timers in order.
+            assert pin.revoked.is_set() == is_revoked
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize("pattern", ["*.safetensors", "*/model.safetensors"])
+def test_a_version_whose_files_are_deleted_during_its_check_is_not_skipped(
+    tmp_path_factory: pytest.TempPathFactory, pattern: str
+) -> None:
+    with running(tmp_path_factory, EngineSettings(OPENING)) as lab:
+        with lab.fault("hang-check-2"):
+            assert lab.build() == 2
+            _delete(lab.local.cluster.shm_dir(WORKER), pattern)
+        wait_until(lambda: lab.status()["version"] == 2, "the engine to have version 2")
+        wait_until(lambda: _gives_a_whole_pin(lab.local), "a pin, with no new version")
+        assert "skipping" not in lab.local.log_path(WORKER).read_text()

@@ -11,6 +11,7 @@ from weightrelay.worker.standin_engine import StandinEngine
 
 FRAIL = "tests.faults.engine:FrailEngine"
 FRAIL_MAPPING = "tests.faults.engine:FrailMappingEngine"
+OPENING = "tests.faults.engine:OpeningEngine"
 
 
 class FrailEngine(StandinEngine):
@@ -86,6 +87,16 @@ class FrailMappingEngine(FrailEngine):
     """It keeps its buffer pinned, as one does that takes no copy."""
 
     maps_buffer = True
+
+
+class OpeningEngine(FrailEngine):
+    """Its check needs the buffer's files, as a real engine's does."""
+
+    async def check(self, load: Load) -> None:
+        await super().check(load)
+        load.path.stat()
+        if not (load.folder / "model.safetensors").exists():
+            raise BadWeights("it has no weights")
 
 
 class ScribblingEngine(StandinEngine):
