@@ -16,3 +16,7 @@ under PEFT's names. The first is now unwrapped all the way, and the second is re
 
 LoRA applied two or three times gave the live model's logits. But LoRA around a prompt-tuned model hid the prompt's settings, and published two stray tensors.
 That is now refused: `test_a_learned_prompt_is_refused_though_lora_is_around_it`.
+
+**Shared blocks are not a bug.** A tester saw that LoRA on Zamba2's shared blocks is published otherwise than `merge_and_unload` gives it. Loaded by transformers, ours had the
+live model's logits to 4e-6, and PEFT's were off by 2 to 3, since it adds every layer's update to the one weight (`test_layers_that_share_a_weight_each_get_their_own_lora`).
+vLLM has one copy of the block. With LoRA on `q_proj` or `down_proj` its load failed, in words that don't say why, and nothing was served. SGLang was not tried.

@@ -179,6 +179,19 @@ def test_replicated_layers_each_have_all_their_tensors() -> None:
     assert published(model).keys() == published(tiny_model(num_hidden_layers=3)).keys()
 
 
+def test_layers_that_share_a_weight_each_get_their_own_lora() -> None:
+    """`merge_and_unload` would add both to the one weight, which is not what was trained."""
+    plain = tiny_model()
+    first, second = (it.self_attn.q_proj for it in plain.model.layers[:2])
+    second.weight = first.weight
+    merged = published(model := with_lora(plain, target_modules=["q_proj"]))
+    for index, layer in enumerate(it.self_attn.q_proj for it in model.model.model.layers[:2]):
+        name = f"model.layers.{index}.self_attn.q_proj.weight"
+        assert (
+            merged[name] == bits_of({name: first.weight + layer.get_delta_weight("default")})[name]
+        )
+
+
 @pytest.mark.parametrize("options", [{"use_dora": True}, {"target_modules": ["embed_tokens"]}])
 def test_other_adapters_are_refused(options: dict[str, Any]) -> None:
     with pytest.raises(BadWeights, match="merge_and_unload"):

@@ -135,6 +135,17 @@ def test_a_server_with_a_cache_that_outlives_a_load_is_refused() -> None:
     assert status_of_a_load(vllm(kv_transfer_config=Mock(kv_connector="Any"))) == gate.UNFIT
 
 
+@pytest.mark.parametrize(
+    ("device", "speculation", "status"),
+    [("cpu", Mock(), gate.UNFIT), ("cpu", None, 200), ("cuda", Mock(), 200)],
+)
+def test_a_server_that_speculates_on_a_cpu_is_refused(
+    device: str, speculation: object, status: int
+) -> None:
+    engine = vllm(speculative_config=speculation, device_config=Mock(device_type=device))
+    assert status_of_a_load(engine) == status
+
+
 def test_an_sglang_with_a_cache_that_outlives_a_load_is_refused(
     monkeypatch: pytest.MonkeyPatch,
 ) -> None:
@@ -315,6 +326,46 @@ def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) 
         await anext(engine.generate(Request("a", "completions", {"logprob_token_ids": [5]})))
 
     with pytest.raises(Rejected, match="leave out logprob_token_ids"):
+        asyncio.run(run())
+
+
+@pytest.mark.parametrize("option", ["kv_transfer_params", "ec_transfer_params"])
+def test_a_refused_option_is_refused_in_vllm_xargs_too(tmp_path: Path, option: str) -> None:
+    async def run() -> None:
+        engine = vllm_engine.VllmEngine(Setup("worker", "policy", {}, tmp_path))
+        await anext(engine.generate(Request("a", "completions", {"vllm_xargs": {option: "a"}})))
+
+    with pytest.raises(Rejected, match=f"leave out {option}"):
+        asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("prompt", "embeds", "count"),
+    [
+        (None, "AA==", 2),
+        (None, ["AA==", "AA=="], 4),
+        ([], ["AA==", "AA=="], 4),
+        ([5, 6, 7], "AA==", 4),
+        (["a", "b"], ["AA==", "AA=="], 8),
+        ("hi", [], 2),
+    ],
+)
+def test_each_prompt_of_embeddings_has_its_own_choices(
+    prompt: object, embeds: object, count: int
+) -> None:
+    body = {"prompt": prompt, "prompt_embeds": embeds}
+    assert gateway._count_choices("completions", body, Mock(n=2)) == count
+
+
+def test_sglang_is_sent_no_embeddings_to_ignore() -> None:
+    async def run() -> None:
+        nowhere = {"model_dir": "", "url": "http://127.0.0.1:1"}
+        engine = sglang.SglangEngine(Setup("worker", "policy", nowhere, Path()))
+        engine._token, body = "a", {"prompt": "hi", "prompt_embeds": "AA=="}
+        async with engine._session:
+            await anext(engine.generate(Request("a", "completions", body)))
+
+    with pytest.raises(Rejected, match="prompt_embeds"):
         asyncio.run(run())
 
 

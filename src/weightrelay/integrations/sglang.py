@@ -198,6 +198,8 @@ class SglangEngine:
             raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
         if used := [option for option in _HARMFUL if request.body.get(option) is not None]:
             raise Rejected(f"with {used[0]} a request could stop everyone's: leave it out")
+        if request.body.get("prompt_embeds") is not None:
+            raise Rejected("SGLang would ignore prompt_embeds: give text or token ids")
         if self._caches_media and _has_media(request.body):
             raise Rejected(
                 "SGLang could answer from an older version's embedding of an image: send only"

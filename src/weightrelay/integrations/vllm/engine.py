@@ -89,8 +89,9 @@ class VllmEngine:
             server.is_warm = True
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
+        extras = request.body.get("vllm_xargs")  # vLLM looks for some options there too.
         for option, harm in _REFUSED_OPTIONS.items():
-            if request.body.get(option):
+            if request.body.get(option) or (isinstance(extras, dict) and extras.get(option)):
                 raise Rejected(f"leave out {option}: {harm}")
         check_sizes(request.body)
         if self._server is None or not self._server.running:

@@ -159,6 +159,11 @@ class Gate:
                 "a connector could bring in a cache of other weights: leave out"
                 " --kv-transfer-config, --kv-offloading-size and --ec-transfer-config"
             )
+        if config.speculative_config and config.device_config.device_type == "cpu":
+            return UNFIT, (
+                "on a CPU, one request with top_k kills a vLLM that speculates: leave out"
+                " --speculative-config"
+            )
         try:
             self._is_pausing = had_served
             # This ends every request, and drops the prefix cache, which is of the old weights.

@@ -292,13 +292,19 @@ def _min_version(http: web.Request, asked: _Asked) -> int:
 
 
 def _count_choices(route: Route, body: Json, asked: _Asked) -> int:
-    """A prompt may be a text or token ids, or a list of either."""
-    count, prompt = asked.n or 1, body.get("prompt") if route == "completions" else None
-    if isinstance(prompt, list) and prompt and not isinstance(prompt[0], int):
-        count *= len(prompt)
+    """vLLM answers each of `prompt_embeds` as one more prompt."""
+    fields = ("prompt", "prompt_embeds") if route == "completions" else ()
+    count = (asked.n or 1) * (sum(_count_prompts(body.get(it)) for it in fields) or 1)
     if count > _MOST_CHOICES:
         raise Rejected(f"ask for at most {_MOST_CHOICES} choices at once")
     return count
+
+
+def _count_prompts(given: object) -> int:
+    """A prompt may be a text or token ids, or a list of either."""
+    if isinstance(given, list) and not (given and isinstance(given[0], int)):
+        return len(given)
+    return 0 if given is None else 1
 
 
 async def _no_such_route(_: web.Request) -> NoReturn:
