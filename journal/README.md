@@ -289,7 +289,6 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-transformers-split-run](bug-x-transformers-split-run.md): a cut in a run of split characters lost whole ones
 - [bug-x-vllm-request-options](bug-x-vllm-request-options.md): `top_k` killed a vLLM that speculates on a CPU, `vllm_xargs` gave a 503, and `prompt_embeds` were not counted
 - [bug-x-vllm-seed-on-a-cpu](bug-x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU
-- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang drops whole characters before a split one (in part open)
 - [bug-t30-reads-on-a-full-link](bug-t30-reads-on-a-full-link.md): T30, reads of the head are too slow on a full link (open)
 - [bug-x-interrupted-at-the-start](bug-x-interrupted-at-the-start.md): an interrupted publish committed a mixture of steps, or hung the publisher
 - [bug-x-first-version-s-lease](bug-x-first-version-s-lease.md): a worker judged the first version by its own longer lease

@@ -13,3 +13,6 @@ Or it came just as the caller had taken the lock of a `Future` or an `Event`, wh
 **Tests.** `test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_usable` raises at each step of the handing over in turn. And `test_an_interrupt_that_leaves_a_future_locked_holds_up_no_later_version`.
 
 **Cost.** A short-lived thread for each `submit`, on which the future's callbacks now run.
+
+**Trying to break it.** A tester found two relatives, both now fixed. Of two signals at once, the second raised before the call was cancelled, so nothing in Python runs before that now (`test_two_signals_at_once_cancel_a_publish_too`).
+And a `close` that was interrupted could leave the loop stopped, so that the next one hung, also at exit (`test_a_close_that_was_interrupted_at_any_moment_can_be_called_again`).

@@ -390,6 +390,52 @@ def test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_u
     assert not read_too_late
 
 
+def test_two_signals_at_once_cancel_a_publish_too(launch: Launch) -> None:
+    script = """
+import ctypes, signal, sys, threading, numpy, weightrelay
+from weightrelay.publisher.tensors import Lazy
+signals, main = (signal.SIGINT, signal.SIGTERM), threading.main_thread().ident
+for each in signals:
+    signal.signal(each, signal.default_int_handler)
+has_raised = threading.Event()
+
+class Interrupting(Lazy):
+    shape, array_name = (4,), "float32"
+
+    def fetch(self, *_):
+        while sys._current_frames()[main].f_code.co_name != "wait":
+            has_raised.wait(0.01)
+        for each in signals:  # The GIL is kept, so that both are pending before either is handled.
+            ctypes.PyDLL(None).pthread_kill(ctypes.c_ulong(main), each)
+        has_raised.wait(1)
+        return numpy.ones(4, "float32")
+
+with weightrelay.Publisher(sys.argv[1]) as publisher:
+    sys.setswitchinterval(1)
+    try:
+        try:
+            publisher.publish({"w": Interrupting()})
+        except KeyboardInterrupt:
+            has_raised.wait(0.1)
+    except KeyboardInterrupt:
+        pass
+    has_raised.set()
+    sys.setswitchinterval(0.005)
+    print(publisher.publish({"w": numpy.zeros(4, "float32")}).number)
+"""
+    config = launch(regions=0, settings=QUICK).config_path
+    assert subprocess.check_output([sys.executable, "-c", script, config]) == b"1\n"
+
+
+def test_a_close_that_was_interrupted_at_any_moment_can_be_called_again(launch: Launch) -> None:
+    config = launch(regions=0, settings=QUICK).config_path
+    for moment in range(40):
+        publisher = weightrelay.Publisher(config)
+        with suppress(KeyboardInterrupt), interrupted_at(moment):
+            publisher.close()
+        publisher.close()
+
+
 def test_an_interrupt_that_leaves_a_future_locked_holds_up_no_later_version(launch: Launch) -> None:
     weights = {"w": np.zeros(4, "float32")}
     with weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path) as publisher:

@@ -91,7 +91,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("no margin for drift", "protocol", "protocol/freshness.py",
      "DRIFT_MARGIN = 1.02", "DRIFT_MARGIN = 1.0"),
     ("an overtaken answer lowers the head", "protocol", "protocol/freshness.py",
-     "Read(max(self.version, other.version),", "Read(other.version,"),
+     "Read(higher.version,", "Read(other.version,"),
     ("publish doesn't check what the stores read", "amnesia", "publisher/session.py",
      "await self.stores.confirm(manifest.entry, self._timeout_s)",
      "[await self.stores.quorum_read(self._timeout_s)]"),

@@ -70,12 +70,11 @@ class _Job(Generic[T]):
         self._loop.call_soon_threadsafe(begin)
 
     def cancel(self) -> None:
-        if self._loop.is_closed():  # A signal's handler has called `close`.
-            self.ended.set()
+        """On the loop."""
+        if self._task:
+            self._task.cancel()
         else:
-            self._loop.call_soon_threadsafe(
-                lambda: self._task.cancel() if self._task else self.ended.set()
-            )
+            self.ended.set()
 
     def run(self) -> T:
         self.start()
@@ -85,7 +84,8 @@ class _Job(Generic[T]):
         try:
             self.ended.wait()
         except BaseException:  # a KeyboardInterrupt
-            self.cancel()
+            if not self._loop.is_closed():  # A signal's handler may have called `close`.
+                self._loop.call_soon_threadsafe(self.cancel)
             raise
         assert self._task
         return self._task.result()
@@ -110,12 +110,13 @@ class Publisher:
         self._one_at_a_time = asyncio.Lock()
         self._calls = itertools.count(1)
         self._calling = threading.RLock()  # held by whichever thread is giving the loop work
-        self._is_closing = False
+        self._is_closing = self._is_closed = False
         self._exchanged: threading.Event | None = None  # set once the last collectives are over
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(report_loop_error)
-        self._thread = threading.Thread(target=self._loop.run_forever, daemon=True)
+        self._stop = asyncio.Event()
+        self._thread = threading.Thread(target=_run, args=[self._loop, self._stop], daemon=True)
         self._thread.start()
         _PUBLISHERS.add(self)
         try:
@@ -186,11 +187,12 @@ class Publisher:
             return
         self._is_closing = True
         with self._calling:
-            if not self._loop.is_closed():
-                self._job(self._close).run()
-                self._loop.call_soon_threadsafe(self._loop.stop)
-                self._thread.join()
-                self._loop.close()
+            if not self._is_closed:
+                self._job(self._resources.aclose).run()
+                self._is_closed = True
+            with contextlib.suppress(RuntimeError):  # An earlier call has stopped it.
+                self._loop.call_soon_threadsafe(self._stop.set)
+            self._thread.join()
 
     def __enter__(self) -> Self:
         return self
@@ -250,9 +252,12 @@ class Publisher:
             job.start(on_end, lambda _: tensors.released.set())
             tensors.released.wait()
         except BaseException:  # a KeyboardInterrupt
-            job.cancel()
-            # Its threads are still reading, and the caller may change or free the tensors next.
-            job.ended.wait()
+            try:  # Nothing may be called before this, or a second signal could raise there.
+                self._loop.call_soon_threadsafe(job.cancel)
+            except RuntimeError:  # A signal's handler has called `close`.
+                pass
+            else:  # Its threads are still reading, and the caller may free the tensors next.
+                job.ended.wait()
             raise
         return job
 
@@ -306,10 +311,6 @@ class Publisher:
         self._resources.push_async_callback(self._role.close)
         await self._role.open()
 
-    async def _close(self) -> None:
-        await self._resources.aclose()
-        await cancel(asyncio.all_tasks() - {asyncio.current_task()})
-
     def _call(
         self,
         number: int,
@@ -328,6 +329,15 @@ class Publisher:
                 return await work()
 
         return _Job(self._loop, alone)
+
+
+def _run(loop: asyncio.AbstractEventLoop, stop: asyncio.Event) -> None:
+    async def until_stopped() -> None:
+        await stop.wait()
+        await cancel(asyncio.all_tasks() - {asyncio.current_task()})
+
+    loop.run_until_complete(until_stopped())
+    loop.close()
 
 
 def _close_all() -> None:
