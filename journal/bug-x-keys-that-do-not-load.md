@@ -15,3 +15,6 @@ The worker was then cut off until the link was removed.
 **Cost.** Those two stages first collect the fleet's status. A worker's report has one byte more.
 
 **Not covered.** A node whose files were never copied, or whose read hangs, has no failure to report. A publisher has no status. A stage that is run within two seconds of the failure may miss it.
+
+**Trying to break it.** A tester's broken keys on a relay, a store and a worker each stopped the rotation until they were mended. Dead and frozen nodes stopped nothing, and old relays and workers rotated beside new ones.
+But `switch` had come to fail if the operator's own keys were damaged, though it is what writes them again. It now skips the check then (`test_switching_writes_the_operator_s_own_keys_again`).

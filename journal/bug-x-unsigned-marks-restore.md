@@ -22,4 +22,8 @@ A name now counts beside witnesses too (`test_a_restore_asks_before_it_gives_up_
 
 Another then broke that three ways. A false mark beside a keyframe that was never committed made `restore` take that keyframe. And since it fetched the manifests to check them, a store that died failed it, and each junk attempt cost 16 s.
 Now a name is only a reason to refuse, and the stores list the signed manifests in their `Inventory`. So beside old disks such a keyframe can be given up knowingly, but not restored, and beside a failed attempt
-a false mark makes `restore` ask for `--accept-loss`. Nobody has tried to break this last form.
+a false mark makes `restore` ask for `--accept-loss`.
+
+Two more testers tried that form. One found that [a signed prepared mark was ignored](bug-x-restore-ignores-prepared.md). The other found that a name still chose beside emptied stores: a failed keyframe was restored, and released every published version.
+Now a keyframe of which only a name tells is taken only if nothing older is whole (`test_a_false_mark_cannot_have_a_failed_keyframe_replace_the_published_versions`). So a published one whose signed marks are all lost
+may be refused, and given up by `--accept-loss`, while its older chain has not been deleted yet.

@@ -197,6 +197,22 @@ def test_a_keyframe_that_the_mark_lacks_does_not_replace_the_published_versions(
     assert restored.stdout.split()[-2:] == ["5", head.hash], restored.stderr
 
 
+def test_a_false_mark_cannot_have_a_failed_keyframe_replace_the_published_versions(
+    lab: Lab,
+) -> None:
+    head, config = lab.trainer.publish(2), ("--config", lab.local.config_path)
+    lab.trainer.synth.step()
+    with patch.object(Session, "finish", side_effect=Fenced("dead")), pytest.raises(Fenced):
+        lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    lab.lose(*STORES, *MEMBERS)
+    lab.bucket.put(f"seen/{0:019}-{900:019}{THIRD_COMMITTED}", b"rot")
+    lab.start(*MEMBERS, *STORES)
+    refused = cli("restore", *config)
+    assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
+    restored = cli("restore", "--accept-loss", *config)
+    assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
+
+
 def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
     """One machine is lost, with a store and the bucket. Of the rest, one lagged and one is off."""
     local, config = lab.local, ("--config", lab.local.config_path)
@@ -625,6 +641,33 @@ def test_a_store_that_cannot_read_a_prepared_version_does_not_fail_the_publish(l
 
     with patch.object(Client, "request", refuse):
         assert lab.trainer.publish().number == 1
+
+
+def test_accepting_the_loss_of_a_marked_version_does_not_restore_its_failed_rival(
+    lab: Lab, gate: Gate
+) -> None:
+    older = lab.trainer.publish()
+    lab.wait_for_stores("version", older.number)
+    lab.back_up(*MEMBERS, *STORES)
+    lab.trainer.publish()
+    lab.lose(*STORES, *MEMBERS)
+    head = max(BucketBlobStore(lab.bucket).attempts())
+    lab.bucket.delete([f"attempts/{key_of(PieceName(head, 0))}"])
+    lab.damage_marks(f"-{head.version:019}")
+    gate.refuses = lambda _, path: "seen" in path
+    lab.put_back(*MEMBERS, *STORES)
+    lab.start(*MEMBERS, *STORES)
+    lab.trainer.restart()
+    with (
+        patch.object(Stores, "replicate", return_value=True),
+        patch.object(Session, "finish", side_effect=Fenced("dead")),
+        pytest.raises(Fenced),
+    ):
+        lab.trainer.publish()
+    gate.refuses = lambda *_: False
+    lab.wait_for_stores("reason", "gone backwards")
+    restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-1] == older.hash, restored.stdout + restored.stderr
 
 
 def test_new_fences_do_not_hide_a_commit_that_was_lost_while_the_bucket_was_down(

@@ -15,6 +15,7 @@ from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
 from weightrelay.storage.chain import manifests_after, named_manifest
+from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
 
 # A node notices its new certificate within a second, and a relay then tells the stores.
@@ -45,7 +46,7 @@ def run(
             authority.add_generation()
             print("copy keys/trust to every machine, restart etcd's members in turn, then switch")
         case Stage.SWITCH:
-            if authority.is_rotating and not force:
+            if authority.is_rotating and not force and _has_own_keys(cluster):
                 asyncio.run(_check_loaded(cluster))
             authority.issue()
             print("copy each role's folder to its machines and the API key to clients, then retire")
@@ -57,6 +58,15 @@ def run(
                 asyncio.run(_check_loaded(cluster))
             authority.retire()
             print("copy keys/trust to every machine, and restart etcd's members in turn")
+
+
+def _has_own_keys(cluster: Cluster) -> bool:
+    """Without them nobody can be asked, and switching is what writes them again."""
+    try:
+        Keyring.any_of(cluster, *STATUS_READERS)
+    except BadConfig:
+        return False
+    return True
 
 
 async def _check_loaded(cluster: Cluster) -> None:

@@ -141,10 +141,8 @@ class _Survey:
 
     @property
     def highest_published(self) -> float:
-        """No `publish` of a later version has returned."""
-        if self.has_witness:
-            return self.last.version
-        return math.inf if self.is_blind else max(self.last.version, self.marked_version)
+        """No `publish` of a later version is known to have returned. A mark's name may be false."""
+        return math.inf if self.is_blind else self.last.version
 
     @property
     def is_blind(self) -> bool:
@@ -238,7 +236,8 @@ async def _plan(
         choice = await _newest_whole(client, survey)
     lacks_prepared = bool(survey.decided) and not survey.is_reached_by(choice)
     if lacks_prepared:  # Its commit may never have been made, and then it has released nothing.
-        choice = await _newest_whole(client, replace(survey, signed_marks=[]))
+        undecided = replace(survey, signed_marks=[])  # Any other attempt at its number has failed.
+        choice = await _newest_whole(client, undecided, but_version=survey.last.version)
     if choice is None:
         silent = "".join(f"start {store.name} with its disk, or else " for store in survey.silences)
         raise Missing(
@@ -314,7 +313,7 @@ def _highest(survey: _Survey, newest: Manifest) -> _Numbers:
     return _Numbers(*(number + _BLIND_LEAP for number in highest)) if survey.is_blind else highest
 
 
-async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
+async def _newest_whole(client: Client, survey: _Survey, but_version: int = 0) -> _Choice | None:
     inventories, last = survey.inventories.values(), survey.last
     supply = Remote(Sources(client, lambda _: addresses_of(list(survey.inventories))))
     whole = {it for each in inventories for it in each.whole if not is_garbage(it, last, None)}
@@ -325,15 +324,18 @@ async def _newest_whole(client: Client, survey: _Survey) -> _Choice | None:
         if not is_garbage(attempt := keyframe.entry.attempt, last, None)
         and not is_superseded(attempt, last)
     }
-    unpublished = None
-    for candidate in best_to_restore(whole | keyframes.keys(), [*survey.seen, *survey.decided]):
+    candidates = {it for it in whole | keyframes.keys() if it.version != but_version}
+    named = unpublished = None
+    for candidate in best_to_restore(candidates, [*survey.seen, *survey.decided]):
         manifest = await supply.manifest(candidate)
         if kept := await _keyframes_to_keep(supply, manifest, whole, keyframes, last):
             if kept[0].version <= survey.highest_published:
                 return _Choice(manifest, kept)
-            # Its publish never returned, and to commit a keyframe would release every version.
+            # To commit a keyframe would release every version, so it is the last resort.
+            if kept[0].version <= survey.marked_version:
+                named = named or _Choice(manifest, kept)
             unpublished = unpublished or _Choice(manifest, kept)
-    return unpublished
+    return named or unpublished
 
 
 async def _keyframes_to_keep(
