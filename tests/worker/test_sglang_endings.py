@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations import sglang
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.integrations.sglang_choices import Chunks
 from weightrelay.integrations.sglang_text import LaggingText
@@ -19,14 +20,14 @@ from weightrelay.worker.serving.replies import Tally
 
 TOKEN = "a"
 EVEN = -math.log(300)
-SPELLINGS = [b"a", b"\xe2", b"\x82\xac\xe2"]  # by id
+SPELLINGS = [b"a", b"\xe2", b"\x82\xac\xe2", b"."]  # by id
 
 
 async def passed_on(
     route: Route, body: Json, choices: list[Json], whole: Json | None = None, dies: bool = False
 ) -> list[Json]:
     """What a client gets of a stream that goes no further than these choices. `whole` is the
-    choice of a reply that is not streamed."""
+    choice of a reply that is not streamed, with its `output_ids`."""
 
     async def answer(http: web.BaseRequest) -> web.Response:
         if http.path == "/model_info":
@@ -36,8 +37,12 @@ async def passed_on(
                 return web.Response(status=503)
             spelled = b"".join(SPELLINGS[it] for it in (await http.json())["tokens"])
             return web.json_response({"text": spelled.decode(errors="replace")})
-        if whole and not (await http.json())["stream"]:
-            return web.json_response({"choices": [{"index": 0} | whole]})
+        asked = await http.json()
+        if whole and not asked["stream"]:
+            choice = {"index": 0} | whole
+            extras = {"sglext": {"output_ids": [choice.pop("output_ids", [0])]}}
+            has_ids = asked.get("return_output_ids_in_sglext")
+            return web.json_response({"choices": [choice]} | (extras if has_ids else {}))
         events = [json.dumps({"choices": [{"index": 0} | it]}) for it in choices]
         events += [] if dies else ["[DONE]"]
         return web.Response(text="".join(f"data: {it}\n\n" for it in events))
@@ -50,6 +55,7 @@ async def passed_on(
         engine._token, engine._vocabulary_size, engine._dies_of_dead_ends = TOKEN, 300, False
         try:
             async for chunk in engine.generate(request):
+                assert "sglext" not in chunk
                 tally.note(chunk)
                 got += chunk["choices"]
         except Unavailable:
@@ -145,9 +151,39 @@ def test_a_whole_chat_that_is_cut_at_its_stop_string_has_stopped(
     assert (got["message"]["content"], got["finish_reason"]) == ending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W19: SGLang puts its abort first")
-def test_a_whole_chat_that_is_cut_at_its_stop_token_has_stopped() -> None:
-    whole = {"message": {"content": "a"}, "token_ids": [0, 1], "finish_reason": "abort"}
-    body = {"messages": [], "logprobs": True, "stop_token_ids": [1]}
+@pytest.mark.parametrize(
+    ("more", "ending"),
+    [
+        ({}, ("a", "stop")),
+        ({"no_stop_trim": True}, ("a.", "stop")),
+        ({"ignore_eos": True}, ("a.", "abort")),
+        ({"stop_token_ids": [1]}, ("a.", "abort")),
+    ],
+)
+def test_a_whole_chat_that_is_cut_at_its_stop_token_has_stopped(
+    more: Json, ending: tuple[str, str]
+) -> None:
+    whole = {"message": {"content": "a."}, "output_ids": [0, 3], "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]} | more
     [got] = asyncio.run(passed_on("chat/completions", body, [], whole))
-    assert got["finish_reason"] == "stop"
+    assert (got["message"]["content"], got["finish_reason"]) == ending
+
+
+def test_a_whole_chat_that_is_cut_at_its_end_after_a_call_has_made_that_call() -> None:
+    whole = {"message": {"tool_calls": [{}]}, "output_ids": [0, 3], "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]}
+    [got] = asyncio.run(passed_on("chat/completions", body, [], whole))
+    assert got["finish_reason"] == "tool_calls"
+
+
+def test_a_whole_chat_that_is_cut_past_its_stop_token_fails() -> None:
+    whole = {"message": {"content": "a.a"}, "output_ids": [0, 3, 0], "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]}
+    with pytest.raises(Unavailable, match="past the end"):
+        asyncio.run(passed_on("chat/completions", body, [], whole))
+
+
+def test_the_tokens_that_end_a_reply_are_read_from_each_file(tmp_path: Path) -> None:
+    (tmp_path / "generation_config.json").write_text('{"eos_token_id": [1, 2]}')
+    (tmp_path / "tokenizer_config.json").write_text('{"eos_token": {"content": "</s>"}}')
+    assert sglang._end_tokens(tmp_path, {"eos_token_id": 0}) >= {0, 1, 2, "</s>"}

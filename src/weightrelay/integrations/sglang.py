@@ -56,6 +56,8 @@ _OPENING_CHOICES = 64
 _BEFORE_HASH = "+folder-"  # in a `weight_version`, after the token
 _MEDIA_CACHE = "SGLANG_VLM_CACHE_SIZE_MB"
 _SANITIZE = "SGLANG_SANITIZE_NAN_LOGITS"
+# SGLang ends a reply at these tokens too, if the tokenizer has them.
+_MORE_ENDS = ("<|eom_id|>", "<|content_model_end_sampling|>", "<|ifm|im_end|>")
 _HEAD, _EMBEDDING = "lm_head.weight", re.compile(r"(embed_tokens|embeddings?|wte)\.weight$")
 _KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
 # Each would let tokens depend on other weights, or on what another version left behind.
@@ -138,7 +140,8 @@ class SglangEngine:
         self._texts: dict[int, LaggingText] = {}  # by the identity of a running request
         self._token_texts: dict[int, str] = {}
         self._caches_media = self._dies_of_dead_ends = self._gives_logprobs = True
-        self._streams_every_logprob = False
+        self._streams_every_logprob = self._gives_output_ids = False
+        self._ends: set[int | str] = set()  # the tokens that end a reply, by id or by text
         self._opening = asyncio.Semaphore(_OPENING_CHOICES)
         self._proving = asyncio.Lock()
         self._proofs_asked = 0
@@ -159,6 +162,8 @@ class SglangEngine:
         self._chat_defaults = await in_thread(None, _chat_defaults, self._model_dir, server)
         self._splits_reasoning = bool(server.get("reasoning_parser"))
         self._streams_every_logprob = self._splits_reasoning or bool(server.get("tool_call_parser"))
+        self._ends = await in_thread(None, _end_tokens, self._model_dir, config)
+        self._gives_output_ids = bool(server.get("return_output_ids"))
         self._steers_reasoning = bool(server.get("enable_strict_thinking"))
         self._template_stops, self._token_texts = await self._has_built_in_template(), {}
         # It keeps the embeddings of images, and neither a flush nor a load drops them.
@@ -357,12 +362,38 @@ class SglangEngine:
 
     def _whole_chat(self, chat: Json) -> Chunks:
         async def ask(body: Json) -> Chunks:
-            reply = msgspec.json.decode(await self._post("/v1/chat/completions", body))
-            for choice in reply["choices"]:
+            with_ids = body | {"return_output_ids_in_sglext": True}
+            reply = msgspec.json.decode(await self._post("/v1/chat/completions", with_ids))
+            extras = reply.get("sglext") or {}
+            for choice, ids in zip_longest(reply["choices"], extras.get("output_ids") or ()):
                 _heed_stops(choice, body)
+                if choice["finish_reason"] == "abort" and ids and not body.get("ignore_eos"):
+                    await self._heed_stop_tokens(choice, ids, body)
+            if not (body.get("return_output_ids_in_sglext") or self._gives_output_ids):
+                extras.pop("output_ids", None)
+                if not any(extras.values()):
+                    reply.pop("sglext", None)
             yield reply
 
         return self._watched(ask, "chat/completions", chat | _UNSTREAMED)
+
+    async def _heed_stop_tokens(self, choice: Json, ids: list[int], chat: Json) -> None:
+        """Nor does SGLang look for a stop token in the step that it aborts."""
+        message, ends = choice["message"], self._ends.union(chat.get("stop_token_ids") or ())
+        if not ends.isdisjoint(ids[:-1]):  # A step of speculative decoding has several tokens.
+            raise Unavailable("SGLang went past the end of a reply as it was cut: ask again")
+        text = await self._text_of(ids[-1])
+        if ends.isdisjoint((ids[-1], text)):
+            return
+        if message.get("tool_calls"):
+            choice["finish_reason"] = "tool_calls"
+        elif chat.get("tool_choice") in (None, "auto", "none"):
+            choice.update(finish_reason="stop", matched_stop=ids[-1])
+        else:  # That token's text has kept the forced call from being parsed.
+            return
+        field = "content" if message.get("content") else "reasoning_content"
+        if message.get(field) and not chat.get("no_stop_trim"):
+            message[field] = message[field].removesuffix(text)
 
     def _stream(self, route: Route, body: Json) -> Chunks:
         ask = partial(self._post_stream, route)
@@ -571,6 +602,19 @@ def _chat_defaults(model_dir: Path, server: Json) -> Json:
         return {}
     given = json.loads(path.read_bytes())
     return {name: given[name] for name in _SAMPLING if given.get(name) is not None}
+
+
+def _end_tokens(model_dir: Path, config: Json) -> set[int | str]:
+    """No route tells them. The model's files name them by id, and the tokenizer's by text."""
+    names = ("generation_config.json", "tokenizer_config.json", "special_tokens_map.json")
+    paths = [model_dir / name for name in names]
+    ends: set[int | str] = set(_MORE_ENDS)
+    model = config if config.get("eos_token_id") is not None else config.get("text_config") or {}
+    for given in (model, *(json.loads(it.read_bytes()) for it in paths if it.is_file())):
+        end = given.get("eos_token_id", given.get("eos_token"))
+        end = end.get("content") if isinstance(end, dict) else end
+        ends.update(it for it in (end if isinstance(end, list) else [end]) if it is not None)
+    return ends
 
 
 def _check_files(load: Load, model_dir: Path) -> None:
