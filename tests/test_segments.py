@@ -157,6 +157,20 @@ def test_a_chat_with_an_image_goes_on_by_text_if_that_is_the_same_context(
         assert body["messages"] == [*seen, {"role": "assistant", "content": "a"}]
 
 
+@pytest.mark.parametrize("kind", [{"type": "image_url"}, {}])
+def test_an_image_with_an_address_is_not_sent_again_though_its_part_has_a_null_text(
+    kind: dict[str, str],
+) -> None:
+    part = {"image_url": {"url": "https://a/b"}, "text": None, **kind}
+    client: Any = Scripted(
+        {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]},
+        {"message": {"content": "b"}, "prompt_token_ids": [1, 2], "token_ids": [3]},
+    )
+    seen = [{"role": "user", "content": [part]}]
+    rollout = asyncio.run(segments.chat(client, messages=seen, max_tokens=2))
+    assert (rollout.token_ids, rollout.finish_reason, len(client.asked)) == ([2], "abort", 1)
+
+
 def test_a_chat_with_an_image_keeps_its_tokens_if_its_template_cannot_go_on() -> None:
     class RefusalError(Exception):
         status_code = 400

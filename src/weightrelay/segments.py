@@ -209,7 +209,7 @@ def _can_send_media_again(first: _Json, rollout: Rollout) -> bool:
     """An address may give another image the second time, and no token id would show it. A parser
     would take the rest of the reasoning, or of a call, for the start of a reply."""
     lists = [it["content"] for it in first["messages"] if isinstance(it.get("content"), list)]
-    media = [part for parts in lists for part in parts if "text" not in part]
+    media = [part for parts in lists for part in parts if _is_media(part)]
     return "://" not in str(media) and not (rollout.reasoning or first.get("tools"))
 
 
@@ -217,11 +217,16 @@ def has_media(body: _Json) -> bool:
     """Whether a chat has a part that isn't text, such as an image."""
     messages = body.get("messages")
     return isinstance(messages, list) and any(
-        isinstance(part, dict)
-        and ("text" not in part or part.get("type", "text") not in _TEXT_PARTS)
+        _is_media(part)
         for message in messages
         if isinstance(message, dict) and isinstance(message.get("content"), list)
         for part in message["content"]
+    )
+
+
+def _is_media(part: object) -> bool:
+    return isinstance(part, dict) and (
+        part.get("text") is None or part.get("type", "text") not in _TEXT_PARTS
     )
 
 

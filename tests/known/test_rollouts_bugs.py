@@ -31,7 +31,8 @@ _IMAGE = {"type": "image_url", "image_url": {"url": "data:"}}
     ids=["an image, and text that is tokenized otherwise", "by text after reasoning"],
 )
 def test_every_chat_that_is_cut_is_continued(content: object, cut: Json) -> None:
-    client: Any = Scripted(cut, {"message": {"content": "c"}, "finish_reason": "stop"})
+    ids = {"prompt_token_ids": [1, 3], "token_ids": [4]} if "token_ids" in cut else {}
+    client: Any = Scripted(cut, {"message": {"content": "c"}, "finish_reason": "stop"} | ids)
     messages = [{"role": "user", "content": content}]
     if asyncio.run(segments.chat(client, messages=messages, max_tokens=9)).finish_reason == "abort":
         raise BugShows
