@@ -513,6 +513,7 @@ class TestEndings:
         [
             {"prompt": "hi", "logprobs": 0},
             {"prompt": "hi", "logprobs": 0, "echo": True},
+            {"prompt": "<|endoftext|>hi", "logprobs": 0, "echo": True},
             {"prompt": "hi", "logprobs": 0, "return_token_ids": False},
             {"messages": HELLO, "logprobs": True},
             {"messages": HELLO, "logprobs": True, "return_token_ids": False},
@@ -535,7 +536,9 @@ class TestEndings:
         [choice] = driver.run(cut())["choices"]
         text = choice["message"]["content"] if is_chat else choice["text"]
         count = len(choice["logprobs"]["content" if is_chat else "tokens"])
-        assert text == "hi" * asked.get("echo", False) + "\ufffd".join(["ab"] * count)
+        assert text == (asked["prompt"] if asked.get("echo") else "") + "\ufffd".join(
+            ["ab"] * count
+        )
 
     @pytest.mark.parametrize("max_tokens", [8, None], ids=["by ids", "whole"])
     def test_a_dead_end_fails_a_chat_whose_last_token_has_no_text(
@@ -550,3 +553,26 @@ class TestEndings:
         parts = choices(ask(**asked, ebnf='root ::= "a"'))
         assert "".join((it.get("delta") or it["message"])["content"] for it in parts) == "a"
         assert not any(it["logprobs"] or it.get("token_ids") for it in parts)
+
+
+def test_long_steps_repeat_nothing_in_a_whole_reply(tmp_path: Path) -> None:
+    folder = save(tiny_model(1).float(), tmp_path / "model")
+    (tmp_path / "key").write_text(API_KEY)
+    arguments = ("--dtype=float32", "--stream-interval=4", "--tool-call-parser=qwen25")
+    server = Server(folder, tmp_path / "log", *arguments)
+    options = {"url": server.url, "model_dir": str(folder), "api_key_file": f"{tmp_path}/key"}
+    setup = Setup("worker", MODEL, options, tmp_path)
+    said = "中文。中文\uff0c中文。中文\uff0c好的"
+    asked: Json = {"ebnf": f'root ::= "{said}"', "max_tokens": 99, "ignore_eos": False}
+    asked |= {"return_token_ids": False}
+    with ExitStack() as stack:
+        server.start()
+        stack.callback(server.kill)
+        server.wait()
+        subject = Subject(lambda: SglangEngine(setup), (folder, folder), greedy)
+        driver = Driver(subject, stack.enter_context(asyncio.Runner()), tmp_path)
+        stack.callback(lambda: driver.run(driver.engine.close()))
+        load = driver.load(folder)
+        assert "".join(it["text"] for it in choices(driver.ask(load, **asked))) == said
+        parts = choices(driver.ask(load, "chat/completions", messages=HELLO, **asked))
+        assert "".join(it["delta"].get("content") or "" for it in parts) == said

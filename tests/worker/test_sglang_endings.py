@@ -21,6 +21,7 @@ from weightrelay.worker.serving.replies import Tally
 TOKEN = "a"
 EVEN = -math.log(300)
 SPELLINGS = [b"a", b"\xe2", b"\x82\xac\xe2", b"."]  # by id
+SPELLINGS += [b"\xe4\xb8\xad\xe2"]  # "中", and part of "€"
 
 
 async def passed_on(
@@ -43,11 +44,19 @@ async def passed_on(
             extras = {"sglext": {"output_ids": [choice.pop("output_ids", [0])]}}
             has_ids = asked.get("return_output_ids_in_sglext")
             return web.json_response({"choices": [choice]} | (extras if has_ids else {}))
-        events = [json.dumps({"choices": [{"index": 0} | it]}) for it in choices]
+        steps = [{"index": 0} | it for it in choices]
+        if asked.get("echo"):
+            steps[0]["text"] = asked["prompt"] + steps[0]["text"]
+        for step in steps:
+            if not asked.get("return_token_ids"):
+                step.pop("token_ids", None)
+            if asked.get("logprobs") == 0 and step.get("logprobs"):
+                step["logprobs"] = step["logprobs"] | {"top_logprobs": []}
+        events = [json.dumps({"choices": [it]}) for it in steps]
         events += [] if dies else ["[DONE]"]
         return web.Response(text="".join(f"data: {it}\n\n" for it in events))
 
-    request = Request(TOKEN, route, body | {"model": "policy", "stream": True})
+    request = Request(TOKEN, route, {"model": "policy", "stream": True} | body)
     tally, got = Tally(request, 1), []
     async with RawTestServer(answer) as server:
         options = {"url": str(server.make_url("")), "model_dir": ""}
@@ -87,7 +96,7 @@ def test_a_cut_does_not_wait_for_the_next_step_to_give_that_text() -> None:
 
     async def run() -> list[str]:
         async with asyncio.timeout(20):
-            return [it["choices"][0]["text"] async for it in text.follow(steps(), False)]
+            return [it["choices"][0]["text"] async for it in text.follow(steps())]
 
     text = LaggingText(AsyncMock(return_value="a€\ufffd"))
     assert asyncio.run(run()) == ["a", "", "€"]
@@ -187,3 +196,61 @@ def test_the_tokens_that_end_a_reply_are_read_from_each_file(tmp_path: Path) -> 
     (tmp_path / "generation_config.json").write_text('{"eos_token_id": [1, 2]}')
     (tmp_path / "tokenizer_config.json").write_text('{"eos_token": {"content": "</s>"}}')
     assert sglang._end_tokens(tmp_path, {"eos_token_id": 0}) >= {0, 1, 2, "</s>"}
+
+
+def test_a_sound_echo_may_have_a_token_as_likely_as_an_even_draw() -> None:
+    logprobs = {"token_logprobs": [EVEN], "top_logprobs": [{"b": -1.0}]}
+    step = {"text": "a", "logprobs": logprobs, "finish_reason": "length"}
+    [got] = asyncio.run(passed_on("completions", {"prompt": "hi", "echo": True}, [step]))
+    assert (got["text"], got["logprobs"]) == ("hia", None)
+
+
+@pytest.mark.parametrize("logprobs", [None, 1])
+def test_a_cut_echo_has_all_its_text_though_its_ids_do_not_spell_its_prompt(
+    logprobs: int | None,
+) -> None:
+    steps = [{"text": "", "token_ids": [0, 1], "prompt_token_ids": [3]}]
+    body = {"prompt": "<s>.", "echo": True, "return_token_ids": True, "logprobs": logprobs}
+    got = asyncio.run(passed_on("completions", body, steps))
+    assert "".join(it["text"] for it in got) == "<s>.a"
+
+
+@pytest.mark.parametrize(
+    ("steps", "said"),
+    [
+        ([("中", [4]), ("", [2]), ("中€\ufffd.", [3])], "中€\ufffd."),
+        ([("中中€\ufffd.", [4, 2, 3])], "中€\ufffd."),
+        ([("中\ufffd中\ufffd中\ufffd.", [4, 4, 4, 3])], "中\ufffd中\ufffd中\ufffd."),
+        ([("中", [4]), ("", [2]), ("中€\ufffd中", [4]), ("", [2])], "中€\ufffd中€"),
+    ],
+    ids=["in turn", "in one chunk", "not repeated", "cut"],
+)
+def test_a_whole_completion_does_not_repeat_what_sglang_s_stream_does(
+    steps: list[tuple[str, list[int]]], said: str
+) -> None:
+    choices = [{"text": text, "token_ids": ids} for text, ids in steps]
+    got = asyncio.run(passed_on("completions", {"prompt": "hi", "stream": False}, choices))
+    assert "".join(it["text"] for it in got) == said
+
+
+def test_a_model_may_repeat_itself() -> None:
+    async def steps() -> Chunks:
+        for text in ("谢", "谢", "你好", "你好。"):
+            yield {"choices": [{"index": 0, "text": text, "token_ids": [0]}]}
+
+    async def run() -> str:
+        text = LaggingText(AsyncMock(return_value="谢谢你好你好。"))
+        return "".join([it["choices"][0]["text"] async for it in text.follow(steps())])
+
+    assert asyncio.run(run()) == "谢谢你好你好。"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W20: a chat's stream has no ids")
+def test_a_plain_chat_does_not_repeat_what_sglang_s_stream_does() -> None:
+    steps: list[Json] = [{"delta": {"content": it}} for it in ("中", "中€")]
+    steps[-1]["finish_reason"] = "stop"
+    whole = {"message": {"content": "中€"}, "finish_reason": "stop"}
+    got = asyncio.run(
+        passed_on("chat/completions", {"messages": [], "stream": False}, steps, whole)
+    )
+    assert "".join((it.get("delta") or it["message"])["content"] for it in got) == "中€"

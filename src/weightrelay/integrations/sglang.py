@@ -30,7 +30,7 @@ from weightrelay.integrations.sglang_dead_ends import (
     without_even_draws,
 )
 from weightrelay.integrations.sglang_folder import check_unchanged
-from weightrelay.integrations.sglang_text import LaggingText
+from weightrelay.integrations.sglang_text import LaggingText, without_echoes
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
     check_sizes,
@@ -103,6 +103,7 @@ class _Numbers(msgspec.Struct):
     """SGLang would take these as strings too, and puts them unchecked into tensors of 32 bits."""
 
     prompt: str | list[Any] | None = None
+    echo: bool | None = None
     input_ids: list[int] | None = None
     stop_token_ids: list[int] | None = None
     logprobs: bool | int | None = None
@@ -140,7 +141,7 @@ class SglangEngine:
         self._texts: dict[int, LaggingText] = {}  # by the identity of a running request
         self._token_texts: dict[int, str] = {}
         self._caches_media = self._dies_of_dead_ends = self._gives_logprobs = True
-        self._streams_every_logprob = self._gives_output_ids = False
+        self._streams_every_logprob = self._gives_output_ids = self._has_long_steps = False
         self._ends: set[int | str] = set()  # the tokens that end a reply, by id or by text
         self._opening = asyncio.Semaphore(_OPENING_CHOICES)
         self._proving = asyncio.Lock()
@@ -164,6 +165,7 @@ class SglangEngine:
         self._streams_every_logprob = self._splits_reasoning or bool(server.get("tool_call_parser"))
         self._ends = await in_thread(None, _end_tokens, self._model_dir, config)
         self._gives_output_ids = bool(server.get("return_output_ids"))
+        self._has_long_steps = (server.get("stream_interval") or 1) > 1
         self._steers_reasoning = bool(server.get("enable_strict_thinking"))
         self._template_stops, self._token_texts = await self._has_built_in_template(), {}
         # It keeps the embeddings of images, and neither a flush nor a load drops them.
@@ -336,29 +338,50 @@ class SglangEngine:
             return True
         if not self._needs_more_than_a_stream(body):
             return False
-        if any(map(body.get, _IN_SGLEXT)):
+        if any(map(body.get, _IN_SGLEXT)) or has_media(body):
             return True
         return not _is_plain(body) or self._splits_reasoning or self._template_stops
 
     def _needs_more_than_a_stream(self, chat: Json) -> bool:
         """A dead end may show only in the logprob of a last token without text, and a chat's stream
-        has that only if the server has a parser."""
+        has that only if the server has a parser. With several tokens in a step, a stream often
+        repeats CJK characters, which SGLang's whole reply doesn't."""
         may_hide_it = not self._streams_every_logprob and _may_bar_every_token(
             chat, self._vocabulary_size
         )
-        return may_hide_it or any(map(chat.get, _NOT_STREAMED))
+        may_repeat = self._has_long_steps and not chat.get("stream")
+        return may_hide_it or may_repeat or any(map(chat.get, _NOT_STREAMED))
 
     async def _completion(self, body: Json, text: LaggingText) -> Chunks:
-        """Its text must keep up with its logprobs too, and that takes its ids."""
-        adds_ids = body.get("logprobs") is not None and not body.get("return_token_ids")
+        """It takes the ids to keep its text up with its logprobs, and a whole reply's text right.
+        SGLang would score the prompt of any echo with top logprobs, even those that only the worker
+        wants. So it is asked to echo only for a client that wants those scores."""
+        needs_ids = body.get("logprobs") is not None or not body.get("stream")
+        adds_ids = needs_ids and not body.get("return_token_ids")
         asked = body | {"return_token_ids": True} if adds_ids else body
-        chunks = text.follow(self._stream("completions", asked), bool(body.get("echo")))
+        echoes = await self._echoes(body) if body.get("echo") else {}
+        if echoes and not body.get("logprobs"):
+            asked = asked | {"echo": False}
+        chunks = self._stream("completions", asked)
+        chunks = text.follow(without_echoes(chunks, dict(echoes)) if asked.get("echo") else chunks)
         async with contextlib.aclosing(chunks):
             async for chunk in chunks:
-                for choice in chunk["choices"] if adds_ids else ():
-                    choice.pop("token_ids", None)
-                    choice.pop("prompt_token_ids", None)
+                for choice in chunk["choices"]:
+                    choice["text"] = echoes.pop(choice["index"], "") + choice["text"]
+                    if adds_ids:
+                        choice.pop("token_ids", None)
+                        choice.pop("prompt_token_ids", None)
                 yield chunk
+
+    async def _echoes(self, body: Json) -> dict[int, str]:
+        """By choice, as SGLang spells them."""
+        prompt, count = body.get("prompt") or [], body.get("n") or 1
+        is_one = isinstance(prompt, str) or any(isinstance(it, int) for it in prompt)
+        texts = [
+            it if isinstance(it, str) else await self._detokenize(it, skips=True)
+            for it in ([prompt] if is_one else prompt)
+        ]
+        return dict(enumerate(it for it in texts for _ in range(count)))
 
     def _whole_chat(self, chat: Json) -> Chunks:
         async def ask(body: Json) -> Chunks:

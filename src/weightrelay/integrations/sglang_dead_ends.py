@@ -28,7 +28,7 @@ async def without_even_draws(
         more: Json = {"logprobs": True, "top_logprobs": 1}
     else:
         has_logprobs, has_tops = body.get("logprobs") is not None, bool(body.get("logprobs"))
-        more = {"logprobs": 0 if body.get("echo") else 1}  # With 1 it would score the prompt too.
+        more = {"logprobs": 1}
     async with contextlib.aclosing(ask(body if has_tops else body | more)) as chunks:
         async for chunk in chunks:
             for choice in chunk["choices"]:
