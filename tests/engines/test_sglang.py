@@ -576,3 +576,7 @@ def test_long_steps_repeat_nothing_in_a_whole_reply(tmp_path: Path) -> None:
         assert "".join(it["text"] for it in choices(driver.ask(load, **asked))) == said
         parts = choices(driver.ask(load, "chat/completions", messages=HELLO, **asked))
         assert "".join(it["delta"].get("content") or "" for it in parts) == said
+        [empty] = choices(
+            driver.ask(load, "chat/completions", messages=HELLO, **asked | {"max_tokens": 0})
+        )
+        assert empty["finish_reason"] == "length"

@@ -44,7 +44,7 @@ async def passed_on(
             extras = {"sglext": {"output_ids": [choice.pop("output_ids", [0])]}}
             has_ids = asked.get("return_output_ids_in_sglext")
             return web.json_response({"choices": [choice]} | (extras if has_ids else {}))
-        steps = [{"index": 0} | it for it in choices]
+        steps: list[Json] = [{"index": 0} | it for it in choices]
         if asked.get("echo"):
             steps[0]["text"] = asked["prompt"] + steps[0]["text"]
         for step in steps:
@@ -185,9 +185,10 @@ def test_a_whole_chat_that_is_cut_at_its_end_after_a_call_has_made_that_call() -
     assert got["finish_reason"] == "tool_calls"
 
 
-def test_a_whole_chat_that_is_cut_past_its_stop_token_fails() -> None:
-    whole = {"message": {"content": "a.a"}, "output_ids": [0, 3, 0], "finish_reason": "abort"}
-    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]}
+@pytest.mark.parametrize(("ids", "more"), [([0, 3, 0], {}), ([0, 3], {"tool_choice": "required"})])
+def test_a_whole_chat_that_is_cut_past_its_stop_token_fails(ids: list[int], more: Json) -> None:
+    whole = {"message": {"content": "a."}, "output_ids": ids, "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]} | more
     with pytest.raises(Unavailable, match="past the end"):
         asyncio.run(passed_on("chat/completions", body, [], whole))
 

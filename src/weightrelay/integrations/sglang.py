@@ -338,8 +338,8 @@ class SglangEngine:
             return True
         if not self._needs_more_than_a_stream(body):
             return False
-        if any(map(body.get, _IN_SGLEXT)) or has_media(body):
-            return True
+        if any(map(body.get, _IN_SGLEXT)) or has_media(body) or _max_tokens(body) == 0:
+            return True  # A completion has no place for these.
         return not _is_plain(body) or self._splits_reasoning or self._template_stops
 
     def _needs_more_than_a_stream(self, chat: Json) -> bool:
@@ -413,7 +413,7 @@ class SglangEngine:
         elif chat.get("tool_choice") in (None, "auto", "none"):
             choice.update(finish_reason="stop", matched_stop=ids[-1])
         else:  # That token's text has kept the forced call from being parsed.
-            return
+            raise Unavailable("SGLang went past the end of a call as it was cut: ask again")
         field = "content" if message.get("content") else "reasoning_content"
         if message.get(field) and not chat.get("no_stop_trim"):
             message[field] = message[field].removesuffix(text)
