@@ -288,9 +288,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-vllm-split-character](bug-x-vllm-split-character.md): after a cut inside a character, vLLM repeated the prompt, and stopped on it
 - [bug-x-transformers-split-run](bug-x-transformers-split-run.md): a cut in a run of split characters lost whole ones
 - [bug-x-vllm-seed-on-a-cpu](bug-x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU
-- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang drops whole characters before a split one (in part open)
 - [bug-t30-reads-on-a-full-link](bug-t30-reads-on-a-full-link.md): T30, reads of the head are too slow on a full link (open)
 - [bug-x-interrupted-at-the-start](bug-x-interrupted-at-the-start.md): an interrupted publish committed a mixture of steps, or hung the publisher
 - [bug-x-first-version-s-lease](bug-x-first-version-s-lease.md): a worker judged the first version by its own longer lease
 - [bug-x-deleted-mark](bug-x-deleted-mark.md): a running store did not write its deleted high-water mark again
-- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one (in part open)
+- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one, and its stream repeats some (in part open)

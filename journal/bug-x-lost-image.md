@@ -23,3 +23,5 @@ Three of broken UTF-8 ended with `abort`, and so did all eight with a template t
 
 **Still open.** No route takes an image beside token ids, so nothing can send a context that its text doesn't give. Without ids, a parsed reply doesn't tell which marks and spaces stood round its reasoning,
 so no text is sure to be the context. And SGLang gives a whole chat only at the end of a step, which has no limit, while a swap has one: a longer wait than 3 s would only move that line.
+
+**A part with `"text": null`** beside its image escaped the check for an address. One test of what is media now serves both checks (`test_an_image_with_an_address_is_not_sent_again_though_its_part_has_a_null_text`).

@@ -32,3 +32,4 @@ On any other, a chat that may have a dead end now goes the way of one with `logp
 So there a chat with a JSON schema comes in one chunk, and loses its tokens if SGLang dies. `--tool-call-parser` avoids that.
 The tests are `test_a_dead_end_fails_a_chat_though_its_random_token_has_no_text` and, on the real server, `test_a_dead_end_fails_a_chat_whose_last_token_has_no_text`.
 An even draw is now told [by the likeliest token's logprob](bug-x-sglang-nan-logits.md), which works in BF16 too.
+A tester's 272 dead ends were all refused. But more chats now came whole, and [a cut could hide their end](bug-x-sglang-tool-calls.md), which is fixed too.

@@ -21,9 +21,15 @@ The tests are `test_a_prompt_whose_logits_are_nan_is_not_sampled_at_random` and 
 **Its cost.** 16 choices of 100 tokens on a tiny model took 1.25 to 1.6 times as long, for a client that wants no logprobs. There the model itself costs almost nothing. It was not measured on a GPU.
 A server without the variable pays nothing, and dies of a NaN when it samples.
 
+**Trying to break that.** A tester sent 122 requests to each of three servers, and they equalled stock SGLang's in text, calls and endings. All 560 requests with NaN logits were refused.
+The tester also found the tests that these fixes replaced to be as strict as the old ones.
+
+**But a sound echo was refused**: 4 requests of 8 at a temperature of 100. An echo was not asked for the likeliest token, since SGLang would then score the whole prompt, so any token as likely as an even draw's failed it.
+The worker now adds the echo itself, unless the client wants those scores, and an echo is checked like any other request (`test_a_sound_echo_may_have_a_token_as_likely_as_an_even_draw`).
+None of 24 was refused, at temperatures of 1 to 100. An echo of token ids costs one more request to SGLang for each prompt, and `echo` must be a boolean.
+
 **Still open**, where no logprob tells.
 
 - A server with neither a tool nor a reasoning parser streams a chat without the logprobs of tokens that have no text. If all its random tokens are such, it seems to have ended soundly
   (`test_logits_that_are_nan_fail_a_chat_though_its_random_tokens_have_no_text`). Asking for chats whole shows them, and is done for grammars. For every chat it would end streaming.
-- An echo is not asked for the likeliest token, since SGLang would then score the whole prompt. Its own logprob is enough in FP32, and in BF16 it was missed.
 - A server that refuses logprobs, as one kind of speculative decoding does, is not asked for them.

@@ -60,6 +60,7 @@ No key was added or removed, and no default changed.
 | Engines refuse a dtype or quantization that rounds, outer caches, and a version with no tokenizer | w5, x-outer-caches, x-no-tokenizer |
 | SGLang needs variables for grammars and images | x-sglang-dead-ends, x-sglang-images |
 | With them, every request asks SGLang for logprobs. On a server without a parser, a chat with a JSON schema comes whole. | x-sglang-nan-logits, x-sglang-dead-ends |
+| On SGLang `echo` must be a boolean. With a `--stream-interval` over 1, a chat that isn't streamed is run as a completion, or whole. | x-sglang-nan-logits, w20-sglang-split-character |
 | A worker heeds its cgroup's memory limit | h15-container-limit |
 
 ## Commands and the Python API
