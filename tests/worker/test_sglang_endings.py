@@ -11,6 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations import sglang
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.integrations.sglang_choices import Chunks
 from weightrelay.integrations.sglang_text import LaggingText
@@ -19,14 +20,15 @@ from weightrelay.worker.serving.replies import Tally
 
 TOKEN = "a"
 EVEN = -math.log(300)
-SPELLINGS = [b"a", b"\xe2", b"\x82\xac\xe2"]  # by id
+SPELLINGS = [b"a", b"\xe2", b"\x82\xac\xe2", b"."]  # by id
+SPELLINGS += [b"\xe4\xb8\xad\xe2"]  # "中", and part of "€"
 
 
 async def passed_on(
     route: Route, body: Json, choices: list[Json], whole: Json | None = None, dies: bool = False
 ) -> list[Json]:
     """What a client gets of a stream that goes no further than these choices. `whole` is the
-    choice of a reply that is not streamed."""
+    choice of a reply that is not streamed, with its `output_ids`."""
 
     async def answer(http: web.BaseRequest) -> web.Response:
         if http.path == "/model_info":
@@ -36,13 +38,25 @@ async def passed_on(
                 return web.Response(status=503)
             spelled = b"".join(SPELLINGS[it] for it in (await http.json())["tokens"])
             return web.json_response({"text": spelled.decode(errors="replace")})
-        if whole and not (await http.json())["stream"]:
-            return web.json_response({"choices": [{"index": 0} | whole]})
-        events = [json.dumps({"choices": [{"index": 0} | it]}) for it in choices]
+        asked = await http.json()
+        if whole and not asked["stream"]:
+            choice = {"index": 0} | whole
+            extras = {"sglext": {"output_ids": [choice.pop("output_ids", [0])]}}
+            has_ids = asked.get("return_output_ids_in_sglext")
+            return web.json_response({"choices": [choice]} | (extras if has_ids else {}))
+        steps: list[Json] = [{"index": 0} | it for it in choices]
+        if asked.get("echo"):
+            steps[0]["text"] = asked["prompt"] + steps[0]["text"]
+        for step in steps:
+            if not asked.get("return_token_ids"):
+                step.pop("token_ids", None)
+            if asked.get("logprobs") == 0 and step.get("logprobs"):
+                step["logprobs"] = step["logprobs"] | {"top_logprobs": []}
+        events = [json.dumps({"choices": [it]}) for it in steps]
         events += [] if dies else ["[DONE]"]
         return web.Response(text="".join(f"data: {it}\n\n" for it in events))
 
-    request = Request(TOKEN, route, body | {"model": "policy", "stream": True})
+    request = Request(TOKEN, route, {"model": "policy", "stream": True} | body)
     tally, got = Tally(request, 1), []
     async with RawTestServer(answer) as server:
         options = {"url": str(server.make_url("")), "model_dir": ""}
@@ -50,6 +64,7 @@ async def passed_on(
         engine._token, engine._vocabulary_size, engine._dies_of_dead_ends = TOKEN, 300, False
         try:
             async for chunk in engine.generate(request):
+                assert "sglext" not in chunk
                 tally.note(chunk)
                 got += chunk["choices"]
         except Unavailable:
@@ -81,7 +96,7 @@ def test_a_cut_does_not_wait_for_the_next_step_to_give_that_text() -> None:
 
     async def run() -> list[str]:
         async with asyncio.timeout(20):
-            return [it["choices"][0]["text"] async for it in text.follow(steps(), False)]
+            return [it["choices"][0]["text"] async for it in text.follow(steps())]
 
     text = LaggingText(AsyncMock(return_value="a€\ufffd"))
     assert asyncio.run(run()) == ["a", "", "€"]
@@ -145,9 +160,98 @@ def test_a_whole_chat_that_is_cut_at_its_stop_string_has_stopped(
     assert (got["message"]["content"], got["finish_reason"]) == ending
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W19: SGLang puts its abort first")
-def test_a_whole_chat_that_is_cut_at_its_stop_token_has_stopped() -> None:
-    whole = {"message": {"content": "a"}, "token_ids": [0, 1], "finish_reason": "abort"}
-    body = {"messages": [], "logprobs": True, "stop_token_ids": [1]}
+@pytest.mark.parametrize(
+    ("more", "ending"),
+    [
+        ({}, ("a", "stop")),
+        ({"no_stop_trim": True}, ("a.", "stop")),
+        ({"ignore_eos": True}, ("a.", "abort")),
+        ({"stop_token_ids": [1]}, ("a.", "abort")),
+    ],
+)
+def test_a_whole_chat_that_is_cut_at_its_stop_token_has_stopped(
+    more: Json, ending: tuple[str, str]
+) -> None:
+    whole = {"message": {"content": "a."}, "output_ids": [0, 3], "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]} | more
     [got] = asyncio.run(passed_on("chat/completions", body, [], whole))
-    assert got["finish_reason"] == "stop"
+    assert (got["message"]["content"], got["finish_reason"]) == ending
+
+
+def test_a_whole_chat_that_is_cut_at_its_end_after_a_call_has_made_that_call() -> None:
+    whole = {"message": {"tool_calls": [{}]}, "output_ids": [0, 3], "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]}
+    [got] = asyncio.run(passed_on("chat/completions", body, [], whole))
+    assert got["finish_reason"] == "tool_calls"
+
+
+@pytest.mark.parametrize(("ids", "more"), [([0, 3, 0], {}), ([0, 3], {"tool_choice": "required"})])
+def test_a_whole_chat_that_is_cut_past_its_stop_token_fails(ids: list[int], more: Json) -> None:
+    whole = {"message": {"content": "a."}, "output_ids": ids, "finish_reason": "abort"}
+    body = {"messages": [], "logprobs": True, "stop_token_ids": [3]} | more
+    with pytest.raises(Unavailable, match="past the end"):
+        asyncio.run(passed_on("chat/completions", body, [], whole))
+
+
+def test_the_tokens_that_end_a_reply_are_read_from_each_file(tmp_path: Path) -> None:
+    (tmp_path / "generation_config.json").write_text('{"eos_token_id": [1, 2]}')
+    (tmp_path / "tokenizer_config.json").write_text('{"eos_token": {"content": "</s>"}}')
+    assert sglang._end_tokens(tmp_path, {"eos_token_id": 0}) >= {0, 1, 2, "</s>"}
+
+
+def test_a_sound_echo_may_have_a_token_as_likely_as_an_even_draw() -> None:
+    logprobs = {"token_logprobs": [EVEN], "top_logprobs": [{"b": -1.0}]}
+    step = {"text": "a", "logprobs": logprobs, "finish_reason": "length"}
+    [got] = asyncio.run(passed_on("completions", {"prompt": "hi", "echo": True}, [step]))
+    assert (got["text"], got["logprobs"]) == ("hia", None)
+
+
+@pytest.mark.parametrize("logprobs", [None, 1])
+def test_a_cut_echo_has_all_its_text_though_its_ids_do_not_spell_its_prompt(
+    logprobs: int | None,
+) -> None:
+    steps = [{"text": "", "token_ids": [0, 1], "prompt_token_ids": [3]}]
+    body = {"prompt": "<s>.", "echo": True, "return_token_ids": True, "logprobs": logprobs}
+    got = asyncio.run(passed_on("completions", body, steps))
+    assert "".join(it["text"] for it in got) == "<s>.a"
+
+
+@pytest.mark.parametrize(
+    ("steps", "said"),
+    [
+        ([("中", [4]), ("", [2]), ("中€\ufffd.", [3])], "中€\ufffd."),
+        ([("中中€\ufffd.", [4, 2, 3])], "中€\ufffd."),
+        ([("中\ufffd中\ufffd中\ufffd.", [4, 4, 4, 3])], "中\ufffd中\ufffd中\ufffd."),
+        ([("中", [4]), ("", [2]), ("中€\ufffd中", [4]), ("", [2])], "中€\ufffd中€"),
+    ],
+    ids=["in turn", "in one chunk", "not repeated", "cut"],
+)
+def test_a_whole_completion_does_not_repeat_what_sglang_s_stream_does(
+    steps: list[tuple[str, list[int]]], said: str
+) -> None:
+    choices = [{"text": text, "token_ids": ids} for text, ids in steps]
+    got = asyncio.run(passed_on("completions", {"prompt": "hi", "stream": False}, choices))
+    assert "".join(it["text"] for it in got) == said
+
+
+def test_a_model_may_repeat_itself() -> None:
+    async def steps() -> Chunks:
+        for text in ("谢", "谢", "你好", "你好。"):
+            yield {"choices": [{"index": 0, "text": text, "token_ids": [0]}]}
+
+    async def run() -> str:
+        text = LaggingText(AsyncMock(return_value="谢谢你好你好。"))
+        return "".join([it["choices"][0]["text"] async for it in text.follow(steps())])
+
+    assert asyncio.run(run()) == "谢谢你好你好。"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W20: a chat's stream has no ids")
+def test_a_plain_chat_does_not_repeat_what_sglang_s_stream_does() -> None:
+    steps: list[Json] = [{"delta": {"content": it}} for it in ("中", "中€")]
+    steps[-1]["finish_reason"] = "stop"
+    whole = {"message": {"content": "中€"}, "finish_reason": "stop"}
+    got = asyncio.run(
+        passed_on("chat/completions", {"messages": [], "stream": False}, steps, whole)
+    )
+    assert "".join((it.get("delta") or it["message"])["content"] for it in got) == "中€"
