@@ -293,6 +293,5 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-interrupted-at-the-start](bug-x-interrupted-at-the-start.md): an interrupted publish committed a mixture of steps, or hung the publisher
 - [bug-x-first-version-s-lease](bug-x-first-version-s-lease.md): a worker judged the first version by its own longer lease
 - [bug-x-deleted-mark](bug-x-deleted-mark.md): a running store did not write its deleted high-water mark again
-- [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one (in part open)
 - [bug-x-falsely-full](bug-x-falsely-full.md): a store with room took itself for full, and deleted its older chain
 - [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one, and its stream repeats some (in part open)

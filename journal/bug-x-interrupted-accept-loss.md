@@ -23,3 +23,5 @@ the one restored. That was above the trainer's last, so nothing seemed lost.
 **Test.** `test_a_restore_does_not_name_what_an_interrupted_one_left_as_its_source`.
 
 **Cost.** If a finished restore's version is the newest and no store remembers it, the number printed is that of the earlier version with the same weights.
+
+**Trying to break it.** It named the true source after one kill, after two, and with two restores at once. If the first is killed after its commit, the next names that committed version, as after any restore. `weightrelay log` has where that came from.
