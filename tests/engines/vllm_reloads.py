@@ -6,6 +6,7 @@ Servers take long to start, so these engines all run in this one process.
 import json
 import os
 import sys
+from operator import methodcaller
 from pathlib import Path
 from typing import Any
 
@@ -39,6 +40,15 @@ class _WithConstants(Qwen2ForCausalLM):  # type: ignore[misc]
 
     def compute_logits(self, hidden_states: Any) -> Any:
         return super().compute_logits(hidden_states * self.gain + self.model.norm.shift)
+
+
+class _WithTrained(Qwen2ForCausalLM):  # type: ignore[misc]
+    """One is alone in its layer. The other is beside a weight, and named as a router's bias is."""
+
+    def __init__(self, *, vllm_config: Any, prefix: str = "") -> None:
+        super().__init__(vllm_config=vllm_config, prefix=prefix)
+        self.register_buffer("table", torch.zeros(64))
+        self.model.norm.register_buffer("e_score_correction_bias", torch.zeros(64))
 
 
 def _start(folder: Path, **options: object) -> Any:
@@ -110,6 +120,15 @@ def _findings(root: Path) -> dict[str, object]:
     gained = models.edited(plain, root / "gained", lambda it: it.update(gain=torch.tensor(3.0)))
     found["one given"] = _load(engine, gained) or _answer(engine) == _answer(_start(gained, **own))
     found["and not again"] = _load(engine, plain) or _answer(engine) == stock
+
+    ModelRegistry.register_model("WithTrained", _WithTrained)
+    engine = _start_on_dummies(plain, hf_overrides={"architectures": ["WithTrained"]})
+    bias = {"model.norm.e_score_correction_bias": torch.ones(64)}
+    table = {"table": torch.zeros(64)}  # A trained value may equal the default.
+    for case, given in {"no bias": table, "no table": bias, "both": bias | table}.items():
+        found[case] = _load(
+            engine, models.edited(plain, root / case, methodcaller("update", given))
+        )
 
     sinks = "model.layers.1.self_attn.sinks"
     less = models.edited(root / "gpt_oss-1", root / "less", lambda it: it.pop(sinks))

@@ -2,6 +2,9 @@
 
 A stock load leaves such a tensor alone: an image's normalisation, say, or the scale of a quantized
 cache. But vLLM's dummy start randomises it, and its reload may fill it with uninitialised memory.
+
+A large buffer is likely to be trained, as a router's bias is. It stays random wherever the reload
+would leave it so, and `Leftovers` then refuses a version that lacks it.
 """
 
 from collections.abc import Iterator
@@ -12,6 +15,9 @@ from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.model_loader import register_model_loader
 from vllm.model_executor.model_loader.dummy_loader import DummyModelLoader
 from vllm.model_executor.model_loader.reload import layerwise
+from vllm.model_executor.model_loader.reload.meta import SKIP_TENSORS
+
+from weightrelay.integrations.vllm.leftovers import can_tell
 
 
 @register_model_loader("dummy")  # By this name other parts of vLLM know that no weights are read.
@@ -55,10 +61,14 @@ class Defaults:
 
 
 def _with_defaults(layer: Any) -> Iterator[torch.Tensor]:
-    yield from (buffer for _, buffer in _persistent_buffers(layer))
-    if is_deferred_attention_layer(layer):
+    is_attention = is_deferred_attention_layer(layer)
+    has_weights = not is_attention and bool(list(layer.parameters(recurse=False)))
+    for name, buffer in _persistent_buffers(layer):
+        if not can_tell(buffer) or (has_weights and name not in SKIP_TENSORS):
+            yield buffer
+    if is_attention:
         for name, parameter in layer.named_parameters(recurse=False):
-            if name.endswith(("_scale", "_zero_point")):
+            if name.endswith(("_scale", "_zero_point")) and not can_tell(parameter):
                 yield parameter
 
 

@@ -18,16 +18,21 @@ class Leftovers:
     def __init__(self, model: Any) -> None:
         """Call it before the first load."""
         self._samples = {name: it for name, it in _samples(model) if _looks_like_dummies(it)}
+        # Each load begins by putting these back to their start, so each must fill them.
+        self._buffers = {name for name, _ in model.named_buffers()}
 
     def find(self, model: Any) -> list[str]:
-        """The tensors that no load has changed yet."""
-        if self._samples:
-            self._samples = {
-                name: sample
-                for name, sample in _samples(model)
-                if name in self._samples and sample.equal(self._samples[name])
-            }
-        return list(self._samples)
+        """The tensors that are still as they started."""
+        if not self._samples:
+            return []
+        found = [
+            name
+            for name, sample in _samples(model)
+            if name in self._samples and sample.equal(self._samples[name])
+        ]
+        watched = self._buffers.union(found)
+        self._samples = {name: it for name, it in self._samples.items() if name in watched}
+        return found
 
 
 def _looks_like_dummies(sample: Any) -> bool:
@@ -42,11 +47,12 @@ def _samples(model: Any) -> Iterator[tuple[str, Any]]:
             held = getattr(getattr(layer, part, None), "__dict__", {})
             own |= {f"{part}.{name}": value for name, value in held.items()}
         for name, value in (vars(layer) | own).items():
-            if _has_values(value) and name != "kv_cache":
+            if can_tell(value) and name != "kv_cache":
                 yield f"{path}.{name}".removeprefix("."), _start_of(value.detach())
 
 
-def _has_values(value: Any) -> bool:
+def can_tell(value: Any) -> bool:
+    """Whether it is a tensor whose values would show that they are dummies."""
     if not torch.is_tensor(value) or value.is_meta or value.layout != torch.strided:
         return False
     return bool(value.is_floating_point() and value.itemsize > 1 and value.numel() >= _FEWEST)
