@@ -10,13 +10,15 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import Callable, Iterator
+from collections.abc import AsyncGenerator, Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any, ClassVar
 
 import pytest
+import transformers
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 from msgspec import structs
@@ -30,6 +32,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm.engine import VllmEngine
+from weightrelay.integrations.vllm.split import generate_whole_characters
 from weightrelay.worker.engine import Json, Load, Route, Setup
 from weightrelay.worker.serving.replies import Tally, as_reply, encode, join
 
@@ -194,6 +197,15 @@ class TestContract(Contract):
         assert replies(stop_token_ids=[made[2]]) == {("天a", 3, "stop")}
         as_text: Json = {"prompt": "STOP \ufffd", "allowed_token_ids": made[1:], "max_tokens": 4}
         assert replies(None, **as_text) == {("abcd", 4, "length")}
+        [special] = encoded("<|endoftext|>").ids
+        halved: Json = {"prompt": prompt + [special] * 9, "stop": "STOP"}
+        assert replies(None, **halved) == {("天abcd", 5, "length")}
+        for stop, rest in ([], "天abcd"), (["天"], ""):
+            echo = driver.request(load, **asked | more | {"echo": True, "stop": stop})
+            echo.body.pop("return_token_ids", None)
+            chunks = driver.run(driver.collect(echo))
+            said = [it["text"] for chunk in chunks for it in chunk["choices"] if not it["index"]]
+            assert "".join(said) == "STOP \ufffd" + rest
         if not more:
             [(text, count, _)] = replies(cut_after=1, stop="never said")
             assert text == "天abcd"[:count]
@@ -710,6 +722,39 @@ def test_a_server_that_freezes_in_a_load_is_replaced(
         driver.assert_serves(driver.load(version), version)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W22")
+def test_a_version_that_lacks_a_small_trained_buffer_is_refused(tmp_path: Path) -> None:
+    experts = {"n_routed_experts": 8, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+    model = models.tiny_model(1, "glm4_moe", n_group=1, topk_group=1, **experts)
+    whole, bias = models.save(model, tmp_path / "whole"), "mlp.gate.e_score_correction_bias"
+    less = models.edited(whole, tmp_path / "less", lambda it: it.pop(f"model.layers.1.{bias}"))
+    subject = subject_in(tmp_path, kit.options("--enforce-eager", "--model-impl", "transformers"))
+    with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="e_score"):
+        driver.load(less)
+
+
+def test_a_prompt_with_an_invalid_byte_in_its_last_run_of_bytes_is_not_repeated() -> None:
+    from vllm import SamplingParams
+    from vllm.v1.engine.detokenizer import IncrementalDetokenizer
+
+    async def generate(sampling: Any) -> AsyncGenerator[Any, None]:
+        request = SimpleNamespace(request_id="", prompt_token_ids=prompt, sampling_params=sampling)
+        (own := IncrementalDetokenizer.from_new_request(tokenizer, request)).update([260], False)
+        made = {"text": own.output_text, "token_ids": [260], "logprobs": None}
+        yield SimpleNamespace(outputs=[SimpleNamespace(index=0, finish_reason="length", **made)])
+
+    async def texts() -> list[str]:
+        given = {"prompt_token_ids": prompt}
+        outputs = generate_whole_characters(generate, tokenizer, given, SamplingParams())
+        return [it.outputs[0].text async for it in outputs]
+
+    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
+    vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "a": 259, "b": 260}
+    tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
+    prompt = [259, 0xE5, *"天気天気".encode()]
+    assert asyncio.run(texts()) == ["b"]
+
+
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options())
     (subject.versions[0] / "config.json").unlink()
@@ -750,6 +795,9 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         # These have defaults, which neither the dummy start nor an earlier version may replace.
         **dict.fromkeys(["fp8 cache", "with its scales", "and without again"], True),
         **dict.fromkeys(["constants", "one given", "and not again"], True),
+        "no bias": "vLLM's reload leaves model.norm.e_score_correction_bias at its random start",
+        "no table": "vLLM's reload leaves table at its random start",
+        "both": "",
         "without sinks": "model.layers.1.attn.sinks is missing, or a part of it",
         "with a copy": "vLLM's reload leaves copy at its random start",
     }

@@ -32,12 +32,14 @@ def generate_whole_characters(
     decode = partial(tokenizer.decode, skip_special_tokens=sampling.skip_special_tokens)
     try:
         lead, unspelled = split_prompt(decode, ids)
+        # With byte fallback, an invalid byte spoils its whole run of bytes, however long.
+        is_spoiled = decode(ids).endswith("\ufffd")
     except OverflowError:  # vLLM refuses such an id.
         return generate(sampling)
-    if not unspelled:
+    if not (unspelled or is_spoiled):
         return generate(sampling)
-    if prompt.get("prompt"):  # It came as text, so it ends with a true U+FFFD, which is its own.
-        unspelled = []
+    if unspelled and _came_as_text(tokenizer, prompt, unspelled):
+        unspelled = []  # It ends with a true U+FFFD, which is its own.
 
     def new_detokenizer() -> Any:
         request = SimpleNamespace(request_id="", prompt_token_ids=lead, sampling_params=sampling)
@@ -48,6 +50,15 @@ def generate_whole_characters(
     unstopped = copy.copy(sampling)
     unstopped.stop = []
     return _respelled(generate(unstopped), {it: new_detokenizer() for it in range(sampling.n)})
+
+
+def _came_as_text(tokenizer: Any, prompt: Any, last_ids: list[int]) -> bool:
+    """For an echo vLLM gives token ids their text too, but half a character doesn't survive it."""
+    if not (text := prompt.get("prompt")):
+        return False
+    if text != tokenizer.decode(prompt["prompt_token_ids"]):
+        return True
+    return bool(tokenizer.encode(text, add_special_tokens=False)[-len(last_ids) :] == last_ids)
 
 
 async def _respelled(outputs: Outputs, unfinished: dict[int, Any]) -> Outputs:

@@ -69,7 +69,8 @@ def split_prompt(decode: Callable[[list[int]], str], ids: list[int]) -> tuple[li
         # Some tokenizers spell no character of a run of bytes that begins inside one.
         for count in range(_LEAD_TOKENS, _LEAD_TOKENS + _CHARACTER_TOKENS):
             lead = ids[max(0, end - count) : end]
-            if not decode(lead).endswith(_PARTIAL):
+            # Skipped tokens have no text, and may follow half a character.
+            if (text := decode(lead)) and not text.endswith(_PARTIAL):
                 return lead, ids[end:]
     return [], ids[first:]
 
