@@ -362,6 +362,37 @@ def test_a_cut_in_a_run_of_split_characters_loses_none() -> None:
         assert made([letter], ids[:at]) + made([letter, *ids[:at]], ids[at:]) == said.decode(), at
 
 
+@pytest.mark.parametrize("odd", [b"\xff", b"\xe5\xa4", "\ufffd".encode()])
+@pytest.mark.parametrize("size", [1, 2, 3, 4, "byte fallback"])
+def test_no_cut_beside_invalid_bytes_loses_or_adds_a_character(odd: bytes, size: int | str) -> None:
+    def made(prompt: bytes, more: bytes) -> str:
+        if isinstance(size, str):
+            return spelled_in_bytes(prompt, more)
+        pieces = [said[at : at + size] for at in range(0, len(said), size)] + [b"a"]
+        *ids, letter = range(len(pieces))
+        begun, ended = (-(-len(it) // size) for it in (prompt, prompt + more))
+        known = Vocabulary(
+            lambda it, _: b"".join(pieces[at] for at in it).decode(errors="replace"),
+            frozenset(),
+            99,
+        )
+        asked = Completion(prompt=(given := [letter, *ids[:begun]]), max_tokens=99)
+        [choice] = Reply(MODEL, asked, [given], known).prompts[0].choices
+        return text([choice.add(Token(it, 0.0), []) for it in ids[begun:ended]])
+
+    said = odd.join(it.encode() for it in ["b", "c\u5929", "", "de f", "\u6c17" * 6, "gh"])
+    whole = said.decode(errors="replace").replace("\ufffd", "")
+    for at in range(0, len(said), 1 if isinstance(size, str) else size):
+        joined = made(b"", said[:at]) + made(said[:at], said[at:])
+        assert joined.replace("\ufffd", "") == whole, at
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W23")
+def test_a_replacement_character_just_before_a_cut_is_kept() -> None:
+    said = "b\ufffd".encode()
+    assert spelled_in_bytes(b"", said) + spelled_in_bytes(said, b"c") == "b\ufffdc"
+
+
 LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "short_factor": [1.0] * 32}
 LONG_ROPE["long_factor"] = [1.0 + 2 * at for at in range(32)]
 

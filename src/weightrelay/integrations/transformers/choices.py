@@ -11,7 +11,6 @@ from weightrelay.integrations.transformers.options import Asked, Chat
 from weightrelay.worker.engine import WITHHELD, Json
 
 _KEPT_TOKENS = 11  # Some tokenizers spell a token by what comes before it.
-_PROMPT_TOKENS = 256  # at its end, which may all end inside a character
 _CHARACTER_TOKENS = 4  # at most, for one that is spelled in bytes
 _PARTIAL = "\ufffd"  # The rest of this character is in a later token.
 
@@ -75,7 +74,7 @@ class Choice:
         wanted = (isinstance(asked, Chat) and asked.max_completion_tokens) or asked.max_tokens
         room = reply.vocabulary.context_tokens - len(prompt_ids)
         self._max_tokens = min(wanted or room, room)
-        self._spelled, self._unspelled = prompt_ids[-_PROMPT_TOKENS:], list[int]()
+        self._spelled, self._unspelled = prompt_ids[-_KEPT_TOKENS:], list[int]()
         self._held = ""  # It may turn out to begin a stop string.
         self._text_length = 0
 
@@ -91,27 +90,48 @@ class Choice:
         else:
             self._unspelled.append(token.id)
             self.finish_reason = "length" if len(self.ids) == self._max_tokens else None
-        offset, spelled = self._text_length, self._spell()
+        offset, spelled = self._text_length, self._spell(token.id not in self.reply.stop_ids)
         self._text_length += len(spelled)
         return self._chunk(self._release(spelled), self._logprobs(token, likeliest, offset))
 
     def _decode(self, ids: list[int]) -> str:
         return self.reply.vocabulary.decode(ids, self.reply.asked.skip_special_tokens)
 
-    def _spell(self) -> str:
-        """The text of the tokens that have none yet, once they end with a whole character."""
+    def _spell(self, has_grown: bool) -> str:
+        """The text that is new, up to its last whole character. So a cut holds back no whole one,
+        and a reply that goes on from its token ids need not know of the cut."""
         lead, text = self._with_lead()
-        if text.endswith(_PARTIAL) and self.finish_reason is None:
-            return ""
-        # A prompt of token ids may end inside a character. A reply that was cut there has held back
-        # all the tokens since one that ended with a whole character, so their text is this one's.
-        while (before := self._decode(lead)).endswith(_PARTIAL) and self._parts_a_character(
-            lead + self._unspelled, len(lead)
+        ids = lead + self._unspelled
+        if has_grown and text.endswith(_PARTIAL) and (rescued := self._after_invalid_bytes(ids)):
+            return rescued
+        # A prompt of token ids may end inside a character, which is then the reply's.
+        at = len(lead)
+        while (before := self._decode(ids[:at])).endswith(_PARTIAL) and self._parts_a_character(
+            ids, at
         ):
-            self._unspelled.insert(0, self._spelled.pop())
-            lead, text = self._with_lead()
-        self._spelled, self._unspelled = (lead + self._unspelled)[-_KEPT_TOKENS:], []
-        return text[len(before if text.startswith(before) else before.rstrip(_PARTIAL)) :]
+            at -= 1
+        if not text.startswith(before):
+            before = before.rstrip(_PARTIAL)
+        start = max(len(before), len(self._decode(ids[:-1] if has_grown else ids).rstrip(_PARTIAL)))
+        if text.endswith(_PARTIAL) and self.finish_reason is None:
+            return text.rstrip(_PARTIAL)[start:]
+        self._spelled, self._unspelled = ids[-_KEPT_TOKENS:], []
+        return text[start:]
+
+    def _after_invalid_bytes(self, ids: list[int]) -> str:
+        """With byte fallback, an invalid byte spoils the rest of its run of bytes. If the last
+        tokens spell a character by themselves, this gives it, and forgets what came before."""
+        for count in range(1, _CHARACTER_TOKENS + 1):
+            last = ids[-count:]
+            # Twice, since a tokenizer may drop a space that begins a text.
+            character = self._decode(last * 2)[len(self._decode(last)) :]
+            if not character:  # It was skipped.
+                break
+            if _PARTIAL not in character:
+                invalid = self._decode(self._unspelled[:-count])
+                self._spelled, self._unspelled = last, []
+                return invalid[len(invalid.rstrip(_PARTIAL)) :] + character
+        return ""
 
     def _with_lead(self) -> tuple[list[int], str]:
         """The last few spelled tokens, and their text with the unspelled. Begun inside a character,
