@@ -12,5 +12,15 @@ load begins by putting the buffers back to those values, and has vLLM make anew 
 
 **Test.** `test_odd_layers_are_reloaded_like_a_fresh_models_or_refused`: its findings from "fp8 cache" to "and not again".
 
-**Cost.** A copy of the persistent buffers in the host's memory. A version that lacks a large buffer used to be refused, and now gets its
-default, as in a stock vLLM.
+**Cost.** A copy of the persistent buffers in the host's memory.
+
+**The attempt to break it.** A tester found Qwen2.5-VL, and INT8 with an fp8 cache, equal to a stock vLLM on a cluster. So were 11 more
+setups in one process, after every reload.
+
+**A regression.** The tester also found that a first version without a router's trained bias was now served, where it had been refused.
+Only its random start had given it away. So a buffer or scale of 16 elements or more starts random again, and every load must fill such a
+buffer. The exception is a buffer that the reload would blank, beside a weight, which was never refused. The findings "no bias", "no table" and "both" test it.
+As before the first fix, a model with a large constant buffer that is alone in its layer is refused.
+
+**Still open (W22).** A first version that lacks a smaller trained buffer, or one beside a weight, is served with its default, as by a stock
+vLLM. Nothing in vLLM's model tells it from a constant that no checkpoint has, such as an image's normalisation.

@@ -14,3 +14,14 @@ cut drop its last tokens would have been simpler, but drawing again only those t
 
 **Cost.** Each request decodes a few tokens more. Only for such a prompt: a choice that meets a stop string has no `routed_experts`, and
 goes on unseen until the request's other choices end, or with `prompt_logprobs` until its own last token.
+
+**The attempt to break it.** A tester sent 1,000 requests, 557 of them split. Each equalled a stock vLLM that was given the prompt up to its last whole
+character. 45 rollouts with 262 cuts, 162 of them inside a character, had exact text. The tester found two leftovers, now fixed:
+
+- An `echo` of token ids garbled the split character and missed a stop string, which the first fix caused. vLLM gives such a prompt its
+  text, so it passed for one that came as text. It now does so only if that text gives the same last ids again. The echo itself still ends with U+FFFD.
+- The prompt was still repeated if its last tokens decoded whole and all of it did not: after half a character and five special tokens, or with byte
+  fallback after an invalid byte. The search now passes over tokens without text, and the gate decodes the whole prompt, as vLLM does.
+  That costs one more decoding of each prompt. `test_a_prompt_with_an_invalid_byte_in_its_last_run_of_bytes_is_not_repeated` tests the second case.
+
+Token ids that end with a true U+FFFD get it again at the start of the text. After a cut that is right.

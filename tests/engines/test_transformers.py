@@ -376,8 +376,8 @@ def test_no_cut_beside_invalid_bytes_loses_or_adds_a_character(odd: bytes, size:
             frozenset(),
             99,
         )
-        asked = Completion(prompt=(given := [letter, *ids[:begun]]), max_tokens=99)
-        [choice] = Reply(MODEL, asked, [given], known).prompts[0].choices
+        asked = Completion(prompt=[letter, *ids[:begun]], max_tokens=99)
+        [choice] = Reply(MODEL, asked, [[letter, *ids[:begun]]], known).prompts[0].choices
         return text([choice.add(Token(it, 0.0), []) for it in ids[begun:ended]])
 
     said = odd.join(it.encode() for it in ["b", "c\u5929", "", "de f", "\u6c17" * 6, "gh"])

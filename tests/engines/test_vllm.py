@@ -201,7 +201,9 @@ class TestContract(Contract):
         halved: Json = {"prompt": prompt + [special] * 9, "stop": "STOP"}
         assert replies(None, **halved) == {("天abcd", 5, "length")}
         for stop, rest in ([], "天abcd"), (["天"], ""):
-            echo = driver.request(load, **asked | more | {"echo": True, "stop": stop})
+            echo = driver.request(
+                load, "completions", **asked | more | {"echo": True, "stop": stop}
+            )
             echo.body.pop("return_token_ids", None)
             chunks = driver.run(driver.collect(echo))
             said = [it["text"] for chunk in chunks for it in chunk["choices"] if not it["index"]]
