@@ -25,3 +25,6 @@ character. 45 rollouts with 262 cuts, 162 of them inside a character, had exact 
   That costs one more decoding of each prompt. `test_a_prompt_with_an_invalid_byte_in_its_last_run_of_bytes_is_not_repeated` tests the second case.
 
 Token ids that end with a true U+FFFD get it again at the start of the text. After a cut that is right.
+
+**Still open (W24).** In an echo, whole characters that share their tokens with the split one are in both the prompt's text and the reply's. Shortening the
+echo would lose them with `max_tokens` 0, which the gate can't tell from 1. That was reasoned, and not run.

@@ -735,26 +735,38 @@ def test_a_version_that_lacks_a_small_trained_buffer_is_refused(tmp_path: Path) 
         driver.load(less)
 
 
-def test_a_prompt_with_an_invalid_byte_in_its_last_run_of_bytes_is_not_repeated() -> None:
+def text_of_one_token(tokenizer: Any, prompt: Json, token: int) -> str:
+    """What the gate makes of it, with vLLM's detokenizer and no model."""
     from vllm import SamplingParams
     from vllm.v1.engine.detokenizer import IncrementalDetokenizer
 
     async def generate(sampling: Any) -> AsyncGenerator[Any, None]:
-        request = SimpleNamespace(request_id="", prompt_token_ids=prompt, sampling_params=sampling)
-        (own := IncrementalDetokenizer.from_new_request(tokenizer, request)).update([260], False)
-        made = {"text": own.output_text, "token_ids": [260], "logprobs": None}
+        request = SimpleNamespace(request_id="", sampling_params=sampling, **prompt)
+        (own := IncrementalDetokenizer.from_new_request(tokenizer, request)).update([token], False)
+        made = {"text": own.output_text, "token_ids": [token], "logprobs": None}
         yield SimpleNamespace(outputs=[SimpleNamespace(index=0, finish_reason="length", **made)])
 
-    async def texts() -> list[str]:
-        given = {"prompt_token_ids": prompt}
-        outputs = generate_whole_characters(generate, tokenizer, given, SamplingParams())
-        return [it.outputs[0].text async for it in outputs]
+    async def whole() -> str:
+        outputs = generate_whole_characters(generate, tokenizer, prompt, SamplingParams())
+        return "".join([it.outputs[0].text async for it in outputs])
 
+    return asyncio.run(whole())
+
+
+def test_a_prompt_with_an_invalid_byte_in_its_last_run_of_bytes_is_not_repeated() -> None:
     vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
     vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "a": 259, "b": 260}
     tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
-    prompt = [259, 0xE5, *"天気天気".encode()]
-    assert asyncio.run(texts()) == ["b"]
+    prompt = {"prompt_token_ids": [259, 0xE5, *"天気天気".encode()]}
+    assert text_of_one_token(tokenizer, prompt, 260) == "b"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W24")
+def test_an_echo_repeats_no_character_that_shares_a_token_with_a_split_one() -> None:
+    tokenizer = transformers.GPT2Tokenizer(vocab={"a": 0, "b\xe5\xa4": 1, "\xa9": 2}, merges=[])
+    echo = tokenizer.decode([0, 1])
+    text = text_of_one_token(tokenizer, {"prompt_token_ids": [0, 1], "prompt": echo}, 2)
+    assert echo.rstrip("\ufffd") + text == "ab天"
 
 
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
