@@ -390,6 +390,19 @@ def test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_u
     assert not read_too_late
 
 
+def test_close_waits_for_a_future_s_slow_callback(launch: Launch) -> None:
+    has_ended = threading.Event()
+
+    def slowly(_: object) -> None:
+        time.sleep(1.5)
+        has_ended.set()
+
+    with weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path) as publisher:
+        publisher.publish(weights := {"w": np.zeros(4, "float32")})
+        publisher.submit(weights).add_done_callback(slowly)
+    assert has_ended.is_set()
+
+
 def test_two_signals_at_once_cancel_a_publish_too(launch: Launch) -> None:
     script = """
 import ctypes, signal, sys, threading, numpy, weightrelay

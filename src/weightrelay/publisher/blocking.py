@@ -37,7 +37,7 @@ from weightrelay.runtime.unexpected import report_loop_error
 from weightrelay.storage.tensorfile import TensorFiles
 
 T = TypeVar("T")
-_SETTLE_S = 1.0  # for which the loop waits for a future's lock and its callbacks
+_LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has
 
 
 class Module(Protocol):
@@ -176,9 +176,10 @@ class Publisher:
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
         # It must not agree to be cancelled, since the commit may be on its way.
-        outcome = Future[Version]()
+        outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
-        self._submit(weights, dtype, files, options, partial(_pass_on, outcome))
+        outcome.add_done_callback(lambda _: is_done.set())
+        self._submit(weights, dtype, files, options, partial(_pass_on, outcome, is_done))
         return outcome
 
     def close(self) -> None:
@@ -385,12 +386,20 @@ async def _fail(error: WeightRelayError) -> NoReturn:
     raise error
 
 
-def _pass_on(outcome: Future[Version], task: asyncio.Task[Version]) -> None:
+def _pass_on(
+    outcome: Future[Version], is_done: threading.Event, task: asyncio.Task[Version]
+) -> None:
     """On a thread that can be left behind, as an interrupted caller may hold the future's lock."""
     try:
         settle: Callable[[], None] = partial(outcome.set_result, task.result())
     except BaseException as error:
         logger.error("a publish failed: %s", str(error) or "it was interrupted")
         settle = partial(outcome.set_exception, error)
-    (settling := threading.Thread(target=settle, name="weightrelay-outcome", daemon=True)).start()
-    settling.join(_SETTLE_S)
+    settling = threading.Thread(target=settle, name="weightrelay-outcome", daemon=True)
+    try:
+        settling.start()
+    except RuntimeError:  # No thread is to be had.
+        settle()
+    else:
+        if is_done.wait(_LOCK_WAIT_S):
+            settling.join()  # The future's callbacks end before the next version, and the exit.
