@@ -295,3 +295,4 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [bug-x-deleted-mark](bug-x-deleted-mark.md): a running store did not write its deleted high-water mark again
 - [bug-x-falsely-full](bug-x-falsely-full.md): a store with room took itself for full, and deleted its older chain
 - [bug-w20-sglang-split-character](bug-w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one, and its stream repeats some (in part open)
+- [bug-h24-forked-child-s-exit](bug-h24-forked-child-s-exit.md): H24, a forked child that ends by `sys.exit` crashes (open)

@@ -218,7 +218,7 @@ All 64 scenarios, with seed 270107, 9 at a time on 14 cores: 575 faults, 1,156 p
 
 | Scenario | Promises | What happened |
 |---|---|---|
-| `masters` | B1, B4, B5, D8, D27 | The rig's mistake. A step turned a zero into a NaN, and the rig expected a cast from FP32 to keep its bits, which [no promise says](../docs/publishing.md). With that one NaN as `0x7fc0`, the hashes are those that were published. The rig now gives such a tensor in BF16. |
+| `masters` | B1, B4, B5, D8, D27 | The rig's mistake. A step turned a zero into a NaN, and the rig expected a cast from FP32 to keep its bits, which [no promise says](../docs/publishing.md). With that one NaN as `0x7fc0`, the hashes are those that were published. The rig now gives such a tensor in BF16, and the same seed holds. A second reader made the casts again, and agreed. |
 | `overtaken_delta` | B8 | Known as T27. 90 s. |
 | `slow_relay` | B13 | Known as T14. 1.62 and 1.46 copies. |
 | `rot_beside_empty_relays` | B13, D20 | Known as T29. |

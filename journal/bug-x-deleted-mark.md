@@ -11,3 +11,5 @@ Found by a tester of the core.
 **Test.** `test_a_high_water_mark_that_is_deleted_is_written_again`.
 
 **Cost.** None. Like rot, the loss goes unseen until the next pass of the scrub or change of the log.
+
+**Trying to break it.** The file came back within about 10 s, also after the whole folder was removed. Until then `wait` still returns.

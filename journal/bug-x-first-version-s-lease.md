@@ -11,3 +11,5 @@ Found by a tester of the core.
 **Test.** `test_the_first_version_is_judged_by_its_publisher_s_lease_and_not_the_empty_log_s`.
 
 **Cost.** None.
+
+**Trying to break it.** In five runs with the trainer's lease at 15 or 3 s, the worker was at most 2 behind.

@@ -16,3 +16,7 @@ Or it came just as the caller had taken the lock of a `Future` or an `Event`, wh
 
 **Trying to break it.** A tester found two relatives, both now fixed. Of two signals at once, the second raised before the call was cancelled, so nothing in Python runs before that now (`test_two_signals_at_once_cancel_a_publish_too`).
 And a `close` that was interrupted could leave the loop stopped, so that the next one hung, also at exit (`test_a_close_that_was_interrupted_at_any_moment_can_be_called_again`).
+The new thread also let a slow callback outlast `close`, so the loop now gives up only on the lock (`test_close_waits_for_a_future_s_slow_callback`). The first cases gave no mixture in 20 calls, and no hang in 1,495 interrupts.
+
+**What can't be fixed.** A rank that is interrupted in the microseconds before its call is counted has skipped that call. Without `step`, its later calls are then paired with the others' wrongly, as the tester saw.
+The count is now one step, but a signal can raise as `publish` is entered, before any code of ours has run.

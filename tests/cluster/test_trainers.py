@@ -390,6 +390,19 @@ def test_an_interrupt_at_any_moment_leaves_the_tensors_alone_and_the_publisher_u
     assert not read_too_late
 
 
+@pytest.mark.xfail(raises=ChildProcessError, reason="H24: libuv joins the parent's threads")
+def test_a_forked_child_can_end_by_sys_exit(launch: Launch) -> None:
+    script = """
+import os, sys, weightrelay
+weightrelay.Publisher(sys.argv[1]).close()
+if os.fork():
+    print(os.wait()[1])
+"""
+    config = launch(regions=0, settings=QUICK).config_path
+    if status := int(subprocess.check_output([sys.executable, "-c", script, config])):
+        raise ChildProcessError(f"its status was {status}")
+
+
 def test_close_waits_for_a_future_s_slow_callback(launch: Launch) -> None:
     has_ended = threading.Event()
 

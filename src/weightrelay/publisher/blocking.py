@@ -108,7 +108,7 @@ class Publisher:
         self._cluster = load_cluster(config)
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time = asyncio.Lock()
-        self._calls = itertools.count(1)
+        self._calls = itertools.count(1, 3)  # Each has three parts, and is counted in one step.
         self._calling = threading.RLock()  # held by whichever thread is giving the loop work
         self._is_closing = self._is_closed = False
         self._exchanged: threading.Event | None = None  # set once the last collectives are over
@@ -226,7 +226,8 @@ class Publisher:
         on_end: _OnEnd,
     ) -> _Job[Version]:
         """Returns once the tensors are no longer read."""
-        meeting, exchanging, publishing = (next(self._calls) for _ in range(3))
+        meeting = next(self._calls)
+        exchanging, publishing = meeting + 1, meeting + 2
         due = meeting  # the call that the other ranks are waiting for
         try:
             if self._group.rank == LEADER:
