@@ -21,10 +21,13 @@ If memory has room for only two buffers, a paused reader that still maps the del
    An engine's files came from the same listing, so with `model_dir` set, that folder's `config.json` could stand in under the version's tag. The tester saw this by reading, and a test then showed it for transformers.
    Now `Load` names the files too, and `read_files` raises. Transformers reads the folder itself, so its engine looks again once the model is built.
    The tests are `test_a_pin_gives_all_of_its_files_or_raises` and `test_nothing_stands_in_for_a_file_that_is_deleted_from_the_buffer`.
-   The cost: a new reader refuses an older worker, and `files` raises after a revocation where it gave `{}`.
+   The cost: `files` raises after a revocation where it gave `{}`.
 2. *A pin on the head was revoked* `pin_limit_s` after the repair, whose swap started the timer. This was new with the fix. Now only a swap to a newer version starts it.
    The test is `test_only_a_newer_version_starts_the_limit_on_a_pin`.
    The cost: such a pin is on the standby buffer, so the next version, or a second repair, waits `drain_s` for it and then revokes it.
 3. *A version was skipped* if its files were deleted before the engine had checked it, and pins were refused until the next publish. The check could also log a traceback.
    Now a verdict on a buffer that has lost files is discarded, as after rot, and the version is checked again after the repair.
    The test is `test_a_version_whose_files_are_deleted_during_its_check_is_not_skipped`.
+
+**Trying to break those fixes.** With empty, nested and large files, all 2,262 sound pins of another tester had exact files, 949 of them under random deletions. But a new reader refused the last release's worker, which breaks D44.
+It now lists that worker's folder (`test_a_reader_takes_the_files_of_a_worker_that_does_not_name_them`).

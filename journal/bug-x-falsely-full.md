@@ -11,3 +11,5 @@ Found in the log of a drill that had failed on starved cores.
 **Test.** `test_a_keyframe_that_is_recorded_in_mid_write_does_not_make_the_disk_seem_full`.
 
 **Cost.** None.
+
+**Trying to break it.** A tester compacted at every version beside a store with a slow fsync. Without the fix that store took itself for full in both runs, of 234 versions. With it, it never did in 664.

@@ -9,3 +9,5 @@ Testers of operations and of clients left these as leads. Each was then run on a
 | With several `prompt_embeds`, or one beside a prompt, vLLM made more choices than the gateway expected. A cut would leave those unmarked, or out. | The gateway counted only `prompt`. | It counts both. SGLang has no such field, so there it is refused. | `test_each_prompt_of_embeddings_has_its_own_choices`, `test_sglang_is_sent_no_embeddings_to_ignore` |
 
 **Cost.** No speculative decoding on a CPU, even for clients that never use `top_k`. On a GPU the sampler is another, and is untested.
+
+**Trying to break it.** On a real server the refused options gave 400, and no value a 503. 28 mixtures of prompts and embeddings had the right number of choices or a 400, and a swap marked each choice. SGLang's refusal was not tried.

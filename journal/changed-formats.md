@@ -36,7 +36,7 @@ Pieces, manifests and delta files are unchanged.
 | Only whole binary frames; no chunked, interim or unasked replies | x-empty-frames, x-unasked-replies | Yes, but not through such a proxy. aiohttp is held to 3.14. |
 | Ranks' messages (`Compare`, `Hashes`, meetings, a tag for each) | w8, h9, l11 | No: all ranks must be of one release. |
 | A pin's grant has `header_hash` | w14 | An old reader ignores it. A new reader refuses an old worker. |
-| A pin's grant has `file_names` | h21 | An old reader ignores it. A new reader refuses an old worker (r). |
+| A pin's grant has `file_names` | h21 | An old reader ignores it. A new reader lists an old worker's folder, as before. |
 | A request for the history names the cluster | w15 | Optional. |
 | `members_tag` covers names, machines and regions | x-operators-leads | `wait` takes both tags. |
 | A store's `/status`: `is_rotting`, `needs_a_second`, `lacks_room_for_older`, `leaving_relays`, `bucket_place`, `bucket_oldest`; `unready` after a failed write | l11, x-wait-*, x-smaller-store, x-rotation-crosses-again, x-unseen-outages, x-unwritable-store | Additions. |

@@ -28,6 +28,7 @@ from weightrelay.weights.arrays import as_array
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
+from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 
@@ -44,7 +45,7 @@ class Weights:
         self.path = path  # a safetensors file that any engine can map
         self.tensors = tensors  # read-only views of that file
         self.folder = path.with_suffix("")  # it again, with the small files, as Hugging Face has it
-        self._file_names = grant.file_names or ()
+        self._file_names = grant.file_names
         self._link = link
 
     @cached_property
@@ -54,7 +55,8 @@ class Weights:
         Raises PinRevoked if one has gone, after a revocation or because someone deleted it.
         """
         try:
-            return files_in(self.folder, self._file_names)
+            names = self._file_names
+            return files_in(self.folder, _listed_in(self.folder) if names is None else names)
         except FileNotFoundError as error:
             raise PinRevoked(
                 f"{error.filename} of version {self.version} has been deleted: take a new pin"
@@ -142,8 +144,6 @@ class Attachment:
                 grant = msgspec.json.decode(_read_line(link), type=Grant)
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
-                if grant.file_names is None:
-                    raise Corrupt("its grant does not name the small files")
                 file = self._folder / grant.file
                 stack.enter_context(reading(file))
                 tensors = stack.enter_context(
@@ -212,3 +212,9 @@ def _left_in_time(link: socket.socket) -> bool:
         return _read_line(link) == SOUND
     except OSError:
         return False
+
+
+def _listed_in(folder: Path) -> list[str]:
+    """For an older worker, whose grant doesn't name the small files."""
+    names = (str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file())
+    return [name for name in names if name != WEIGHTS_FILE]
