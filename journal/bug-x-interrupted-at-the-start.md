@@ -20,3 +20,6 @@ The new thread also let a slow callback outlast `close`, so the loop now gives u
 
 **What can't be fixed.** A rank that is interrupted in the microseconds before its call is counted has skipped that call. Without `step`, its later calls are then paired with the others' wrongly, as the tester saw.
 The count is now one step, but a signal can raise as `publish` is entered, before any code of ours has run.
+
+A second tester found no mixture under two signals, and no hang in 161 interrupts of `close`. But a handler that called `close` within `close` could hang in a nested `Thread.join`, which is gone
+(`test_a_signal_handler_may_close_the_publisher_at_any_moment_of_a_close`). An interrupted `close` may log "Unclosed client session".

@@ -27,3 +27,7 @@ a false mark makes `restore` ask for `--accept-loss`.
 Two more testers tried that form. One found that [a signed prepared mark was ignored](bug-x-restore-ignores-prepared.md). The other found that a name still chose beside emptied stores: a failed keyframe was restored, and released every published version.
 Now a keyframe of which only a name tells is taken only if nothing older is whole (`test_a_false_mark_cannot_have_a_failed_keyframe_replace_the_published_versions`). So a published one whose signed marks are all lost
 may be refused, and given up by `--accept-loss`, while its older chain has not been deleted yet.
+
+That broke a restore from unsigned marks, where a lagging store still had the older chain: a tester saw it refuse, and `--accept-loss` give up three published versions. So with no signed mark at all and no witness, a name counts as before
+(`test_with_no_signed_mark_a_keyframe_is_restored_though_a_store_has_the_older_chain`). A forged name can then still have a failed keyframe restored, as nothing tells it from a true one.
+Under signed marks the tester saw published keyframes restored with every disk lost, beside a lagging disk, and after keys were retired.

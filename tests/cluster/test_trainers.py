@@ -344,7 +344,7 @@ with weightrelay.Publisher(sys.argv[1]) as publisher:
 
 
 @contextmanager
-def interrupted_at(moment: int) -> Iterator[None]:
+def interrupted_at(moment: int, handler: Callable[[], None] | None = None) -> Iterator[None]:
     """A signal's handler runs as a function begins, or as one in C returns."""
     moments = itertools.count()
     places = ("blocking.py", "threads.py", "threading.py", "futures/_base.py", "asyncio/tasks.py")
@@ -352,7 +352,9 @@ def interrupted_at(moment: int) -> Iterator[None]:
     def interrupt(frame: FrameType, event: str, _: object) -> None:
         may_run = event in ("call", "c_return") and frame.f_code.co_filename.endswith(places)
         if may_run and next(moments) == moment:
-            raise KeyboardInterrupt
+            if handler is None:
+                raise KeyboardInterrupt
+            handler()
 
     sys.setprofile(interrupt)
     try:
@@ -460,6 +462,14 @@ def test_a_close_that_was_interrupted_at_any_moment_can_be_called_again(launch: 
         with suppress(KeyboardInterrupt), interrupted_at(moment):
             publisher.close()
         publisher.close()
+
+
+def test_a_signal_handler_may_close_the_publisher_at_any_moment_of_a_close(launch: Launch) -> None:
+    config = launch(regions=0, settings=QUICK).config_path
+    for moment in range(40):
+        publisher = weightrelay.Publisher(config)
+        with interrupted_at(moment, publisher.close):
+            publisher.close()
 
 
 def test_an_interrupt_that_leaves_a_future_locked_holds_up_no_later_version(launch: Launch) -> None:

@@ -213,6 +213,21 @@ def test_a_false_mark_cannot_have_a_failed_keyframe_replace_the_published_versio
     assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
 
 
+def test_with_no_signed_mark_a_keyframe_is_restored_though_a_store_has_the_older_chain(
+    lab: Lab,
+) -> None:
+    """As after an upgrade from a release that signed no marks."""
+    lab.wait_for_stores("version", lab.trainer.publish(2).number)
+    lab.local.kill("store-3")
+    lab.trainer.synth.step()
+    head = lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    lab.lose("store-1", "store-2", *MEMBERS)
+    lab.damage_marks("")
+    lab.start(*MEMBERS, *STORES)
+    restored = cli("restore", "--config", lab.local.config_path)
+    assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
+
+
 def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
     """One machine is lost, with a store and the bucket. Of the rest, one lagged and one is off."""
     local, config = lab.local, ("--config", lab.local.config_path)

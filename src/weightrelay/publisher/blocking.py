@@ -115,9 +115,10 @@ class Publisher:
         self._pid = os.getpid()  # A forked child has the loop, but not its thread.
         self._loop = uvloop.new_event_loop()
         self._loop.set_exception_handler(report_loop_error)
-        self._stop = asyncio.Event()
-        self._thread = threading.Thread(target=_run, args=[self._loop, self._stop], daemon=True)
-        self._thread.start()
+        self._stop, self._stopped = asyncio.Event(), Latch()
+        threading.Thread(
+            target=_run, args=[self._loop, self._stop, self._stopped], daemon=True
+        ).start()
         _PUBLISHERS.add(self)
         try:
             self._job(partial(self._open, ranks, threads or _threads(ranks))).run()
@@ -188,12 +189,17 @@ class Publisher:
             return
         self._is_closing = True
         with self._calling:
-            if not self._is_closed:
-                self._job(self._resources.aclose).run()
-                self._is_closed = True
-            with contextlib.suppress(RuntimeError):  # An earlier call has stopped it.
+            try:
+                if not self._is_closed:
+                    self._job(self._resources.aclose).run()
+                    self._is_closed = True
                 self._loop.call_soon_threadsafe(self._stop.set)
-            self._thread.join()
+            except RuntimeError:
+                if (
+                    not self._is_closed
+                ):  # Else an earlier call, or a handler's, has closed the loop.
+                    raise
+            self._stopped.wait()
 
     def __enter__(self) -> Self:
         return self
@@ -333,13 +339,16 @@ class Publisher:
         return _Job(self._loop, alone)
 
 
-def _run(loop: asyncio.AbstractEventLoop, stop: asyncio.Event) -> None:
+def _run(loop: asyncio.AbstractEventLoop, stop: asyncio.Event, stopped: Latch) -> None:
     async def until_stopped() -> None:
         await stop.wait()
         await cancel(asyncio.all_tasks() - {asyncio.current_task()})
 
-    loop.run_until_complete(until_stopped())
-    loop.close()
+    try:
+        loop.run_until_complete(until_stopped())
+        loop.close()
+    finally:
+        stopped.set()
 
 
 def _close_all() -> None:

@@ -141,8 +141,12 @@ class _Survey:
 
     @property
     def highest_published(self) -> float:
-        """No `publish` of a later version is known to have returned. A mark's name may be false."""
-        return math.inf if self.is_blind else self.last.version
+        """No `publish` of a later version is known to have returned. A mark's name may be false,
+        so it counts only if there is nothing better to go by."""
+        if self.is_blind:
+            return math.inf
+        has_better = self.has_witness or self.signed_marks
+        return self.last.version if has_better else max(self.last.version, self.marked_version)
 
     @property
     def is_blind(self) -> bool:

@@ -31,7 +31,7 @@ class Latch:
 
     def wait(self) -> None:
         while not self._is_set:
-            self._wakeups.get()
+            self._wakeups.put(self._wakeups.get())  # A handler may wait within a wait.
 
 
 def core_count() -> int:
