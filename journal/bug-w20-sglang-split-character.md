@@ -35,3 +35,9 @@ would then lose its tokens when SGLang dies. So it was left at those.
 
 If SGLang dies there is nobody to ask, since the worker has no tokenizer (`test_the_whole_characters_before_a_split_one_outlast_sglang_s_death`).
 Asking beforehand, at each such step, would put a round trip after every token of indentation, and would still miss the last step.
+
+**Trying to break it again.** Another tester's 640 requests equalled stock SGLang's, and none of 370 aborted whole choices had an end token. But on a busy server 16 of 156 cut choices still lost characters, as SGLang then merges steps into one chunk.
+Such a chunk now counts as lagging (`test_a_cut_keeps_them_too_if_a_busy_server_has_merged_its_steps`), which costs each such cut choice one request to detokenize. The same case then lost nothing. With invalid bytes, a repeat can be missed: 8 of 600 simulated streams.
+
+**W25 is open, and no fix was tried.** If a later character of a stop string is split across tokens, SGLang's stream sends the start of that string. The worker streams for clients that don't, so they get it too, where a stock whole reply has none.
+The ids are right. Holding back the text's tail for such a client should mend it.

@@ -86,6 +86,24 @@ def test_a_cut_keeps_the_whole_characters_before_a_split_one() -> None:
     assert "".join(it["text"] for it in got).rstrip("\ufffd") == "a€"
 
 
+def test_a_cut_keeps_them_too_if_a_busy_server_has_merged_its_steps() -> None:
+    steps: list[Json] = [{"text": "a", "token_ids": [0, 1, 2]}]
+    got = asyncio.run(passed_on("completions", {"prompt": "hi", "return_token_ids": True}, steps))
+    assert "".join(it["text"] for it in got).rstrip("\ufffd") == "a€"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W25: SGLang's stream has it too")
+def test_a_whole_reply_lacks_all_of_a_stop_string_with_a_split_character() -> None:
+    steps: list[Json] = [
+        {"text": "a", "token_ids": [0]},
+        {"text": "中", "token_ids": [4]},
+        {"text": "", "token_ids": [2], "finish_reason": "stop", "matched_stop": "中€"},
+    ]
+    body = {"prompt": "hi", "stop": "中€", "stream": False}
+    got = asyncio.run(passed_on("completions", body, steps, {"text": "a", "finish_reason": "stop"}))
+    assert "".join(it["text"] for it in got) == "a"
+
+
 def test_a_cut_does_not_wait_for_the_next_step_to_give_that_text() -> None:
     async def steps() -> Chunks:
         yield {"choices": [{"index": 0, "text": "a", "token_ids": [0]}]}

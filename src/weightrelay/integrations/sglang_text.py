@@ -127,4 +127,6 @@ class LaggingText:
             return False
         if choice["text"]:
             so_far.texts.append(choice["text"])
-        return bool(so_far.ids and choice["text"][-1:] in ("", " "))
+        # A busy server merges steps, and then the text may be that of an earlier one.
+        has_several_steps = len(choice.get("token_ids") or []) > 1
+        return has_several_steps or bool(so_far.ids and choice["text"][-1:] in ("", " "))
