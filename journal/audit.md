@@ -228,6 +228,19 @@ All 64 scenarios, with seed 270107, 9 at a time on 14 cores: 575 faults, 1,156 p
 A tester noted two promises that the list lacks. A worker uses the lesser of its own lease and the publisher's, and a call that is interrupted commits whole or not at all.
 Both were broken, and have tests now ([the lease](bug-x-first-version-s-lease.md), [interrupts](bug-x-interrupted-at-the-start.md)).
 
+## Run 32, at 60be672
+
+All 64 scenarios, with seed 518204, 12 at a time on 18 cores: 579 faults, 1,157 publishes, 64,864 rollouts and 10,990 pins. It caught all 61 lies, 57 promises held, and nothing was unsure.
+**It lost no version, and gave no wrong bits, wrong tag or step back.** `swept_memory` now holds. Four small fixes came after it: of `restore`, of `close`, of a reader at an older worker, and of SGLang's cuts.
+
+| Scenario | Promises | What happened |
+|---|---|---|
+| `frozen_relay` | B8 | Known as T13. 31.3 s, where an ideal link needs 27.4. |
+| `overtaken_delta` | B8 | Known as T27. 87 s. |
+| `slow_relay` | B13 | Known as T14. 1.22 to 1.58 copies. |
+| `rot_beside_empty_relays` | B13, D20 | Known as T29. |
+| `small_tensors` | B17 | Known. |
+
 ## How long it takes
 
 In seconds, with the cluster's start: 185 minutes in all. `dark_region` and `slow_store` were timed while their bugs showed, which takes longer.

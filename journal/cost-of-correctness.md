@@ -55,3 +55,5 @@ Each run has seven deltas, and kills 180 workers, 69 of them in mid-transfer. Th
 - `restore` refuses without two stores that kept their disks, unless it is given `--accept-loss`.
 - `publish` raises where it used to send a keyframe that nobody had asked for.
 - Engines refuse dtypes, caches and options with which a tag would not be true.
+- `rotate switch` and `retire` refuse while a node can't load its keys ([more](bug-x-keys-that-do-not-load.md)), and a worker refuses while it makes deleted buffers again ([H21](bug-h21-emptied-shared-memory.md)).
+- vLLM is refused if it speculates on a CPU ([more](bug-x-vllm-request-options.md)).
