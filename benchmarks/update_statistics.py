@@ -16,7 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from weightrelay.errors import WeightRelayError
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.files.tensorfile import TensorFiles
 
 Bits = NDArray[np.uint16]
 Counts = NDArray[np.intp]

@@ -16,7 +16,7 @@ them. Paths are under `src/weightrelay/`, and old modules are written without th
 | archive, `io/pieces/archive` | `BlobStore` | `storage/disk.py`, `storage/bucket.py` |
 | depot, `io/pieces/depot` | `PieceCache` | `storage/cache.py` |
 | vault, `store/vault` | `DurableStore` | `store/durable.py` |
-| witness, mark, `io/log/witness` | high-water mark, `HighWaterMark` | `storage/high_water_mark.py` |
+| witness, mark, `io/log/witness` | high-water mark, `HighWaterMark` | `log/high_water_mark.py` |
 | to witness the log | `quorum_read` | `storage/stores.py` |
 | vigil; a break | `GapDetector`; a gap | `protocol/freshness.py` |
 | news | commit notification | `protocol/signed_head.py` |

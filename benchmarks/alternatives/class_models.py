@@ -15,7 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from weightrelay.codec.chunk import decode_chunk, encode_chunk
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.weights.dtypes import DTYPES
 
 Ints = NDArray[np.int64]

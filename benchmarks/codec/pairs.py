@@ -12,10 +12,10 @@ import numpy as np
 from benchmarks.alternatives.planes import Words
 from benchmarks.update_statistics import describe_step, load
 from weightrelay.errors import BadConfig
+from weightrelay.files import deltafile
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
 from weightrelay.local.synth_model import Precision
-from weightrelay.storage import deltafile
-from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 

@@ -14,8 +14,8 @@ from numpy.typing import NDArray
 
 from benchmarks.fleet.profiles import Profile
 from weightrelay.errors import BadConfig
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.local.synth import Synth
-from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.header import encode_header

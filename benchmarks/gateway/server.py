@@ -13,7 +13,7 @@ import aiohttp
 import msgspec
 from aiohttp import web
 
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.worker.engine import Json, Load, Request, Setup
 from weightrelay.worker.serving.replies import encode
 from weightrelay.worker.standin_engine import StandinEngine

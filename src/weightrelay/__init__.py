@@ -17,8 +17,8 @@ from weightrelay.errors import (
 )
 
 if TYPE_CHECKING:
+    from weightrelay.client.trust import worker_tls
     from weightrelay.publisher import Publisher, Ranks, Rows, Version
-    from weightrelay.trust import worker_tls
     from weightrelay.worker.attachment import Weights, attach
 
 __all__ = [
@@ -49,7 +49,7 @@ _HOMES = {
     "Version": "publisher",
     "Weights": "worker.attachment",
     "attach": "worker.attachment",
-    "worker_tls": "trust",
+    "worker_tls": "client.trust",
 }
 
 

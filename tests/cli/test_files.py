@@ -12,8 +12,8 @@ import pytest
 
 from tests.weights.files import Tensors, frame, read_with_safetensors, write_tensors
 from weightrelay.errors import BadConfig, Corrupt, WrongBase
+from weightrelay.files import deltafile
 from weightrelay.release import RELEASE
-from weightrelay.storage import deltafile
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES
 

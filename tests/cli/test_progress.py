@@ -9,10 +9,10 @@ import pytest
 
 from weightrelay.cli import diff, export, patch, publish, synth
 from weightrelay.config import Settings
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.publisher.restore import restore
 from weightrelay.runtime import progress
-from weightrelay.storage.tensorfile import TensorFiles
 
 
 @pytest.fixture

@@ -14,6 +14,7 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings, split_address
 from weightrelay.errors import Unavailable
 from weightrelay.local import etcd
+from weightrelay.log.etcd import Log
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
@@ -21,7 +22,6 @@ from weightrelay.protocol.messages import Replicate
 from weightrelay.publisher.restore import restore
 from weightrelay.runtime.retries import retry
 from weightrelay.storage.chain import named_manifest
-from weightrelay.storage.etcd import Log
 from weightrelay.storage.stores import Stores
 
 

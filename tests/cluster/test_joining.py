@@ -18,6 +18,7 @@ from tests.cluster.kit import Train, assert_one_clear_line, cli, flatten, joined
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.cli import wait
+from weightrelay.client.trust import WORKER_HOST_NAME
 from weightrelay.codec import packing
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import BadConfig
@@ -26,8 +27,7 @@ from weightrelay.local.probe import Probe
 from weightrelay.monitor.collector import read_fleet_status
 from weightrelay.net.keyring import Role
 from weightrelay.protocol.reports import MAX_REPORT_BYTES
-from weightrelay.trust import WORKER_HOST_NAME
-from weightrelay.unlisted import default_name, find_worker
+from weightrelay.worker.unlisted import default_name, find_worker
 
 LISTED = RegionNode(name="listed", region="eu", address="w.lab:1")
 CLUSTER = Cluster(

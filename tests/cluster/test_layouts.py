@@ -15,7 +15,7 @@ from tests.cluster.test_small_files import FILES, files_served, weights
 from tests.conftest import Launch
 from tests.ports import reserved_port
 from weightrelay.errors import BadWeights, Corrupt, Missing
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.files.tensorfile import TensorFiles
 
 MORE = weights(1) | {"more": np.ones(2)}
 

@@ -28,11 +28,11 @@ from tests.waiting import wait_until
 from weightrelay.config import split_address
 from weightrelay.errors import BadLog, BadWeights, Corrupt, NoSpace
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.reports import Publication
 from weightrelay.publisher.session import Session
-from weightrelay.storage.high_water_mark import HighWaterMark
 
 STORES = ["store-1", "store-2", "store-3"]
 ETCD = ["etcd-1", "etcd-2", "etcd-3"]

@@ -13,14 +13,14 @@ import pytest
 from tests.conftest import Launch
 from weightrelay.errors import Unavailable
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.log.tethers import PROMPT_S, Tethers
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import first_of
-from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores, ask_head
-from weightrelay.storage.tethers import PROMPT_S, Tethers
 from weightrelay.store.reader import Reader
 
 MEMBERS = ("etcd-1", "etcd-2", "etcd-3")

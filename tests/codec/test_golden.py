@@ -13,7 +13,7 @@ from tests.codec import reference
 from tests.weights.files import read_with_safetensors
 from weightrelay.codec.chunk import Coding
 from weightrelay.codec.piece import decode_piece, join_slices
-from weightrelay.storage.deltafile import DeltaFile, hash_files, patch
+from weightrelay.files.deltafile import DeltaFile, hash_files, patch
 
 GOLDEN = Path(__file__).parent / "golden"
 BASE, NEW, DELTA = (GOLDEN / name for name in ("base.safetensors", "new.safetensors", "1.delta"))

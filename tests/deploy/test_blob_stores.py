@@ -22,12 +22,12 @@ from weightrelay.config import Cluster, Settings
 from weightrelay.errors import BadLog, Forbidden, Missing, Unavailable
 from weightrelay.local import s3
 from weightrelay.local.network import loopback_ip
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
 from weightrelay.storage.disk import BlobStore, DiskBlobStore, key_of
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 

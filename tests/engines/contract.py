@@ -22,7 +22,7 @@ from typing import Any
 import pytest
 
 from weightrelay.errors import Rejected, Unavailable, WeightRelayError
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.engine import CheckingEngine, Engine, Json, Load, Request, Route
 from weightrelay.worker.serving.replies import Tally

@@ -27,6 +27,10 @@ from weightrelay.codec.chunk import decode_chunk, encode_chunk
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
 from weightrelay.config import Cluster, parse_cluster
 from weightrelay.errors import BadConfig, BadLog, Corrupt, Missing, Unavailable, WrongBase
+from weightrelay.files import deltafile
+from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
 from weightrelay.protocol import catchup, freshness, log, messages, retention, signed_head
 from weightrelay.protocol.announcements import (
@@ -58,10 +62,6 @@ from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
 from weightrelay.protocol.reports import Condition, Report
 from weightrelay.protocol.scheduler import PEER, Scheduler
 from weightrelay.protocol.tracker import owned_by
-from weightrelay.storage import deltafile
-from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import HighWaterMark
-from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.header import decode_header, encode_header

@@ -1,4 +1,4 @@
-"""The corner of etcd's JSON gateway that `storage/etcd.py` uses."""
+"""The corner of etcd's JSON gateway that `log/etcd.py` uses."""
 
 import asyncio
 import base64
@@ -8,8 +8,8 @@ from typing import Any
 from tests.simulation.fleet import Fleet
 from tests.simulation.loop import settle
 from tests.simulation.wire import Reply, Request
+from weightrelay.log.etcd import decode_state
 from weightrelay.protocol.log import LogState
-from weightrelay.storage.etcd import decode_state
 
 _STATE_KEY = base64.b64encode(b"/weightrelay/sim/state").decode()
 

@@ -40,6 +40,7 @@ from weightrelay.codec.chunk import Decoding, decode_chunks
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Corrupt, Fenced, Stale, Uncertain, WeightRelayError
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol import messages
@@ -64,7 +65,6 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.disk import DiskBlobStore
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
 from weightrelay.worker.node import Worker

@@ -21,13 +21,13 @@ from tests.simulation.wire import Reply, Request, Socket
 from tests.simulation.world import Trouble, World
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import Missing
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.log.tethers import Tethers
 from weightrelay.protocol.announcements import Series, Stalled
 from weightrelay.protocol.scheduler import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores, ask_head
-from weightrelay.storage.tethers import Tethers
 
 T = TypeVar("T")
 

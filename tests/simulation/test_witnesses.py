@@ -12,9 +12,9 @@ from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.wire import Reply, Request
 from tests.simulation.world import Trouble
+from weightrelay.log.etcd import process_of
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.log import LogState
-from weightrelay.storage.etcd import process_of
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
 from weightrelay.store.reader import Reader
 
@@ -298,7 +298,7 @@ def test_two_split_votes_in_a_row_cost_no_rollout() -> None:
 def _count_fetches_of_metrics(fleet: RealFleet) -> int:
     fleet.publishing = False
     fleet.world.run(10)
-    with patch("weightrelay.storage.tethers.process_of", wraps=process_of) as fetch:
+    with patch("weightrelay.log.tethers.process_of", wraps=process_of) as fetch:
         fleet.world.run(30)
     return fetch.call_count
 

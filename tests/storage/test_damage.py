@@ -15,6 +15,7 @@ import pytest
 
 from weightrelay.codec.piece import Attempt, Item, PieceName, encode_piece
 from weightrelay.errors import Missing, Unavailable
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
@@ -23,7 +24,6 @@ from weightrelay.protocol.messages import Inventory
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore, key_of
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.durable import DurableDisk, take_stock
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES

@@ -11,6 +11,7 @@ import pytest
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.errors import BadLog, Unavailable
+from weightrelay.log.etcd import Log, decode_state
 from weightrelay.protocol.log import (
     Keyframe,
     LogState,
@@ -19,7 +20,6 @@ from weightrelay.protocol.log import (
     supersede_compaction,
 )
 from weightrelay.protocol.manifest import Entry
-from weightrelay.storage.etcd import Log, decode_state
 
 HEAD = Entry(Attempt(1, 1, 5), "hash", b"", 9)
 FIRST = LogState("lab", 0, 2, 1, 7, HEAD, (Keyframe(HEAD, 9, False),), HEAD, lease_s=15.0)

@@ -14,9 +14,9 @@ from safetensors.numpy import save, save_file
 
 from tests.publisher.reading import tensors_of
 from weightrelay.errors import BadWeights, Corrupt
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher.files import contents_of
 from weightrelay.runtime import host
-from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.worker.mapping import MappedFile
 
 NO_TRACE = pytest.mark.xfail(
@@ -108,7 +108,7 @@ def test_a_writer_that_comes_during_the_check_sends_the_trainer_no_signal(path: 
     """SIGIO would end it."""
     script = """
 import fcntl, os, sys
-from weightrelay.storage.tensorfile import TensorFiles
+from weightrelay.files.tensorfile import TensorFiles
 control = fcntl.fcntl
 
 def and_a_writer_comes(fd, command, argument):

@@ -7,10 +7,10 @@ from typing import Any
 
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Settings
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.messages import Mark
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.reader import Reader
 
 

@@ -5,7 +5,7 @@ import pytest
 
 from tests.weights.files import Tensors, write_tensors
 from weightrelay.errors import Corrupt
-from weightrelay.storage.deltafile import hash_files
+from weightrelay.files.deltafile import hash_files
 from weightrelay.weights.layout import CHUNK_BYTES
 
 A = ("BF16", [2, 2], bytes(8))

@@ -10,7 +10,7 @@ from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
 from weightrelay.local.units import parse_size
 from weightrelay.net.keyring import Role
-from weightrelay.unlisted import default_name, find_worker
+from weightrelay.worker.unlisted import default_name, find_worker
 
 _COLOURS = {"ok": "green", "warn": "yellow", "fail": "red"}
 

@@ -1,6 +1,6 @@
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Threads, WeightsPath
-from weightrelay.storage import deltafile
+from weightrelay.files import deltafile
 
 
 def run(

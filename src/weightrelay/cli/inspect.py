@@ -6,7 +6,7 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.options import AsJson
-from weightrelay.storage.deltafile import DeltaFile
+from weightrelay.files.deltafile import DeltaFile
 
 
 def run(

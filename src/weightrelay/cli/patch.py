@@ -5,7 +5,7 @@ import typer
 
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Threads, WeightsPath
-from weightrelay.storage import deltafile
+from weightrelay.files import deltafile
 
 
 def run(

@@ -7,11 +7,11 @@ from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config, WeightsPath
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
 from weightrelay.publisher.files import contents_of
 from weightrelay.publisher.previous import Options, check_without_fencing
 from weightrelay.publisher.tensors import OnDisk
-from weightrelay.storage.tensorfile import TensorFiles
 
 
 def run(

@@ -21,7 +21,9 @@ from typing import Annotated, Any
 import aiohttp
 import msgspec
 
+from weightrelay.client.segments import has_media
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.sglang_choices import Chunks, as_choices, ids_in_step
 from weightrelay.integrations.sglang_dead_ends import (
@@ -41,8 +43,6 @@ from weightrelay.integrations.streams import (
 from weightrelay.publisher.files import QUANTIZATION_FILES, read_files
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.segments import has_media
-from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.worker.engine import Json, Load, Request, Route, Setup
 

@@ -18,6 +18,7 @@ import uvloop
 
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.publisher.casting import casts_to_fp16
@@ -34,7 +35,6 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.threads import Latch, core_count
 from weightrelay.runtime.unexpected import report_loop_error
-from weightrelay.storage.tensorfile import TensorFiles
 
 T = TypeVar("T")
 _LOCK_WAIT_S = 1.0  # for the lock of a future that the caller has

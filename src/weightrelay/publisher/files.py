@@ -6,9 +6,9 @@ from contextlib import closing
 from pathlib import Path
 
 from weightrelay.errors import BadConfig, BadWeights, Corrupt
+from weightrelay.files.tensorfile import InputFile
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.publisher.tensors import Tensors
-from weightrelay.storage.tensorfile import InputFile
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import FILE_PREFIX, TEMPLATES_FOLDER, Chunk, Layout, Tensor
 

@@ -20,6 +20,7 @@ from weightrelay.codec.chunk import UNCHANGED
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
 from weightrelay.config import Cluster, StoreNode, addresses_of
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
+from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Keyring, Role
@@ -42,7 +43,6 @@ from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
 from weightrelay.storage.chain import Supply, named_manifest
-from weightrelay.storage.etcd import Log
 from weightrelay.storage.remote import Remote
 from weightrelay.storage.stores import COPIES, Stores
 

@@ -15,6 +15,7 @@ from collections.abc import AsyncIterator, Iterator
 from weightrelay.codec.piece import Attempt
 from weightrelay.config import Cluster
 from weightrelay.errors import BadLog, Fenced, Unavailable, Uncertain, WeightRelayError
+from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol import log as changes
 from weightrelay.protocol.catchup import newest_keyframe
@@ -26,7 +27,6 @@ from weightrelay.protocol.reports import Publication
 from weightrelay.runtime import progress
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.retries import retry
-from weightrelay.storage.etcd import Log
 from weightrelay.storage.stores import Stores
 
 _BRIEFLY_S = 2.0

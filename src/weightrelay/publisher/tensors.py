@@ -13,11 +13,11 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
+from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher.casting import Cast, convert, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import Latch
-from weightrelay.storage.tensorfile import TensorFiles
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import FILE_PREFIX, Chunk, Tensor

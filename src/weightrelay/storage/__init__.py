@@ -1,1 +1,1 @@
-"""Where versions are kept: disks, S3, etcd and files, and how bits are rebuilt from them."""
+"""Where versions are kept, on disks and in S3, and how bits are rebuilt from them."""

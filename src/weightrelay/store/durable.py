@@ -16,6 +16,7 @@ from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.errors import Corrupt, Missing, Unavailable, WeightRelayError
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
@@ -26,7 +27,6 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache, scrub
 from weightrelay.storage.checks import open_manifest
 from weightrelay.storage.disk import BlobStore
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads

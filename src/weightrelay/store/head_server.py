@@ -6,6 +6,8 @@ from msgspec.structs import replace
 
 from weightrelay.codec.envelope import Sign
 from weightrelay.errors import Corrupt
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.manifest import Entry
@@ -20,8 +22,6 @@ from weightrelay.protocol.signed_head import (
     state_tag,
     unvouched,
 )
-from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.history import packed
 from weightrelay.store.reader import Reader
 from weightrelay.store.witness import Witness

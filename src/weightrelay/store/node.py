@@ -16,6 +16,9 @@ from msgspec.structs import replace
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName, is_compacted
 from weightrelay.config import Cluster, StoreNode, addresses_of, find_node
 from weightrelay.errors import BadLog, NoSpace, WeightRelayError
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.log.tethers import Tethers
 from weightrelay.net.access import Routes
 from weightrelay.net.bodies import read_body, send_blocks
 from weightrelay.net.client import Client
@@ -38,8 +41,6 @@ from weightrelay.runtime.waiting import ByteSemaphore
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.checks import open_manifest, open_signed_piece
 from weightrelay.storage.disk import DiskBlobStore
-from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.history import (
     HISTORY_PATH,
     STATUS_READERS,
@@ -49,7 +50,6 @@ from weightrelay.storage.history import (
 )
 from weightrelay.storage.paths import item_of
 from weightrelay.storage.stores import Stores
-from weightrelay.storage.tethers import Tethers
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer

@@ -3,7 +3,7 @@
 etcd can lose commits, and a store may have missed them, however briefly it looked away. But one of
 any two stores has seen each confirmed commit (`store/witness.py`). So every read that is signed for
 workers is checked against a second store's mark. With no second store, etcd's members must show
-that they have run ever since the last such check (`storage/tethers.py`).
+that they have run ever since the last such check (`log/tethers.py`).
 """
 
 import asyncio
@@ -12,6 +12,9 @@ from functools import partial
 
 from weightrelay.config import Settings
 from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
+from weightrelay.log.tethers import PROMPT_S, Tethers
 from weightrelay.protocol.freshness import read_period_s
 from weightrelay.protocol.log import LogState, check_follows, commit_prepared
 from weightrelay.protocol.messages import Mark
@@ -20,10 +23,7 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import SingleFlight, first_of
-from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.stores import Stores
-from weightrelay.storage.tethers import PROMPT_S, Tethers
 
 _READY_S = 5.0
 _SLOW_LOG_S = 2.0  # with no prompt read, though one is begun every second

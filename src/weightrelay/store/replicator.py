@@ -8,6 +8,7 @@ from functools import partial
 from weightrelay.codec.piece import Attempt, Item, PieceName, attempt_of, is_compacted
 from weightrelay.config import Cluster
 from weightrelay.errors import Corrupt, Forbidden, Missing, NoSpace, Unavailable
+from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
@@ -27,7 +28,6 @@ from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import COMPACTION_THREADS
-from weightrelay.storage.etcd import Log
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import DurableStore
 from weightrelay.store.reader import Reader

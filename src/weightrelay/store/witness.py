@@ -9,11 +9,11 @@ bucket's outage would be theirs. The bucket has a mark from just before the comm
 
 from functools import partial
 
+from weightrelay.log.etcd import Log
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.log import LogState, check_follows, commit_prepared, lost_commit
 from weightrelay.protocol.manifest import Entry
 from weightrelay.runtime.tasks import SingleFlight
-from weightrelay.storage.etcd import Log
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.store.durable import DurableStore
 from weightrelay.store.reader import Reader
 

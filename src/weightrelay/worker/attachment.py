@@ -23,7 +23,6 @@ import numpy.typing as npt
 
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Corrupt, PinRevoked, Stale
-from weightrelay.unlisted import default_name
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.hashing import hash_chunk
@@ -31,6 +30,7 @@ from weightrelay.weights.header import decode_header, header_size_bytes
 from weightrelay.weights.layout import WEIGHTS_FILE
 from weightrelay.worker.grants import SOUND, Grant, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
+from weightrelay.worker.unlisted import default_name
 
 Tensors = Mapping[str, npt.NDArray[Any]]
 

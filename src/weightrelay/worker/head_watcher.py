@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND, Read, read_period_s
@@ -24,7 +25,6 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.waiting import Notifier
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.timeline import Timeline
 
 _GOODBYE_TIMEOUT_S = 0.5

@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
 from weightrelay.errors import BadConfig, Missing, Stale
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
@@ -33,7 +34,6 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.stopping import OpenRequests, run_and_drain
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher

@@ -16,6 +16,7 @@ from weightrelay.codec.chunk import Decoding, hash_chunks
 from weightrelay.codec.piece import Piece, join_slices, plan_delta_pieces, plan_spans
 from weightrelay.config import Settings
 from weightrelay.errors import Corrupt, Unavailable, WeightRelayError, WrongBase
+from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.catchup import Route, Step, choose_keyframe, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.freshness import MAX_BEHIND
@@ -27,7 +28,6 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import core_count, in_thread
 from weightrelay.storage.chain import find_route, named_manifest
-from weightrelay.storage.high_water_mark import HighWaterMark
 from weightrelay.storage.rebuild import Rebuilder, Slot, fetch_slices, make_chunks
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers

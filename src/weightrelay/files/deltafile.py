@@ -26,10 +26,10 @@ from weightrelay.codec.piece import (
     plan_spans,
 )
 from weightrelay.errors import BadConfig, Corrupt, WrongBase
+from weightrelay.files.tensorfile import InputFile, TensorFiles
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, Entry, Manifest, PieceInfo
 from weightrelay.runtime import progress
 from weightrelay.runtime.writing import output_file, write_at
-from weightrelay.storage.tensorfile import InputFile, TensorFiles
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.header import MAX_HEADER_BYTES, Header, decode_header, encode_header
 from weightrelay.weights.layout import CHUNK_BYTES, Chunk, Layout

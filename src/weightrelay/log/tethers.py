@@ -24,6 +24,7 @@ from aiohappyeyeballs import AddrInfoType
 
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable, WeightRelayError
+from weightrelay.log.etcd import Sighting, from_most, hand_over, leader_by, process_of, sight
 from weightrelay.net.client import Client
 from weightrelay.net.transport import make_socket
 from weightrelay.protocol.log import LogState
@@ -31,7 +32,6 @@ from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, mark_seen
-from weightrelay.storage.etcd import Sighting, from_most, hand_over, leader_by, process_of, sight
 
 T = TypeVar("T")
 

@@ -1,0 +1,1 @@
+"""What a program that asks workers for rollouts uses."""

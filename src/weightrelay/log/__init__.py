@@ -1,0 +1,1 @@
+"""The version log in etcd, and how a node notices that it has gone backwards."""
