@@ -25,7 +25,7 @@ runs 1 and 2. Counts are of faults, publishes, rollouts and pins.
 | 13 | c58c655 | 536697 | `partial_partitions`, `stutters`, `crash_loops`, and first drafts of `slow_store` and `slow_relay` | 143, 118, 7,745, 1,265 | B13 | |
 | 14 | c58c655 | 848627 | `slow_store`, `lagging_relay`, `ailing_leader` | 10, 45, 5,116, 853 | B8, B13, B16, D4, D14 | |
 | 15 | c58c655, with the new check of B13 | 619564 | `lagging_relay`, `slow_relay`, `dark_region` | 11, 40, 4,176, 706 | B8, B13 | |
-| 16 | a8a75be | 318207 | 12 that fail stores, etcd and the bucket | 135, 237, 10,772, 1,790 | D14 in `ailing_leader` ([H19](bug-x-slow-etcd-leader.md)) | |
+| 16 | a8a75be | 318207 | 12 that fail stores, etcd and the bucket | 135, 237, 10,772, 1,790 | D14 in `ailing_leader` ([H19](bugs/x-slow-etcd-leader.md)) | |
 | 17 | 795b234 | 774031 | 12 of the link, relays and workers | 65, 207, 17,724, 2,712 | none | |
 | 18 | 6573f3b | 944276 | all 47 | 455, 925, 54,845, 9,217 | B13, B17 | |
 | 19 | 6573f3b, with first drafts of the new checks | 560735 | the 8 of `uses.py` | 20, 99, 4,571, 679 | D19, D35, D38, D47, all by [the drafts' own mistakes](#runs-18-to-20) | |
@@ -57,7 +57,7 @@ The checks were unchanged. The lie for D26 went uncaught in one batch, and that 
 
 | Scenario | Promises | What happened |
 |---|---|---|
-| `empty_disks` | B2 | The rig started an empty member of etcd without [the guard](bug-l2-empty-disk.md) that `deploy/` now has. The log went backwards, the stores said so, and `export` was refused. No number was used again. The rig now uses the guard, and run 9 held. |
+| `empty_disks` | B2 | The rig started an empty member of etcd without [the guard](bugs/l2-empty-disk.md) that `deploy/` now has. The log went backwards, the stores said so, and `export` was refused. No number was used again. The rig now uses the guard, and run 9 held. |
 | `chaos` | B13 | New. All that one relay sent was lost for 12 s. Afterwards the link carried 1.9 MB for a version of 0.33 MB, though its sibling had the two versions between. That fault alone did it again in two of four tries. Probably its requests waited in TCP, but we didn't trace them. |
 | `dark_region` | B13 | The check's fault, [since mended](#b13-after-a-power-cut). The power cut destroyed the region's copies, so 21.2 MB of keyframe and chain crossed again, once, in 22.5 MB. The promise allows that, but the check allows only 3 s of the link for each fault. |
 | `split_relays` | B8, B13 | Known as T1. Versions crossed twice, and one took 36 s. |
@@ -226,7 +226,7 @@ All 64 scenarios, with seed 270107, 9 at a time on 14 cores: 575 faults, 1,156 p
 | `swept_memory` | D14 | H21, which has been fixed since. |
 
 A tester noted two promises that the list lacks. A worker uses the lesser of its own lease and the publisher's, and a call that is interrupted commits whole or not at all.
-Both were broken, and have tests now ([the lease](bug-x-first-version-s-lease.md), [interrupts](bug-x-interrupted-at-the-start.md)).
+Both were broken, and have tests now ([the lease](bugs/x-first-version-s-lease.md), [interrupts](bugs/x-interrupted-at-the-start.md)).
 
 ## Run 32, at 60be672
 

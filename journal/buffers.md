@@ -51,6 +51,6 @@ Linux 5.14. Neither gained from more than four threads here; we allow eight.
 With buffers of 16 GB, at a load of 37, a start took 23.5 and 11.7 s, other tensors 10.6 and 9.1 s, and the longest stall was 56 ms.
 
 **What is left.** Allocation is only about twice as fast, and the kernel frees a file on one thread, at about 6 GB/s. Scaled
-to 140 GB, a start spends two or three minutes allocating, and a version with other tensors came about 85 s late, as did the one after it, [until the file was kept](bug-t11-added-tensor.md).
+to 140 GB, a start spends two or three minutes allocating, and a version with other tensors came about 85 s late, as did the one after it, [until the file was kept](bugs/t11-added-tensor.md).
 The worker serves and answers meanwhile. Room is judged by the file system's size alone: where memory is the tighter limit, a new
 buffer can grow while a reader is still unmapping the old one.

@@ -422,7 +422,7 @@ Found while hunting one failure of a deploy test. [The bucket's journal](bucket.
   restore. The epoch in a name now counts too. The check after the fix above found both of these.
 - **Left**, as each needs a bucket that loses objects or is tampered with, and none gives a wrong answer: if that mark is gone altogether,
   the epoch is still reused, and workers refuse until one more restore. And a false epoch just within the limit, once taken, can put the
-  cluster's own beyond it, so that a later restore declines. Both have [since been fixed](bug-l15-bucket-and-restore.md).
+  cluster's own beyond it, so that a later restore declines. Both have [since been fixed](bugs/l15-bucket-and-restore.md).
 
 ## A ring across two relays
 

@@ -15,7 +15,7 @@ Each run has only three deltas.
 | Link bytes over a delta's | 1.066, 1.067, 1.066 | 1.065, 1.064, 1.063 |
 
 **Time-to-fleet is 34% longer.** That is 21 to 23 times as fast as sending the full weights, so the benchmark now misses its aim of 25. Earlier in the work, 6cdd971 took 5.1 to 5.3 s.
-All of it comes after `publish` has returned. The likely cause is [hashing the whole buffer before the swap](bug-w2-old-hashes.md), on workers that
+All of it comes after `publish` has returned. The likely cause is [hashing the whole buffer before the swap](bugs/w2-old-hashes.md), on workers that
 have one core each, but we did not profile it. Every version was exact, no rollout was refused, and the workers' memory did not change.
 
 ## Under faults
@@ -49,11 +49,11 @@ Each run has seven deltas, and kills 180 workers, 69 of them in mid-transfer. Th
 
 ## What now waits or refuses
 
-- A first start needs every store, and a store with an empty disk doesn't count until it has heard from all the others ([L2](bug-l2-empty-disk.md)).
-- A swap waits for two stores to have saved the commit ([W3](bug-w3-step-back.md)).
-- With a bucket, a commit takes two steps, and a store that starts waits for the bucket to answer or fail ([L7](bug-l7-bucket-mark.md)).
+- A first start needs every store, and a store with an empty disk doesn't count until it has heard from all the others ([L2](bugs/l2-empty-disk.md)).
+- A swap waits for two stores to have saved the commit ([W3](bugs/w3-step-back.md)).
+- With a bucket, a commit takes two steps, and a store that starts waits for the bucket to answer or fail ([L7](bugs/l7-bucket-mark.md)).
 - `restore` refuses without two stores that kept their disks, unless it is given `--accept-loss`.
 - `publish` raises where it used to send a keyframe that nobody had asked for.
 - Engines refuse dtypes, caches and options with which a tag would not be true.
-- `rotate switch` and `retire` refuse while a node can't load its keys ([more](bug-x-keys-that-do-not-load.md)), and a worker refuses while it makes deleted buffers again ([H21](bug-h21-emptied-shared-memory.md)).
-- vLLM is refused if it speculates on a CPU ([more](bug-x-vllm-request-options.md)).
+- `rotate switch` and `retire` refuse while a node can't load its keys ([more](bugs/x-keys-that-do-not-load.md)), and a worker refuses while it makes deleted buffers again ([H21](bugs/h21-emptied-shared-memory.md)).
+- vLLM is refused if it speculates on a CPU ([more](bugs/x-vllm-request-options.md)).

@@ -365,7 +365,7 @@ No recorded history checks these:
 Seed 1 at 572d3da gave three refusals that the checker didn't excuse. etcd's leader was killed, both other
 members stood for election within 2 ms of each other, and the log could not be read for 3.0 s. The campaign's
 cutoff is 4 s, and counts on elections of at most 2. The workers' last reads were 4 s old for about 0.2 s, so
-they refused, as they must. The default cutoff of 15 s has room for this. It [now knows a split vote](bug-f6-h16-stalls.md).
+they refused, as they must. The default cutoff of 15 s has room for this. It [now knows a split vote](bugs/f6-h16-stalls.md).
 
 ## A fifth reader: stops, moves, rollback and the bucket
 
@@ -448,7 +448,7 @@ Those at 7490d4e were run by a reader who wrote none of the code, with `--jobs 8
 453cafc's diagnosis was checked apart. With the trainer killed in mid-publish, a bit was flipped in each of a store's 75 or so
 files. Before that commit, `history` alone was still rotten after 25 s, on each of the three stores. At 7490d4e, every committed
 file was back, byte for byte, within 11 s, also when all were cut short or emptied. A store that is restarted before
-its scrub still lost its `history`, [until L16](bug-l16-rotten-history.md).
+its scrub still lost its `history`, [until L16](bugs/l16-rotten-history.md).
 
 ## Another reader, at f00dfa6
 
@@ -523,9 +523,9 @@ compared with the old one over all 262,144 combinations of damage to the stores.
 
 ## Failing disks, every kept version, and pins beside engines
 
-The campaign had missed the losses of [L1](bug-l1-lost-commit.md) to L6. It now has more:
+The campaign had missed the losses of [L1](bugs/l1-lost-commit.md) to L6. It now has more:
 
-- **Passing I/O errors.** One store's reads fail with EIO, or those of all three, or one's file system is read-only. The first run found [a bug](bug-x-read-only-accounts.md).
+- **Passing I/O errors.** One store's reads fail with EIO, or those of all three, or one's file system is read-only. The first run found [a bug](bugs/x-read-only-accounts.md).
 - **Every kept version.** The auditor exports one of the last `keyframe_every` versions beside each head, and all of them at the end. Only a full store beside a fault of a
   second store excuses one, or a bucket that loses objects just before every store is lost.
 - **Readers under `--gateway`.** A pin counts for `forward`, so an engine must not answer from an older version after it. It doesn't count as the engine's being in time.
@@ -540,5 +540,5 @@ It still can't show L1, L2 or L4, as it loses the log only while the trainer is 
 
 The last was missed by 100 seeds at first. The operator waited until all had healed, and the lagging store already had the attempt whose commit was lost. Now half of the schedules differ in each.
 
-8 of the first 150 seeds of `roles` had been failing since [a full store may leave the older chain to others](bug-x-smaller-store.md). The ledger allowed that only under
+8 of the first 150 seeds of `roles` had been failing since [a full store may leave the older chain to others](bugs/x-smaller-store.md). The ledger allowed that only under
 `disk_limit_bytes`, and not on a full file system. It now does there too, and then demands that two copies remain.

@@ -1,6 +1,6 @@
 # The last store, after a break
 
-Since [W3](bug-w3-step-back.md) and [W16](bug-w16-last-store-fooled.md), every read counts as coming after a break, and an old
+Since [W3](bugs/w3-step-back.md) and [W16](bugs/w16-last-store-fooled.md), every read counts as coming after a break, and an old
 disk or a proxy no longer fools the last store.
 
 **Problem.** A store that has not read the log for `cutoff_s / 3` may have missed a takeover and a

@@ -64,7 +64,7 @@ and its link carries 1% more, which was over the limit already. Our guess, which
 
 ## Dense deltas in a row: not solved
 
-This was [solved later](bug-t3-dense-deltas.md).
+This was [solved later](bugs/t3-dense-deltas.md).
 
 Four deltas that each need 15.5 s of the link are published 11 s apart. The link stays full and the last is on time, but the middle ones arrive with it. The logs show
 why. Up to six connections share the link very unevenly, and one of them delivered a piece only every 4 to 6 s. A request can't be taken back, or taken over by the other

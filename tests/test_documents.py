@@ -47,9 +47,10 @@ def test_files_that_the_package_and_the_benchmarks_name_exist() -> None:
     assert [(path, name) for path, name in named if not is_in_tree(name)] == []
 
 
-def test_the_journal_lists_all_its_pages() -> None:
-    listed = {target for target, _ in _LINK.findall(prose(ROOT / "journal/README.md"))}
-    assert {page.name for page in ROOT.glob("journal/*.md")} - listed == {"README.md"}
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journal_lists_all_its_pages(folder: str) -> None:
+    listed = {target for target, _ in _LINK.findall(prose(ROOT / folder / "README.md"))}
+    assert {page.name for page in (ROOT / folder).glob("*.md")} - listed == {"README.md"}
 
 
 def test_the_attacks_that_the_threat_model_names_are_tests() -> None:

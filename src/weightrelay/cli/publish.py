@@ -33,7 +33,7 @@ def run(
     ] = False,
     # Lets a folder through whose files' times look like those of a save in progress (a gain that
     # was not measured). It is off since such a folder may mix two checkpoints. Turn it on for one
-    # that was downloaded or copied. See journal/bug-w9-checkpoint-saved-again.md.
+    # that was downloaded or copied. See journal/bugs/w9-checkpoint-saved-again.md.
     copied: Annotated[
         bool, typer.Option("--copied", help="Ignore the order in which the shards were written.")
     ] = False,

@@ -13,7 +13,7 @@ def run(
     config: Config,
     # Gets the fleet going when too few stores remember the log (a gain that was not measured). It
     # is off since it may drop published versions. Turn it on only once the missing disks are known
-    # to be gone for good. See journal/bug-l4-empty-witness.md.
+    # to be gone for good. See journal/bugs/l4-empty-witness.md.
     accept_loss: Annotated[
         bool,
         typer.Option("--accept-loss", help="Go on even if published versions may have been lost."),

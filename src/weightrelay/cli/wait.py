@@ -23,7 +23,7 @@ def run(
     ] = True,
     # Lets a procedure go on beside dead workers (a gain that was not measured). It is off since one
     # might come back with the old file. Set it to the number that you know to be gone. See
-    # journal/bug-l11-wait.md.
+    # journal/bugs/l11-wait.md.
     lost_workers: Annotated[
         int, typer.Option(min=0, help="Don't wait for this many silent workers to show the file.")
     ] = 0,

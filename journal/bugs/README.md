@@ -1,0 +1,210 @@
+# Bugs, one page each
+
+- [f1-cut-off-at-start](f1-cut-off-at-start.md): F1, a new worker that is cut off said that nothing was published
+- [f2-old-key](f2-old-key.md): F2, a publish after the switch was signed with the old key
+- [f3-f6-races-in-tests](f3-f6-races-in-tests.md): F3, F5 and F6, tests that raced or asked too little
+- [f7-slow-vllm-start](f7-slow-vllm-start.md): F7, a restarted vLLM that missed its 90 s
+- [h1-restore-fails](h1-restore-fails.md): H1, `restore` failed beside a full or slow store, and a worker waited for ever after it
+- [h2-full-of-what-nobody-needs](h2-full-of-what-nobody-needs.md): H2, publishing stopped on disks full of what nobody needed
+- [h3-hung-store-disk](h3-hung-store-disk.md): H3, one store's hung disk stopped export and the trainer
+- [h3-workers-disk](h3-workers-disk.md): H3, a hung disk kept a worker from every swap
+- [h4-bad-config](h4-bad-config.md): H4, one configuration stopped every vLLM
+- [h4-tied-head](h4-tied-head.md): H4, LoRA on a tied head
+- [h5-retired-key](h5-retired-key.md): H5, a worker could not start after a rotation
+- [h6-rot-during-load](h6-rot-during-load.md): H6, rot during an engine's load deadlocked the worker
+- [h7-file-changes-size](h7-file-changes-size.md): H7, a worker never joined while a small file kept changing size
+- [h8-paused-reader](h8-paused-reader.md): H8, a paused reader kept a restarted worker from serving
+- [h9-one-rank-hangs-the-others](h9-one-rank-hangs-the-others.md): H9, one rank hung the others
+- [h10-forks](h10-forks.md): H10, a forked child kept the publisher's port and memory, and hung in its calls
+- [h11-close](h11-close.md): H11, `close` hung a racing `publish`, and dropped the last version at exit
+- [h12-generation-config](h12-generation-config.md): H12, the callback stopped a run over its generation settings
+- [h12-refused-command-fences](h12-refused-command-fences.md): H12, a refused `publish` command fenced off the trainer
+- [h13-model-of-no-bytes](h13-model-of-no-bytes.md): H13, a model of no bytes was compacted for ever
+- [h14-bare-errors](h14-bare-errors.md): H14, a missing name and bare errors under FSDP2
+- [h15-left-open](h15-left-open.md): H15, seven things that the journal had left open
+- [l1-lost-commit](l1-lost-commit.md): L1, `publish` returned although its commit was lost
+- [l2-empty-disk](l2-empty-disk.md): L2, an empty store or member of etcd counted at once
+- [l3-failed-read](l3-failed-read.md): L3, one failed read deleted the last copy
+- [l4-empty-witness](l4-empty-witness.md): L4, `restore` took an empty store for a witness
+- [l5-silence-taken-for-loss](l5-silence-taken-for-loss.md): L5, a short outage made the trainer send a keyframe
+- [l6-rollback-without-room](l6-rollback-without-room.md): L6, a rollback released the version that it was reading
+- [l7-bucket-mark](l7-bucket-mark.md): L7, `publish` returned before the bucket had its mark
+- [l8-false-mark](l8-false-mark.md): L8, a false mark in the bucket chose what was restored
+- [l9-restore-deletes-older-chain](l9-restore-deletes-older-chain.md): L9, `restore` deleted the older chain
+- [l10-t9-unasked-keyframe](l10-t9-unasked-keyframe.md): L10 and T9, keyframes for a compaction that seemed stalled
+- [l11-wait](l11-wait.md): L11, `wait` took the unknown for well
+- [l12-what-is-a-copy](l12-what-is-a-copy.md): L12, files that counted as copies and were not
+- [l13-diff-overwrites-input](l13-diff-overwrites-input.md): L13, `diff` wrote over a shard of its input
+- [l14-four-stores](l14-four-stores.md): L14, four stores were accepted
+- [l15-bucket-and-restore](l15-bucket-and-restore.md): L15, four gaps with a bucket
+- [l16-rotten-history](l16-rotten-history.md): L16, a restarted store lost a rotten history
+- [s1-one-message](s1-one-message.md): S1, one message froze a store or a relay
+- [s2-announcements](s2-announcements.md): S2, announcements and standing requests filled a node's memory
+- [s3-pending-versions](s3-pending-versions.md): S3, a relay believed its sibling's pending versions
+- [s4-costly-body](s4-costly-body.md): S4, one request body froze a worker and took a gigabyte
+- [s5-long-prompt](s5-long-prompt.md): S5, one long prompt stopped the transformers engine
+- [s5-requests-to-servers](s5-requests-to-servers.md): S5, one request killed SGLang, or had vLLM killed
+- [s6-many-joins](s6-many-joins.md): S6, a worker that joined many times starved its region
+- [s7-python-code-published](s7-python-code-published.md): S7, a folder's Python code reached the workers
+- [s8-roles](s8-roles.md): S8, a worker reached nodes that it has no business with
+- [t2-woken-relay](t2-woken-relay.md): T2, a woken relay whose sibling failed sent old deltas ahead of the new one
+- [t4-restarted-relay](t4-restarted-relay.md): T4, a restarted relay owned pieces that it did not fetch
+- [t5-lingering-relay](t5-lingering-relay.md): T5 in part, a link's round trip excused a sibling that lingers
+- [t6-stall-at-a-time](t6-stall-at-a-time.md): T6, a region caught up, and relays repaired their files, a stall at a time
+- [t7-full-drain](t7-full-drain.md): T7, a full drain before a slow load missed the 30 s
+- [t8-short-lease](t8-short-lease.md): T8, a frozen relay outlasted a short lease
+- [w1-two-writers](w1-two-writers.md): W1, a failed attempt's bits were served under its retry's tag
+- [w2-old-hashes](w2-old-hashes.md): W2, a version was activated on hashes that were seconds old
+- [w3-step-back](w3-step-back.md): W3, a worker went back when etcd lost one commit
+- [w4-pin-then-gateway](w4-pin-then-gateway.md): W4, a client of both `attach` and the gateway saw the version go back
+- [w5-engines-round](w5-engines-round.md): W5, engines that rounded the weights
+- [w6-sglang-old-config](w6-sglang-old-config.md): W6, SGLang's old configuration under a new tag
+- [w7-hole-at-a-swap](w7-hole-at-a-swap.md): W7, with a stop string a swap cut a hole in a rollout's text
+- [w8-shards-taken-for-replicas](w8-shards-taken-for-replicas.md): W8, half of a tensor-parallel model
+- [w9-checkpoint-saved-again](w9-checkpoint-saved-again.md): W9, a checkpoint that was being saved again was published as a mixture
+- [w10-freed-tensors](w10-freed-tensors.md): W10, a tensor whose memory was freed
+- [w11-rounded-tensors](w11-rounded-tensors.md): W11, scales and FP32 layers that were rounded
+- [w12-published-names](w12-published-names.md): W12, names under FSDP2, and replicated layers
+- [w13-last-step-label](w13-last-step-label.md): W13, the last weights under another step
+- [w14-rotten-header](w14-rotten-header.md): W14, a reader kept a rotten header's tensors after the repair
+- [w15-another-cluster-s-history](w15-another-cluster-s-history.md): W15, `log` and `explain` answered for another cluster
+- [w16-last-store-fooled](w16-last-store-fooled.md): W16, an old disk or a proxy fooled the last store
+- [x-bodies-of-no-length](x-bodies-of-no-length.md): the 33rd tiny request with no Content-Length was refused
+- [x-byte-fallback](x-byte-fallback.md): the transformers engine garbled characters that are spelled in bytes
+- [x-closed-between-reads](x-closed-between-reads.md): a store that was stopping logged an unexpected error
+- [x-diverging-run](x-diverging-run.md): a few large deltas released every good version
+- [x-engine-writes](x-engine-writes.md): a model's own code wrote into the verified buffer
+- [x-export-overtaken](x-export-overtaken.md): an export of the head failed if a keyframe released its chain
+- [x-frozen-bucket-stop](x-frozen-bucket-stop.md): a frozen bucket kept a store from stopping
+- [x-fsdp1](x-fsdp1.md): FSDP1 published tied weights twice
+- [x-listed-and-joined](x-listed-and-joined.md): a fleet installed as documented was at risk for ever
+- [x-lost-image](x-lost-image.md): a rollout went on after a swap without its image
+- [x-minimum-on-rollout](x-minimum-on-rollout.md): `/rollout` ignored `X-Min-Weights-Version`
+- [x-neighbours-in-a-batch](x-neighbours-in-a-batch.md): in the transformers engine, a rollout's logprobs depended on its neighbours
+- [x-no-tokenizer](x-no-tokenizer.md): a version without a tokenizer was served with an empty one
+- [x-old-shards](x-old-shards.md): a folder's old shards were published in place of its new weights
+- [x-raised-lease](x-raised-lease.md): raising `lease_s` made workers refuse
+- [x-reasoning-as-answer](x-reasoning-as-answer.md): a swap turned a rollout's reasoning into its answer
+- [x-region-alert](x-region-alert.md): no critical alert for a region of joined workers that was cut off
+- [x-relays-foreign-folder](x-relays-foreign-folder.md): a relay took another cluster's data for its own
+- [x-relays-hung-disk](x-relays-hung-disk.md): one relay's hung disk made its region stale
+- [x-relays-power-cut](x-relays-power-cut.md): after a power cut no worker of the region started again
+- [x-rotation-crosses-again](x-rotation-crosses-again.md): a rotation made a version cross the link again
+- [x-router-logits](x-router-logits.md): the transformers engine aborted every batch of a model with `output_router_logits`
+- [x-sglang-chat-logprobs](x-sglang-chat-logprobs.md): a chat through SGLang lacked logprobs
+- [x-sglang-images](x-sglang-images.md): SGLang answered from an older version's image embeddings
+- [x-sglang-tied-head](x-sglang-tied-head.md): SGLang refused the checkpoint that it was started on
+- [x-smaller-store](x-smaller-store.md): a store with a smaller disk filled up with the kept keyframes
+- [x-unwritable-store](x-unwritable-store.md): `status` said OK while disks took no write
+- [x-vllm-reloads](x-vllm-reloads.md): vLLM kept Mamba's random convolutions, and never loaded Phi-2 or gpt-oss
+- [x-wait-and-the-bucket](x-wait-and-the-bucket.md): `wait` ignored a store that couldn't use the bucket
+- [b17-small-tensors](b17-small-tensors.md): B17, a delta of many small tensors
+- [x-bad-vouchers](x-bad-vouchers.md): copies deleted on the word of a rotting or a full store
+- [h17-h18-unequal-stores](h17-h18-unequal-stores.md): H17 and H18, a small store stayed behind or refused a rollback
+- [x-sglang-choices](x-sglang-choices.md): a cut unfinished SGLang's finished choices, and its last chunk was dropped
+- [x-files-left-behind](x-files-left-behind.md): named chat templates and `hf_quant_config.json` were not published
+- [x-final-message-of-parts](x-final-message-of-parts.md): `segments.chat` raised TypeError
+- [d44-older-nodes](d44-older-nodes.md): D44, older stores ignored the log's new fields
+- [t15-compaction-announced](t15-compaction-announced.md): T15, a compaction's announcements filled the link's allowance
+- [x-false-confirmation](x-false-confirmation.md): a store's unsigned word stopped the publisher
+- [h15-quota](h15-quota.md): H15, compaction restarted for ever under a quota
+- [x-read-only-accounts](x-read-only-accounts.md): failed deletions were counted as freed
+- [f6-h16-stalls](f6-h16-stalls.md): F6 and H16, a stalled `status`, a split vote and a traceback
+- [t16-slow-compaction](t16-slow-compaction.md): T16, a relay that compacted slowly lost its keyframe
+- [t12-peers-trickle](t12-peers-trickle.md): T12, a new worker whose peers all trickled
+- [t17-joining-at-a-compaction](t17-joining-at-a-compaction.md): T17, refuted: no peer had the pieces that a relay sent
+- [t10-starved-workers](t10-starved-workers.md): T10, impossible: a relay sends over 4 copies to workers that are short of CPU
+- [x-restore-without-witness](x-restore-without-witness.md): three more ways in which a restore lost versions or reused numbers
+- [x-stray-etcd](x-stray-etcd.md): an etcd that never joined counted as a member
+- [x-slow-store-reads](x-slow-store-reads.md): one slow store held up a restarted trainer
+- [x-unseen-outages](x-unseen-outages.md): `status` and the alerts missed five troubles
+- [x-slow-etcd-leader](x-slow-etcd-leader.md): the stores swamped a slow leader of etcd
+- [x-sglang-chat-as-completion](x-sglang-chat-as-completion.md): a chat through SGLang lost its settings at a swap, and changed with logprobs
+- [x-vllm-int8](x-vllm-int8.md): vLLM answered garbage for an INT8 model
+- [h15-vllm](h15-vllm.md): H15, a hung vLLM seemed ready, and a killed one leaked
+- [t3-dense-deltas](t3-dense-deltas.md): T3, short queues, and shares that can be taken over
+- [t1-parted-relays](t1-parted-relays.md): T1 and T20, relays hear of each other through the stores
+- [t14-swamped-relays](t14-swamped-relays.md): T14 and T12, pieces crossed twice for no worker
+- [x-slow-store](x-slow-store.md): one slow store made a whole region late
+- [x-outer-caches](x-outer-caches.md): vLLM answered from an older version's cache in a connector
+- [x-vllm-dies-in-a-load](x-vllm-dies-in-a-load.md): a vLLM that died in a load was not replaced for 600 s
+- [x-malformed-tool-call](x-malformed-tool-call.md): a malformed tool call vanished from vLLM's reply
+- [x-roberta-positions](x-roberta-positions.md): the transformers engine gave RoBERTa wrong positions
+- [t19-keyframe-after-a-cut](t19-keyframe-after-a-cut.md): T19, relays waited for each other while making a keyframe
+- [t11-full-size](t11-full-size.md): T11, open: at 140 GB a returning worker is late
+- [s9-huge-pending-version](s9-huge-pending-version.md): S9, a pending version that was claimed to be huge
+- [h15-container-limit](h15-container-limit.md): H15, a container's memory limit
+- [x-callback-ranks-disagree](x-callback-ranks-disagree.md): the callback's ranks disagreed about an uncertain version
+- [x-peft-names](x-peft-names.md): mixed LoRA and LLaMA-Adapter under PEFT's names
+- [x-slow-relay](x-slow-relay.md): one slow relay made its region late
+- [x-wait-before-tethers](x-wait-before-tethers.md): `wait` returned before a restarted store could stand alone
+- [x-busy-vllm](x-busy-vllm.md): a busy vLLM was taken for dead
+- [t13-frozen-relay](t13-frozen-relay.md): T13, in part: a frozen relay made a dense delta late
+- [t21-cold-region](t21-cold-region.md): T21, a region that started with nothing was late
+- [x-neighbours-top-logprobs](x-neighbours-top-logprobs.md): one request to vLLM falsified the others' top logprobs
+- [t22-very-slow-link](t22-very-slow-link.md): T22, deltas crossed a very slow link twice
+- [x-slow-engine](x-slow-engine.md): an engine that is slow to load missed the 30 s
+- [t11-added-tensor](t11-added-tensor.md): T11, a new layout freed and allocated both buffers
+- [x-vllm-frozen-load](x-vllm-frozen-load.md): a vLLM that froze in a load was waited for 600 s
+- [x-vllm-echo](x-vllm-echo.md): an echo lacked `prompt_logprobs`, and a cut one counted no tokens
+- [x-sglang-meta-info](x-sglang-meta-info.md): two options of SGLang's chats were refused or ignored
+- [x-empty-frames](x-empty-frames.md): empty frames froze relays and stores
+- [x-unasked-replies](x-unasked-replies.md): a relay's replies to nothing filled its workers' memory
+- [x-interrupted-accept-loss](x-interrupted-accept-loss.md): after an interrupted `--accept-loss`, a plain `restore` dropped versions
+- [x-quadratic-address](x-quadratic-address.md): one relay's report froze the monitor
+- [x-sglang-tool-calls](x-sglang-tool-calls.md): a call that the model never made
+- [x-continuation-options](x-continuation-options.md): options that mean something else after a cut
+- [x-vllm-warm-up](x-vllm-warm-up.md): a sound model was never served
+- [x-sglang-dead-ends](x-sglang-dead-ends.md): a grammar killed SGLang, and W21
+- [x-cancelled-submit](x-cancelled-submit.md): a cancelled `submit` could still commit
+- [x-conjugate-views](x-conjugate-views.md): a conjugate view was dropped as a tied weight
+- [x-tensor-as-file](x-tensor-as-file.md): a tensor could pass for a small file
+- [x-vllm-dead-rank](x-vllm-dead-rank.md): one of two ranks died, and the worker stayed ready
+- [x-small-losses](x-small-losses.md): routed experts, a count of tokens, and two ways to publish the wrong LoRA
+- [x-copy-lost-before-commit](x-copy-lost-before-commit.md): `publish` returned with one copy
+- [x-etcd-procedures](x-etcd-procedures.md): an old member undid a restore, and a replacement couldn't be run again
+- [x-region-not-starting](x-region-not-starting.md): no critical alert for a region that never got started
+- [x-operators-leads](x-operators-leads.md): an old key after `retire`'s check, and what `wait` overlooked
+- [h15-starved-stores](h15-starved-stores.md): H15, a store that was short of CPU was given handshakes to do
+- [x-split-region-limit](x-split-region-limit.md): a split region took twice its link limit
+- [t25-slow-store](t25-slow-store.md): T25, three cases of the link that held only with some seeds
+- [t26-dense-successor](t26-dense-successor.md): T26, a small version waited for the dense one after it
+- [t27-keyframe-overtakes](t27-keyframe-overtakes.md): T27, a keyframe makes the delta before it late (open)
+- [x-vllm-stop-and-reasoning](x-vllm-stop-and-reasoning.md): a stop string moved vLLM's reasoning into the answer
+- [x-vllm-dead-ends](x-vllm-dead-ends.md): a grammar's dead end on vLLM passed for a cut
+- [x-sglang-grammar-and-reasoning](x-sglang-grammar-and-reasoning.md): with token ids, a chat with a grammar skipped its reasoning
+- [x-sglang-streamed-logprobs](x-sglang-streamed-logprobs.md): a streamed chat with logprobs was a 503, and ids ran ahead of logprobs
+- [x-kept-files](x-kept-files.md): `keep_files` published no files when the head's manifest was out of reach
+- [x-lost-keyframe](x-lost-keyframe.md): a keyframe that every store had lost was never made again
+- [x-partial-keyframe](x-partial-keyframe.md): an abandoned keyframe without its first piece stayed on the disk
+- [x-wait-after-a-relay](x-wait-after-a-relay.md): `wait` missed the workers of a relay that had just stopped
+- [x-invented-history](x-invented-history.md): a lying relay could crowd the true versions out of the history
+- [x-relay-reserves-room](x-relay-reserves-room.md): a relay could take up a store's room with one request
+- [x-hanging-dns](x-hanging-dns.md): two peers whose names hung in DNS kept a worker from reaching its relays
+- [x-stuck-worker-alert](x-stuck-worker-alert.md): one stuck worker kept the alert for slow versions from firing
+- [x-goodbye-to-a-frozen-relay](x-goodbye-to-a-frozen-relay.md): a worker that stopped while its relay was frozen was later shown as not answering
+- [x-monitors-bucket](x-monitors-bucket.md): after a move from a bucket, two critical alerts fired for good
+- [x-emptied-store](x-emptied-store.md): a store whose files were deleted while it ran stayed full
+- [x-three-timeouts](x-three-timeouts.md): beside a full store and a dead one, `publish` raised only after three timeouts
+- [x-full-and-dead-alert](x-full-and-dead-alert.md): no critical alert fired with one store down and another full
+- [h20-forgotten-worker](h20-forgotten-worker.md): H20, a running worker that was cut off was forgotten after 15 minutes
+- [h21-emptied-shared-memory](h21-emptied-shared-memory.md): H21, a worker whose shared memory was emptied refused every pin; a pin or an engine could silently lack a deleted file
+- [x-keys-that-do-not-load](x-keys-that-do-not-load.md): a rotation cut off a node that could not load its new keys
+- [t29-rot-beside-empty-relays](t29-rot-beside-empty-relays.md): T29, beside emptied relays, a worker's rot is repaired over the link
+- [x-tensors-without-values](x-tensors-without-values.md): a `None` was left out of a version, and lazy zeros were published as garbage
+- [x-restore-ignores-prepared](x-restore-ignores-prepared.md): `restore` dropped or refused a version that a signed mark showed prepared
+- [x-unsigned-marks-restore](x-unsigned-marks-restore.md): with no signed mark of the head, `restore` passed over it
+- [x-closed-socket](x-closed-socket.md): a peer that left tripped an "unexpected error" in a relay
+- [x-sglang-nan-logits](x-sglang-nan-logits.md): W18, SGLang sampled at random from logits that were NaN (in part open)
+- [x-vllm-defaults](x-vllm-defaults.md): vLLM normalised images with random numbers, and kept a cache's random scales
+- [x-vllm-split-character](x-vllm-split-character.md): after a cut inside a character, vLLM repeated the prompt, and stopped on it
+- [x-transformers-split-run](x-transformers-split-run.md): a cut in a run of split characters lost whole ones
+- [x-vllm-request-options](x-vllm-request-options.md): `top_k` killed a vLLM that speculates on a CPU, `vllm_xargs` gave a 503, and `prompt_embeds` were not counted
+- [x-vllm-seed-on-a-cpu](x-vllm-seed-on-a-cpu.md): a request with a seed killed vLLM on a CPU
+- [t30-reads-on-a-full-link](t30-reads-on-a-full-link.md): T30, reads of the head are too slow on a full link (open)
+- [x-interrupted-at-the-start](x-interrupted-at-the-start.md): an interrupted publish committed a mixture of steps, or hung the publisher
+- [x-first-version-s-lease](x-first-version-s-lease.md): a worker judged the first version by its own longer lease
+- [x-deleted-mark](x-deleted-mark.md): a running store did not write its deleted high-water mark again
+- [x-falsely-full](x-falsely-full.md): a store with room took itself for full, and deleted its older chain
+- [w20-sglang-split-character](w20-sglang-split-character.md): W20, a cut on SGLang dropped whole characters before a split one, and its stream repeats some (in part open)
+- [h24-forked-child-s-exit](h24-forked-child-s-exit.md): H24, a forked child that ends by `sys.exit` crashes (open)

@@ -1,0 +1,25 @@
+# T13, in part: a frozen relay made a dense delta late
+
+**How it showed.** A delta of 23% of the weights took 34 to 36 s if a relay froze in mid-transfer. Found by the review of transfer, and by the audit's `frozen_relay`.
+
+**Cause.** The frozen relay's kernel went on taking all that it had requested, and that then crossed again.
+
+**Fix.** [Short queues](t3-dense-deltas.md). A freeze now costs about 2.4 s: a second for bytes that cross again, and the rest while the other connection speeds up.
+
+| On real processes, from the call of `publish` | The link needs | No fault | A relay frozen |
+|---|---|---|---|
+| 22.6% of the weights | 26.9 s | 28.1 s | 29.7 s |
+| 23.9% | 28.4 s | 29.4 s | 31.7 s |
+
+**Still open.** So the limit is near 23%, and promise B8's is 24.3%. The script now uses the larger delta. Queues of a second were a little worse, and much shorter ones would not cover a round trip.
+
+Measured again after [T22](t22-very-slow-link.md), the larger delta took 29.5 s with no fault and 31.0 s with the freeze. At 24.3% it would need about 30.0 s with no fault, which leaves nothing for a freeze.
+That costs at least one piece and a round trip (0.3 s), and up to 3 s if it comes at the very end. So the time would have to come from the case with no fault. We have not tried that.
+
+We did try shorter queues, of a quarter of a second and two spare pieces. The freeze then gave 30.3 and 30.9 s, against 30.6 and 30.8 without them, on a busy machine. We didn't keep them.
+
+**Test.** `test_a_relay_that_freezes_in_mid_transfer_wastes_little_of_the_link`.
+
+**Cost.** See T3.
+
+**Trying to break it.** The audit's `frozen_relay` held with a fresh seed, at 29.5 s.
