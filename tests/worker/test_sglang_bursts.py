@@ -12,7 +12,7 @@ from aiohttp.test_utils import RawTestServer
 
 from weightrelay.errors import Unavailable
 from weightrelay.integrations import sglang
-from weightrelay.integrations.sglang_choices import Chunks, as_choices
+from weightrelay.integrations.sglang.choices import Chunks, as_choices
 from weightrelay.worker.engine import Json, Request, Setup
 
 TOKEN = "a"

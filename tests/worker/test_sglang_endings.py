@@ -11,10 +11,10 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from weightrelay.errors import Rejected, Unavailable
-from weightrelay.integrations import sglang
 from weightrelay.integrations.sglang import SglangEngine
-from weightrelay.integrations.sglang_choices import Chunks
-from weightrelay.integrations.sglang_text import LaggingText
+from weightrelay.integrations.sglang import engine as sglang
+from weightrelay.integrations.sglang.choices import Chunks
+from weightrelay.integrations.sglang.text import LaggingText
 from weightrelay.worker.engine import Json, Request, Route, Setup
 from weightrelay.worker.serving.replies import Tally
 

@@ -11,7 +11,7 @@ import pytest
 
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.sglang_folder import check_unchanged
+from weightrelay.integrations.sglang.folder import check_unchanged
 
 Start = Callable[[str], int]
 LISTEN = """

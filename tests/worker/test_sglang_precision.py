@@ -10,7 +10,7 @@ import pytest
 from ml_dtypes import bfloat16, float8_e4m3fn
 
 from weightrelay.errors import BadConfig, BadWeights
-from weightrelay.integrations.sglang import _check_folder, _check_precision
+from weightrelay.integrations.sglang.engine import _check_folder, _check_precision
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import encode_header
 from weightrelay.weights.layout import Layout, Tensor

@@ -16,7 +16,7 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from functools import partial
 
-from weightrelay.integrations.sglang_choices import Chunks
+from weightrelay.integrations.sglang.choices import Chunks
 from weightrelay.worker.engine import Json
 
 _PART = "\ufffd"  # stands for part of a character

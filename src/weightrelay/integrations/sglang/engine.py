@@ -25,14 +25,14 @@ from weightrelay.client.segments import has_media
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.integrations.precision import beyond, dtype_for
-from weightrelay.integrations.sglang_choices import Chunks, as_choices, ids_in_step
-from weightrelay.integrations.sglang_dead_ends import (
+from weightrelay.integrations.sglang.choices import Chunks, as_choices, ids_in_step
+from weightrelay.integrations.sglang.dead_ends import (
     check_logits,
     without_dead_ends,
     without_even_draws,
 )
-from weightrelay.integrations.sglang_folder import check_unchanged
-from weightrelay.integrations.sglang_text import LaggingText, without_echoes
+from weightrelay.integrations.sglang.folder import check_unchanged
+from weightrelay.integrations.sglang.text import LaggingText, without_echoes
 from weightrelay.integrations.streams import (
     broken_as_unavailable,
     check_sizes,

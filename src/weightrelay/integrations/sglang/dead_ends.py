@@ -11,7 +11,7 @@ from collections.abc import Callable, Iterator
 from itertools import zip_longest
 
 from weightrelay.errors import BadWeights, Rejected, Unavailable
-from weightrelay.integrations.sglang_choices import Chunks
+from weightrelay.integrations.sglang.choices import Chunks
 from weightrelay.worker.engine import Json, Route
 
 _ROUNDING = 1e-5  # of a logprob in FP32
