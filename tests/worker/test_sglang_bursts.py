@@ -11,7 +11,7 @@ from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
 from weightrelay.errors import Unavailable
-from weightrelay.integrations import sglang
+from weightrelay.integrations.sglang import engine as sglang
 from weightrelay.integrations.sglang.choices import Chunks, as_choices
 from weightrelay.worker.engine import Json, Request, Setup
 
