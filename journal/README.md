@@ -14,6 +14,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [choosing](choosing.md): which coding a chunk gets
 - [keyframes](keyframes.md): coding with no base
 - [threads](threads.md): many threads, and the GIL
+- [kernel-speed](kernel-speed.md): a faster kernel, and one for arm64
 
 **Publishing, and keeping it safe**
 

@@ -103,7 +103,7 @@ and the trainer's one core gives half of that back. The publisher's batches came
 - Below 5 to 10% changed it is slower than the baseline, whose time goes with the changes and not with
   the words. Below 0.5%, expect encoding to fall under 0.8 times XOR + zstd. Asking groups of words first
   would help there; on paper it saves a third at 3% and half at 0.5%. Not built.
-- Without AVX2, as on arm64, it is 3 to 6 times slower than the baseline up to 3%. NEON loops are owed.
+- Without AVX2, as on arm64, it is 3 to 6 times slower than the baseline up to 3%. NEON loops [came later](kernel-speed.md).
 - Small tensors at 0.5% pay for their headers. A model much under 300 MB is likely over 1.10 times its
   entropy there.
 - A chunk with a few dense rows falls back on the baseline's gaps, and gains nothing.

@@ -38,13 +38,16 @@ class Job:
     reset: Callable[[], None] = lambda: None
 
 
-def measure_scaling(pair: Pair, thread_counts: list[int], rounds: int) -> Scaling:
-    jobs = _jobs(pair)
+def measure_scaling(
+    pair: Pair, thread_counts: list[int], rounds: int, only: list[str] | None = None
+) -> Scaling:
+    every_job = _jobs(pair)
+    jobs = {name: every_job[name] for name in only or every_job}
     chunk_count = len(chunks_of(pair.tensors))
     speeds: dict[str, dict[int, list[float]]] = {name: {} for name in jobs}
     # One pool throughout, so that no run pays for starting threads or for their scratch memory.
     with ThreadPoolExecutor(max(thread_counts)) as pool:
-        _time_s(pool, max(thread_counts), jobs[ENCODE], chunk_count)
+        _time_s(pool, max(thread_counts), every_job[ENCODE], chunk_count)
         for threads in thread_counts * rounds:
             for name, job in jobs.items():
                 taken_s = _time_s(pool, threads, job, chunk_count)

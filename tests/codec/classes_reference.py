@@ -40,7 +40,8 @@ def encode(new_bytes: bytes, base_bytes: bytes, mantissa_bits: int) -> bytes:
     first, widths = _buckets(depths[changed], shifts[classes[changed]])
     extras = _to_bits(folded - first, widths)
 
-    lanes = 16 if len(steps) < 1024 and len(base) <= 1 << 18 else 64
+    is_small = len(steps) < 1024 and len(base) <= 1 << 18
+    lanes = 16 if is_small else 64 if len(steps) < 4096 else 128
     model = Model(top, lanes, shifts, _fit_levels(classes, depths))
     carried = _Bits(extras[: 15 * lanes])
     states = FLOOR + carried.take_each(np.full(lanes, 15))
@@ -119,12 +120,12 @@ def _sample(items: Ints, size: int) -> tuple[Ints, int]:
 
 
 def _fit_top(exponents: Ints) -> int:
-    sample = np.sort(_sample(exponents, 1024)[0])
+    sample = np.sort(_sample(exponents, 256)[0])
     return int(sample[-1 - len(sample) // 32])
 
 
 def _fit_shifts(classes: Ints, folded: Ints) -> Ints:
-    classes, lengths = _sample(classes, 4096)[0], _bit_length(_sample(folded, 4096)[0] | 1)
+    classes, lengths = _sample(classes, 1024)[0], _bit_length(_sample(folded, 1024)[0] | 1)
     shifts = [1]
     for class_ in range(16):
         own = lengths[classes == class_]
@@ -134,8 +135,8 @@ def _fit_shifts(classes: Ints, folded: Ints) -> Ints:
 
 def _fit_levels(classes: Ints, depths: Ints) -> list[Ints]:
     tags = depths * 16 + classes
-    of_all, all_stride = _sample(tags, 16384)
-    of_changed, stride = _sample(tags[depths > 0], 32768)
+    of_all, all_stride = _sample(tags, 4096)
+    of_changed, stride = _sample(tags[depths > 0], 4096)
     counts = np.bincount(np.append(of_all[of_all < 16], of_changed), minlength=256).reshape(16, 16)
     rows = []
     for round_ in range(depths.max()):
@@ -156,7 +157,8 @@ def _level(yeses: int, yes_stride: int, nos: int, no_stride: int) -> int:
 
 
 def _header(model: Model, states: Ints) -> Ints:
-    fields = [(model.top, 8), (len(model.levels), 4), (int(model.lanes == 64), 1)]
+    rounds, is_64 = (len(model.levels), 4), (int(model.lanes == 64), 1)
+    fields = [(model.top, 8), *([(0, 4), rounds] if model.lanes == 128 else [rounds, is_64])]
     rows = [row if r < CLASSED_ROUNDS else row[:1] for r, row in enumerate(model.levels)]
     for row in (model.shifts, *rows):
         fields.append((row[0], 6))
@@ -181,7 +183,8 @@ def _read_header(bits: "_Bits") -> tuple[Model, Ints]:
             values.append(values[-1] + (-(code // 2) if code % 2 else code // 2))
         return np.resize(values, 16)
 
-    top, rounds, lanes = bits.take(8), bits.take(4), 64 if bits.take(1) else 16
+    top, rounds = bits.take(8), bits.take(4)
+    rounds, lanes = (rounds, 64 if bits.take(1) else 16) if rounds else (bits.take(4), 128)
     model = Model(
         top, lanes, row(16), [row(16 if r < CLASSED_ROUNDS else 1) for r in range(rounds)]
     )
@@ -194,7 +197,7 @@ def _read_header(bits: "_Bits") -> tuple[Model, Ints]:
 
 class _Bits:
     def __init__(self, bits: Ints) -> None:
-        self._bits = np.append(bits, np.zeros(1024, np.int64))
+        self._bits = np.append(bits, np.zeros(2048, np.int64))
         self.taken = 0
 
     def take(self, width: int) -> int:

@@ -11,9 +11,10 @@ from blake3 import blake3
 
 from tests.codec import reference
 from tests.weights.files import read_with_safetensors
-from weightrelay.codec.chunk import Coding
+from weightrelay.codec.chunk import Coding, decode_chunk
 from weightrelay.codec.piece import decode_piece, join_slices
 from weightrelay.files.deltafile import DeltaFile, hash_files, patch
+from weightrelay.weights.dtypes import DTYPES
 
 GOLDEN = Path(__file__).parent / "golden"
 BASE, NEW, DELTA = (GOLDEN / name for name in ("base.safetensors", "new.safetensors", "1.delta"))
@@ -42,6 +43,14 @@ def test_the_first_delta_by_class_still_applies(tmp_path: Path) -> None:
         assert delta.count_codings() == {Coding.BY_CLASS: 3}
     patch(base, GOLDEN / "classes.delta", tmp_path / "new")
     assert (tmp_path / "new").read_bytes() == new.read_bytes()
+
+
+def test_the_first_chunk_in_128_lanes_still_applies() -> None:
+    out = bytearray((GOLDEN / "lanes.base").read_bytes())
+    coded = (GOLDEN / "lanes.chunk").read_bytes()
+    assert (coded[0], coded[2] % 16) == (Coding.BY_CLASS, 0)
+    decode_chunk(coded, memoryview(out), memoryview(out), DTYPES["BF16"])
+    assert blake3(out).hexdigest(16) == "32ab38e7fa5f84db7494c8d438792af3"
 
 
 def unseal(sealed: bytes) -> bytes:

@@ -2,26 +2,30 @@
 
 import shutil
 import subprocess
+from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 from tests.codec.odd_updates import CHANGES, PLACES, odd_update
+from tests.codec.test_classes import update
 from weightrelay.codec.chunk import Coding, coding_of, encode_chunk
 from weightrelay.codec.planes import WIDTHS
 from weightrelay.weights.dtypes import DTYPES
+from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.layout import CHUNK_BYTES
 
 KERNEL = Path(__file__).parents[2] / "src/weightrelay/codec/kernel"
 # As in setup.py. Left to itself, a compiler for arm64 fuses multiplying and adding.
 FLAGS = ["-O3", "-fno-tree-slp-vectorize", "-ffp-contract=off", "-Wall", "-Wextra", "-Werror"]
+ARM64 = ["aarch64-linux-gnu-gcc", "-static"]
 
 
 @pytest.mark.parametrize(
     ("compiler", "emulator"),
-    [(["clang"], []), (["aarch64-linux-gnu-gcc", "-static"], ["qemu-aarch64"])],
-    ids=["clang", "arm64"],
+    [(["clang"], []), (ARM64, ["qemu-aarch64"]), ([*ARM64, "-U__ARM_NEON"], ["qemu-aarch64"])],
+    ids=["clang", "arm64", "plain C"],
 )
 def test_another_build_gives_the_same_bytes(
     compiler: list[str], emulator: list[str], tmp_path: Path
@@ -34,15 +38,23 @@ def test_another_build_gives_the_same_bytes(
     sources.append(Path(__file__).with_name("round_trip.c"))
     subprocess.run([*compiler, *FLAGS, f"-I{KERNEL}", *sources, "-o", program], check=True)
 
-    rng, seen = np.random.default_rng(1), set()
-    for index, name in enumerate([*DTYPES, *["BF16", "F16"] * len(CHANGES)]):
-        sizes = [CHUNK_BYTES, int(rng.integers(100_000)), int(rng.integers(1000))]
-        size_bytes = int(rng.choice(sizes))
-        change, place = CHANGES[index % len(CHANGES)], str(rng.choice(list(PLACES)))
-        new, base = odd_update(rng, DTYPES[name], size_bytes, "normal", change, place)
+    seen = set()
+    for index, (name, new, base) in enumerate(updates()):
         delta = encode_chunk(memoryview(new), memoryview(base), DTYPES[name])
         keyframe = encode_chunk(memoryview(new), None, DTYPES[name])
         seen |= {coding_of(delta), coding_of(keyframe)}
         command = [*emulator, str(program), WIDTHS[name].decode()]
-        assert subprocess.check_output(command, input=base + new) == delta + keyframe, index
+        expected = delta + hash_chunk(new) + keyframe + hash_chunk(new)
+        assert subprocess.check_output(command, input=base + new) == expected, index
     assert seen >= set(Coding) - {Coding.UNCHANGED}
+
+
+def updates() -> Iterator[tuple[str, bytes, bytes]]:
+    rng = np.random.default_rng(1)
+    for index, name in enumerate([*DTYPES, *["BF16", "F16"] * len(CHANGES)]):
+        sizes = [CHUNK_BYTES, int(rng.integers(100_000)), int(rng.integers(1000))]
+        size_bytes = int(rng.choice(sizes))
+        change, place = CHANGES[index % len(CHANGES)], str(rng.choice(list(PLACES)))
+        yield name, *odd_update(rng, DTYPES[name], size_bytes, "normal", change, place)
+    for rate in (1e-7, 3e-7, 1e-5):  # These are coded by class, in 16, 64 and 128 lanes.
+        yield "BF16", *update("BF16", 100_001, rate, seed=1, wild=0.0001)

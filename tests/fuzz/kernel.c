@@ -107,11 +107,34 @@ static size_t damage(byte *coded, size_t size) {
 
 /* ---- The checks ---- */
 
+static bool is_hash_of(const byte *bytes, size_t size, const byte *hash) {
+    byte plain[HASH_BYTES];
+    digests()->hash(bytes, size, NULL, plain);
+    return !memcmp(hash, plain, HASH_BYTES);
+}
+
+static uint64_t checksum_of(const byte *bytes, size_t size) {
+    Checksum checksum = {0};
+    if (bytes) digests()->add_to_checksum(&checksum, bytes, size, NULL);
+    return total_of(&checksum);
+}
+
+/* `encode_chunk`, as the publisher does it. */
+static size_t capture(const Chunk *chunk, const byte *new) {
+    size_t size = chunk->size_bytes;
+    byte *copy = place(out_room, size);
+    Captured captured;
+    size_t coded = capture_chunk(chunk, checksum_of(chunk->base, size), new, copy, &captured);
+    assert(!memcmp(copy, new, size) && is_hash_of(new, size, captured.hash));
+    assert(captured.checksum == checksum_of(new, size));
+    return coded;
+}
+
 /* The chooser's coding, or one that it might never pick. Nothing, if that can't be had. */
 static size_t encode(const Chunk *chunk, const byte *new, size_t way, byte *coded) {
     byte *written = chunk->scratch->coded;
     if (way == 0) {
-        size_t size = encode_chunk(chunk, new);
+        size_t size = noise() % 2 ? encode_chunk(chunk, new) : capture(chunk, new);
         assert(size <= chunk->size_bytes + 1);
         memcpy(coded, written, size);
         return size;
@@ -133,7 +156,12 @@ static bool decode_on_each(Chunk chunk, const byte *coded, size_t size, byte *ag
         memcpy(out, base, chunk.size_bytes);
         chunk.scratch = scratches[isa];
         chunk.base = in_place ? out : chunk.base ? base : NULL;
-        bool decoded = decode_chunk(&chunk, (Reader){at, at + size}, out);
+        Reader reader = {at, at + size};
+        byte hash[HASH_BYTES];
+        bool is_hashed = noise() % 4 == 0;
+        bool decoded = is_hashed ? decode_and_hash(&chunk, reader, out, hash)
+                                 : decode_chunk(&chunk, reader, out);
+        assert(!decoded || !is_hashed || is_hash_of(out, chunk.size_bytes, hash));
         if (isa == PORTABLE) accepted = decoded, memcpy(agreed, out, chunk.size_bytes);
         assert(decoded == accepted && !memcmp(out, decoded ? agreed : base, chunk.size_bytes));
     }
@@ -147,14 +175,15 @@ static byte coded[ROOM], again[ROOM], decoded[MAX_CHUNK_BYTES];
  * with the lowest, every answer is a surprise, and with the highest, a decoder gets to the end. */
 static void try_worst_case(size_t count, int level) {
     Word *base = (Word *)place(base_room, 2 * count), *new = (Word *)place(new_room, 2 * count);
-    size_t stride = count / 4096 | 1;
+    size_t stride = count / 1024 | 1;
     for (size_t i = 0; i < count; i++)
         base[i] = noise(), new[i] = base[i] + (i % stride ? 0x6000 + noise() % 0x4000 : 1);
     Chunk chunk = {(const byte *)WIDTHS[0], 3, 2 * count, base, NULL};
     for (isa = PORTABLE; isa <= best_isa(); isa++) {
         Classes *work = &scratches[isa]->classes;
         double bytes;
-        assert(plan_classes(work, (Base){base, count, 7}, new, &bytes) == count);
+        compare_words(work, (Base){base, count, 7}, 0, count, new);
+        assert(plan_classes(work, (Base){base, count, 7}, &bytes) == count);
         assert(work->model.depth == MAX_DEPTH && work->extra_bytes > 1.98 * count);
         memset(work->model.levels, level, sizeof work->model.levels);
         write_classes(work, coded + 1, ROOM - 1);

@@ -27,11 +27,12 @@ encode_planes: _Encoder
 decode_planes: _Decoder
 
 def decode_chunks(
-    jobs: tuple[tuple[bytes, bytes | memoryview, memoryview | None, memoryview], ...],
+    jobs: tuple[tuple[bytes, bytes | memoryview, memoryview | None, memoryview, bool], ...],
     scratch: memoryview,
     /,
-) -> list[bool]:
-    """What `decode_chunk` returns for each job's arguments, in order."""
+) -> list[bytes | None]:
+    """`decode_chunk` on each job's arguments, in order. None where that fails. Otherwise the hash
+    of `out` if the job's last item asks for it, or else empty."""
 
 def capture_chunks(
     jobs: tuple[tuple[bytes, memoryview, memoryview, memoryview | None, int], ...],

@@ -4,9 +4,11 @@ The kernel estimates each coding from a sample, and makes only the smallest (ker
 is one call, because threads queue for every microsecond that a chunk holds the GIL.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from enum import IntEnum
-from typing import NamedTuple
+from itertools import islice
+
+import msgspec
 
 from weightrelay.codec import _kernel
 from weightrelay.codec.planes import WIDTHS, scratch
@@ -42,7 +44,7 @@ def encode_chunk(new: memoryview, base: memoryview | None, dtype: DType) -> byte
     return _kernel.encode_chunk(WIDTHS[dtype.name], new, base, scratch.view)
 
 
-class Capture(NamedTuple):
+class Capture(msgspec.Struct, frozen=True, gc=False):
     source: memoryview  # which others may be writing, or else the very same memory as `copy`
     copy: memoryview
     base: memoryview | None
@@ -56,8 +58,8 @@ def capture_chunks(jobs: Iterable[Capture]) -> list[tuple[bytes, bytes, int]]:
     Returns each coding, and the copy's hash and `checksum`. A base that has lost its own checksum
     is not used.
     """
-    batch = tuple((WIDTHS[job.dtype.name], *job[:4]) for job in jobs)
-    return _kernel.capture_chunks(batch, scratch.view)
+    batch = [(WIDTHS[it.dtype.name], it.source, it.copy, it.base, it.base_checksum) for it in jobs]
+    return _kernel.capture_chunks(tuple(batch), scratch.view)
 
 
 def hash_chunks(chunks: Iterable[memoryview]) -> list[bytes]:
@@ -87,8 +89,25 @@ def decode_chunks(jobs: Iterable[Decoding]) -> list[bool]:
 
     A job's base may be an earlier job's `out`.
     """
+    return [made is not None for made in _decode((job, False) for job in jobs)]
+
+
+def decode_chains(chains: Sequence[Sequence[Decoding]]) -> list[bytes | None]:
+    """`decode_chunks` on every link of each chain. Returns the hash of what the last link left in
+    its `out`, or None if any link failed. That is quicker than hashing afterwards."""
+    made = iter(
+        _decode(
+            (job, number == len(chain)) for chain in chains for number, job in enumerate(chain, 1)
+        )
+    )
+    by_chain = (list(islice(made, len(chain))) for chain in chains)
+    return [None if None in links else links[-1] for links in by_chain]
+
+
+def _decode(jobs: Iterable[tuple[Decoding, bool]]) -> list[bytes | None]:
     batch = tuple(
-        (WIDTHS[dtype.name], coded, _fitting(base, out), out) for coded, base, out, dtype in jobs
+        (WIDTHS[dtype.name], coded, _fitting(base, out), out, is_hashed)
+        for (coded, base, out, dtype), is_hashed in jobs
     )
     return _kernel.decode_chunks(batch, scratch.view)
 

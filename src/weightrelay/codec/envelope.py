@@ -33,13 +33,11 @@ def unsigned(_message: bytes) -> bytes:
 
 
 def seal(parts: Iterable[bytes | memoryview], sign: Sign = unsigned) -> bytes:
-    parts = list(parts)
-    hasher = blake3()
-    for part in parts:
-        hasher.update(part)
-    body_hash = hasher.digest()
+    # Hashing each of a delta's small parts would be slower, and would hand over the GIL each time.
+    body = b"".join(parts)
+    body_hash = blake3(body).digest()
     signature = sign(body_hash)
-    return b"".join([*parts, signature, blake3(body_hash + signature).digest()])
+    return b"".join([body, signature, blake3(body_hash + signature).digest()])
 
 
 def unseal(sealed: bytes | memoryview, what: str) -> Opened:

@@ -6,7 +6,7 @@ from weightrelay.codec import _kernel
 
 
 class Isa(IntEnum):
-    PORTABLE = 0
+    PORTABLE = 0  # vectors of 128 bits: NEON on arm64, and SSE4.1 on x86
     AVX2 = 1
     AVX512 = 2
 

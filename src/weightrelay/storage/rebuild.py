@@ -1,8 +1,8 @@
 """Makes a version's bits from a route. Workers, compaction, `export` and the publisher all use
 this.
 
-Each chunk is visited once: the whole chain is applied to it while in cache. Chunks are decoded a
-batch at a time and then hashed, because threads queue for the GIL (journal/threads.md).
+Each chunk is visited once: the whole chain is applied to it while in cache. Chunks are decoded and
+hashed a batch at a time, because threads queue for the GIL (journal/threads.md).
 """
 
 from collections.abc import Iterable, Iterator, Sequence
@@ -10,7 +10,7 @@ from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from itertools import islice
 
-from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chunks, hash_chunks
+from weightrelay.codec.chunk import UNCHANGED, Decoding, decode_chains
 from weightrelay.codec.piece import Piece, join_slices
 from weightrelay.errors import WrongBase
 from weightrelay.protocol.catchup import Move, Route, Step, trace
@@ -22,7 +22,7 @@ from weightrelay.storage.chain import Supply
 from weightrelay.weights.layout import Chunk
 
 _PIECES_IN_MEMORY_BYTES = 96 << 20
-_CHUNKS_PER_CALL = 16
+_CHUNKS_PER_CALL = 64  # With more, their views would keep the garbage collector busy.
 
 
 @dataclass(slots=True)
@@ -113,8 +113,4 @@ def make_chunks(chains: Iterable[list[Decoding]]) -> Iterator[bytes | None]:
     """Yields the hash of the chunk that each chain made, or None if a link of it failed."""
     waiting = iter(chains)
     while batch := list(islice(waiting, _CHUNKS_PER_CALL)):
-        decoded = iter(decode_chunks(job for chain in batch for job in chain))
-        hashes = hash_chunks(out for *_, (_, _, out, _) in batch)
-        for chain, chunk_hash in zip(batch, hashes, strict=True):
-            outcomes = list(islice(decoded, len(chain)))
-            yield chunk_hash if all(outcomes) else None
+        yield from decode_chains(batch)

@@ -10,10 +10,12 @@ out.
 
 import math
 import re
-from collections.abc import Iterable
+from bisect import bisect_right
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from functools import cached_property
-from typing import NamedTuple
+from itertools import accumulate, chain, pairwise, starmap
+from typing import overload
 
 import msgspec
 
@@ -46,7 +48,7 @@ class Tensor:
         return self.name.startswith(FILE_PREFIX)
 
 
-class ChunkKey(NamedTuple):
+class ChunkKey(msgspec.Struct, frozen=True, gc=False):
     """What makes a chunk the same chunk in another layout. A delta's base has the same key."""
 
     tensor: str
@@ -55,8 +57,9 @@ class ChunkKey(NamedTuple):
     size_bytes: int
 
 
-@dataclass(frozen=True, slots=True)
-class Chunk:
+class Chunk(msgspec.Struct, frozen=True, gc=False):
+    """A large model has over 100,000, so the garbage collector is told to pass them over."""
+
     index: int
     tensor: Tensor
     offset_bytes: int  # within the tensor
@@ -116,26 +119,39 @@ class Layout:
         return starts
 
     @cached_property
-    def chunks(self) -> tuple[Chunk, ...]:
-        chunks: list[Chunk] = []
-        for tensor in self.tensors:
-            start, size = self.starts_bytes[tensor.name], tensor.size_bytes
-            for offset in range(0, size, CHUNK_BYTES):
-                chunk_size = min(CHUNK_BYTES, size - offset)
-                chunks.append(Chunk(len(chunks), tensor, offset, start + offset, chunk_size))
-        return tuple(chunks)
+    def chunks(self) -> "Chunks":
+        return Chunks(self)
+
+    def chunks_of(self, name: str) -> range:
+        """The indexes of one tensor's chunks."""
+        return self._chunks_by_name[name]
+
+    @cached_property
+    def _chunks_by_name(self) -> dict[str, range]:
+        counts = (-(-tensor.size_bytes // CHUNK_BYTES) for tensor in self.tensors)
+        runs = starmap(range, pairwise(accumulate(counts, initial=0)))
+        return dict(zip(self.starts_bytes, runs, strict=True))
 
     def span_bytes(self, span: range) -> int:
         """Of a run of chunks, which is not empty."""
-        first, last = self.chunks[span[0]], self.chunks[span[-1]]
-        return last.start_bytes + last.size_bytes - first.start_bytes
-
-    def find(self, key: ChunkKey) -> Chunk | None:
-        return self._by_key.get(key)
+        return self.chunk_edges_bytes[span.stop] - self.chunk_edges_bytes[span.start]
 
     @cached_property
-    def _by_key(self) -> dict[ChunkKey, Chunk]:
-        return {chunk.key: chunk for chunk in self.chunks}
+    def chunk_edges_bytes(self) -> list[int]:
+        """Where each chunk begins in the data, and where the last one ends."""
+        starts = self.starts_bytes
+        runs = (
+            range(starts[t.name], starts[t.name] + t.size_bytes, CHUNK_BYTES) for t in self.tensors
+        )
+        return [*chain.from_iterable(runs), self.size_bytes]
+
+    def find(self, key: ChunkKey) -> Chunk | None:
+        indexes, position = (
+            self._chunks_by_name.get(key.tensor, ()),
+            key.offset_bytes // CHUNK_BYTES,
+        )
+        chunk = self.chunks[indexes[position]] if position < len(indexes) else None
+        return chunk if chunk and chunk.key == key else None
 
     @cached_property
     def encoded(self) -> bytes:
@@ -152,6 +168,41 @@ class Layout:
         if layout.encoded != encoded:
             raise Corrupt("malformed layout: not in canonical form")
         return layout
+
+
+class Chunks(Sequence[Chunk]):
+    """A layout's chunks, each made when it is first asked for. Most nodes deal with only a share of
+    a large model, and making all of 140 GB would stall an event loop for most of a second."""
+
+    def __init__(self, layout: Layout) -> None:
+        self._tensors, self._starts_bytes = layout.tensors, layout.starts_bytes
+        self._firsts = [layout.chunks_of(tensor.name).start for tensor in layout.tensors]
+        self._made: list[Chunk | None] = [None] * layout.chunk_count
+
+    def __len__(self) -> int:
+        return len(self._made)
+
+    def __iter__(self) -> Iterator[Chunk]:
+        return map(self._at, range(len(self)))
+
+    @overload
+    def __getitem__(self, index: int) -> Chunk: ...
+
+    @overload
+    def __getitem__(self, index: slice) -> tuple[Chunk, ...]: ...
+
+    def __getitem__(self, index: int | slice) -> Chunk | tuple[Chunk, ...]:
+        if isinstance(index, slice):
+            return tuple(map(self._at, range(len(self))[index]))
+        return self._made[index] or self._at(index % len(self))
+
+    def _at(self, index: int) -> Chunk:
+        if (chunk := self._made[index]) is None:
+            number = bisect_right(self._firsts, index) - 1
+            tensor, offset = self._tensors[number], (index - self._firsts[number]) * CHUNK_BYTES
+            start, size = self._starts_bytes[tensor.name] + offset, tensor.size_bytes - offset
+            chunk = self._made[index] = Chunk(index, tensor, offset, start, min(size, CHUNK_BYTES))
+        return chunk
 
 
 def _check(tensor: Tensor) -> None:

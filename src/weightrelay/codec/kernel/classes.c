@@ -93,7 +93,9 @@ static int levels_in(int round) { return round < CLASSED_ROUNDS ? CLASSES : 1; }
 
 static byte *write_header(const Model *model, const Coder *coder, byte *at) {
     BitWriter to = {at, 0, 0};
-    put_bits(&to, model->top | model->depth << 8 | (model->lanes == MANY_LANES) << 12, 13);
+    put_bits(&to, model->top, 8);
+    if (model->lanes == MOST_LANES) put_bits(&to, model->depth << 4, 8);
+    else put_bits(&to, model->depth | (model->lanes == MANY_LANES) << 4, 5);
     put_row(&to, model->shifts, CLASSES);
     for (int r = 0; r < model->depth; r++) put_row(&to, model->levels[r], levels_in(r));
     for (size_t lane = 0; lane < model->lanes; lane++) {
@@ -108,7 +110,9 @@ static byte *write_header(const Model *model, const Coder *coder, byte *at) {
 static bool read_header(BitReader *from, Model *model, Coder *coder) {
     model->top = take_bits(from, 8);
     model->depth = take_bits(from, 4);
-    model->lanes = coder->lanes = take_bits(from, 1) ? MANY_LANES : FEW_LANES;
+    if (model->depth == 0) model->depth = take_bits(from, 4), model->lanes = MOST_LANES;
+    else model->lanes = take_bits(from, 1) ? MANY_LANES : FEW_LANES;
+    coder->lanes = model->lanes;
     take_row(from, model->shifts, CLASSES);
     for (int r = 0; r < model->depth; r++) take_row(from, model->levels[r], levels_in(r));
     for (size_t lane = 0; lane < model->lanes; lane++) {
@@ -125,7 +129,7 @@ static bool read_header(BitReader *from, Model *model, Coder *coder) {
 /* The least exponent that has at most one word in 32 above it. */
 static int fit_top(Base base) {
     uint32_t counts[256] = {0}, sampled = 0;
-    for (size_t i = 0; i < base.count; i += stride_for(base.count, 1024), sampled++)
+    for (size_t i = 0; i < base.count; i += stride_for(base.count, 256), sampled++)
         counts[(base.words[i] & 0x7FFF) >> base.mantissa_bits]++;
     int top = 255;
     for (uint32_t above = 0; top > 0 && 32 * (above += counts[top]) <= sampled;) top--;
@@ -135,7 +139,7 @@ static int fit_top(Base base) {
 /* Each class sends its direction, and as many low bits as its usual step has, to the extras. */
 static void fit_shifts(const Round *changed, const Word *steps, byte *shifts) {
     uint32_t counts[CLASSES] = {0}, lengths[CLASSES] = {0};
-    for (size_t i = 0; i < changed->count; i += stride_for(changed->count, 4096)) {
+    for (size_t i = 0; i < changed->count; i += stride_for(changed->count, 1024)) {
         counts[changed->tags[i]]++;
         lengths[changed->tags[i]] += bit_length(fold(steps[i]) | 1);
     }
@@ -159,7 +163,7 @@ static int nearest_level(uint64_t yeses, uint64_t nos) {
 /* Returns the entropy of the depths, in bits. */
 static double fit_levels(const Round *rounds, Model *model) {
     const Round *all = &rounds[0], *changed = &rounds[1];
-    size_t strides[2] = {stride_for(all->count, 16384), stride_for(changed->count, 32768)};
+    size_t strides[2] = {stride_for(all->count, 4096), stride_for(changed->count, 4096)};
     uint32_t counts[256] = {0}; /* by tag */
     for (size_t i = 0; i < all->count; i += strides[0])
         counts[all->tags[i]] += !(all->masks[i / GROUP] >> i % GROUP & 1);
@@ -189,28 +193,29 @@ static double fit_levels(const Round *rounds, Model *model) {
 
 /* ---- Encoding ---- */
 
-/* Fills round 0 and the steps, and returns how many of those there are. */
-static size_t compare(Classes *work, Base base, const Word *new) {
-    size_t whole = base.count / GROUP, count = 0;
+/* Fills round 0 and the steps. */
+void compare_words(Classes *work, Base base, size_t start, size_t count, const Word *new) {
+    if (start == 0) work->model.top = fit_top(base), work->steps_done = 0;
     int top = work->model.top;
-    for (size_t g = 0; g < whole; g += BLOCK_GROUPS) {
+    size_t whole = (start + count) / GROUP;
+    for (size_t g = start / GROUP; g < whole; g += BLOCK_GROUPS) {
         size_t groups = whole - g < BLOCK_GROUPS ? whole - g : BLOCK_GROUPS, i = g * GROUP;
-        count +=
-            loops()->differ(new + i, base.words + i, groups, work->masks + g, work->steps + count);
+        work->steps_done += loops()->differ(new + i, base.words + i, groups, work->masks + g,
+                                            work->steps + work->steps_done);
         loops()->classify(base.words + i, groups, base.mantissa_bits, top, work->tags + i);
     }
+    if (count % GROUP == 0) return;
     Tail old = tail_of(base.words, base.count), now = tail_of(new, base.count);
     loops()->classify(old.words, 1, base.mantissa_bits, top, work->tags + whole * GROUP);
-    return count +
-           loops()->differ(now.words, old.words, 1, work->masks + whole, work->steps + count);
+    work->steps_done += loops()->differ(now.words, old.words, 1, work->masks + whole,
+                                        work->steps + work->steps_done);
 }
 
-size_t plan_classes(Classes *work, Base base, const Word *new, double *bytes) {
+size_t plan_classes(Classes *work, Base base, double *bytes) {
     Model *model = &work->model;
     Round *rounds = work->rounds;
-    model->top = fit_top(base);
+    if (work->steps_done == 0) return 0;
     begin_rounds(work, base.count);
-    if (compare(work, base, new) == 0) return 0;
     size_t changes = next_round(&rounds[0]);
 
     Buckets buckets;
@@ -227,6 +232,7 @@ size_t plan_classes(Classes *work, Base base, const Word *new, double *bytes) {
     }
     /* More lanes are quicker, but each wastes 4 bits, and 15 more if there are no extras for it. */
     model->lanes = changes < 1024 && base.count <= MAX_WORDS / 2 ? FEW_LANES : MANY_LANES;
+    if (changes >= 4096) model->lanes = MOST_LANES;
     size_t carried = model->lanes * CARRIED_BITS / 8;
     *bytes = fit_levels(rounds, model) / 8 + 48 + model->lanes / 2 +
              (work->extra_bytes > carried ? work->extra_bytes : carried);
@@ -284,9 +290,10 @@ static bool finish_round(Coder *coder, Round *round, size_t done, const Chances 
     return coder->at <= end;
 }
 
-/* A block at a time, so that the next block of the base, and this one of `out`, arrive meanwhile.
- */
-static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end, const Word *out) {
+/* A block at a time, so that the next block of the base, and this one of `wanted`, arrive
+ * meanwhile. */
+static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end,
+                         const Word *wanted) {
     Chances chances = chances_of(work->model.levels[0]);
     size_t whole = base.count / GROUP;
     int top = work->model.top;
@@ -295,7 +302,7 @@ static bool read_changes(Classes *work, Base base, Coder *coder, const Word *end
         size_t groups = whole - g < BLOCK_GROUPS ? whole - g : BLOCK_GROUPS, i = g * GROUP;
         loops()->classify(base.words + i, groups, base.mantissa_bits, top, work->tags + i);
         coder->wanted[0] = base.words + i + groups * GROUP;
-        coder->wanted[1] = out == base.words ? NULL : out + i;
+        coder->wanted[1] = wanted ? wanted + i : NULL;
         if (!loops()->pop(coder, work->tags + i, groups, work->masks + g, &chances, end))
             return false;
     }
@@ -339,10 +346,10 @@ static bool read_steps(Classes *work, const Coder *coder, Reader left) {
     return (end > carried.at ? end - carried.at : 0) == left.end - left.at;
 }
 
-bool decode_classes(Classes *work, Base base, Reader coded, Word *out) {
+bool read_classes(Classes *work, Base base, Reader coded, const Word *wanted) {
     /* A copy can't change under us, and has room after it for the loops to overrun. */
     size_t size = coded.end - coded.at;
-    if (size > base.count * sizeof *out) return false;
+    if (size > base.count * sizeof(Word)) return false;
     byte *start = memcpy(work->spills, coded.at, size), *end = start + size;
     memset(end, 0, SLACK);
 
@@ -350,15 +357,19 @@ bool decode_classes(Classes *work, Base base, Reader coded, Word *out) {
     BitReader header = {start, 0};
     if (!read_header(&header, &work->model, &coder)) return false;
     coder.at = (Word *)(start + bytes_taken(&header));
-    if (!read_changes(work, base, &coder, (const Word *)end, out)) return false;
+    if (!read_changes(work, base, &coder, (const Word *)end, wanted)) return false;
     if (!read_depths(work, &coder, (const Word *)end)) return false;
-    if (!read_steps(work, &coder, (Reader){(const byte *)coder.at, end})) return false;
+    return read_steps(work, &coder, (Reader){(const byte *)coder.at, end});
+}
 
-    size_t whole = base.count / GROUP, left = base.count % GROUP;
-    size_t used = loops()->step(base.words, whole, work->masks, work->steps, out);
-    if (left == 0) return true;
+void step_words(Classes *work, Base base, size_t start, size_t count, Word *out) {
+    if (start == 0) work->steps_done = 0;
+    work->steps_done +=
+        loops()->step(base.words + start, count / GROUP, work->masks + start / GROUP,
+                      work->steps + work->steps_done, out + start);
+    size_t whole = base.count / GROUP, left = count % GROUP;
+    if (left == 0) return;
     Tail tail = tail_of(base.words, base.count);
-    loops()->step(tail.words, 1, work->masks + whole, work->steps + used, tail.words);
+    loops()->step(tail.words, 1, work->masks + whole, work->steps + work->steps_done, tail.words);
     memcpy(out + whole * GROUP, tail.words, left * sizeof *out);
-    return true;
 }

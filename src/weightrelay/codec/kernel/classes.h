@@ -36,7 +36,7 @@ typedef struct {
     Word spills[MAX_DEPTH * MAX_WORDS + SLACK];
     Round rounds[MAX_DEPTH + 2];
     Model model;
-    size_t extra_bytes;
+    size_t extra_bytes, steps_done;
 } Classes;
 
 typedef struct {
@@ -45,12 +45,20 @@ typedef struct {
     int mantissa_bits;
 } Base;
 
-/* The first half of encoding. Returns how many words changed. If any did, `bytes` is about how long
- * the coding will be. */
-size_t plan_classes(Classes *, Base, const Word *new, double *bytes);
+/* Encoding has three parts. The first is `compare_words` on each stretch of the chunk, in order.
+ * Only the last may end within a group. */
+void compare_words(Classes *, Base, size_t start, size_t count, const Word *new);
 
-/* The second half. Returns how much it wrote, or 0 if that would have been more than `room`. */
+/* The second. Returns how many words changed. If any did, `bytes` is about how long the coding will
+ * be. */
+size_t plan_classes(Classes *, Base, double *bytes);
+
+/* The third. Returns how much it wrote, or 0 if that would have been more than `room`. */
 size_t write_classes(Classes *, byte *to, size_t room);
 
-/* False, with `out` untouched, if `coded` is malformed. */
-bool decode_classes(Classes *, Base, Reader coded, Word *out);
+/* Decoding has two. The first is false if `coded` is malformed. It fetches `wanted` into the cache
+ * meanwhile, unless that is NULL. */
+bool read_classes(Classes *, Base, Reader coded, const Word *wanted);
+
+/* The second can't fail. It takes stretches as `compare_words` does. `out` may be the base. */
+void step_words(Classes *, Base, size_t start, size_t count, Word *out);

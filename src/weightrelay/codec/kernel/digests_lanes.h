@@ -1,21 +1,23 @@
 /* The body of digests.h, for vectors of LANES words. Each digests_*.c defines LANES, TARGET, and
- * the shuffles LOW_HALVES and HIGH_HALVES, which interleave two vectors. */
+ * EACH_TILE, which lists a macro's results for each 128 bits of a vector. One whose vectors can't
+ * rotate also defines SHUFFLE_BYTES. */
+
+#include "vectors.h"
 
 #define INLINE TARGET static inline __attribute__((always_inline))
 #define UNROLLED _Pragma("GCC unroll 16")
-#ifdef __clang__
-#define SHUFFLE(a, b, ...) __builtin_shufflevector(a, b, __VA_ARGS__)
-#else
-#define SHUFFLE(a, b, ...) __builtin_shuffle(a, b, (Words){__VA_ARGS__})
-#endif
 
 typedef uint32_t Words __attribute__((vector_size(4 * LANES)));
 
 INLINE Words all(uint32_t word) { return (Words){0} + word; }
 
+#define WORD_STARTS(tile) 0, 4, 8, 12
+
 INLINE Words rotate(Words words, int right) {
-#ifdef ROTATE_BYTES
-    if (right % 8 == 0) return ROTATE_BYTES(words, right / 8);
+#ifdef SHUFFLE_BYTES
+    Words places = (Words){EACH_TILE(WORD_STARTS)} * 0x01010101;
+    if (right % 8 == 0)
+        return (Words)SHUFFLE_BYTES(words, places + (uint32_t)(0x0302010003020100 >> right));
 #endif
     return words >> right | words << (32 - right);
 }
@@ -44,8 +46,15 @@ static const byte SCHEDULE[7][16] = {
     {11, 15, 5, 0, 1, 9, 8, 6, 14, 10, 2, 12, 3, 4, 7, 13},
 };
 
+/* A state, or a block, for each of LANES nodes. Every step of G waits for the one before, which
+ * leaves a wide processor time for a second set. */
+typedef Words Set[16];
+#define SETS 2
+/* The bound is a literal, or clang would not unroll it. */
+#define EACH_SET(s, sets) UNROLLED for (int s = 0; s < SETS; s++) if (s < (sets))
+
 /* Half of G, on all four columns (slant 0) or diagonals (slant 1) of the state. */
-INLINE void mix(Words *v, int slant, const Words *block, const byte *picks, int first, int second) {
+INLINE void mix(Set v, int slant, const Set block, const byte *picks, int first, int second) {
     UNROLLED for (int a = 0; a < 4; a++) {
         int b = 4 + (a + slant) % 4, c = 8 + (a + 2 * slant) % 4, d = 12 + (a + 3 * slant) % 4;
         v[a] += block[picks[2 * a]] + v[b], v[d] = rotate(v[d] ^ v[a], first);
@@ -53,31 +62,54 @@ INLINE void mix(Words *v, int slant, const Words *block, const byte *picks, int 
     }
 }
 
-/* Fetches as much as it hashes from each of `wanted`, a little in every round. */
-INLINE void compress(Words *v, const Words *block, const byte *const wanted[2], size_t offset) {
-    UNROLLED for (int round = 0; round < 7; round++) {
-        const byte *picks = SCHEDULE[round];
-        mix(v, 0, block, picks, 16, 12), mix(v, 0, block, picks + 1, 8, 7);
-        mix(v, 1, block, picks + 8, 16, 12), mix(v, 1, block, picks + 9, 8, 7);
-        UNROLLED for (int line = round * LANES / 7; line < (round + 1) * LANES / 7; line++) {
-            __builtin_prefetch(wanted[0] + offset + line * BLOCK_BYTES, 0, 2);
-            __builtin_prefetch(wanted[1] + offset + line * BLOCK_BYTES, 0, 2);
+/* Fetches as much as it hashes from each of `wanted`, a little in every round. The rounds stay a
+ * loop: unrolled, with two sets, they run at half the speed (journal/kernel-speed.md). */
+INLINE void compress(int sets, Set *v, Set *blocks, const byte *const *wanted, size_t offset) {
+#pragma GCC unroll 1
+    for (int round = 0; round < 7; round++) {
+        UNROLLED for (int slant = 0; slant < 2; slant++) {
+            const byte *picks = SCHEDULE[round] + 8 * slant;
+            EACH_SET(s, sets) mix(v[s], slant, blocks[s], picks, 16, 12);
+            EACH_SET(s, sets) mix(v[s], slant, blocks[s], picks + 1, 8, 7);
+        }
+        size_t first = offset + round * sets * LANES / 7 * BLOCK_BYTES;
+        UNROLLED for (int line = 0; line < (SETS * LANES + 6) / 7; line++) {
+            UNROLLED for (int i = 0; i < TOUCHED; i++) {
+                __builtin_prefetch(wanted[i] + first + line * BLOCK_BYTES, 0, 2);
+            }
         }
     }
 }
 
-/* Word i of each lane's block goes to block[i]. */
-INLINE void load_blocks(const byte *at, size_t stride, Words *block) {
-    UNROLLED for (int tile = 0; tile < 16; tile += LANES) {
-        Words *rows = block + tile, next[LANES];
-        UNROLLED for (int i = 0; i < LANES; i++) rows[i] = load(at + i * stride + 4 * tile);
-        UNROLLED for (int pass = 0; pass < __builtin_ctz(LANES); pass++) {
-            UNROLLED for (int i = 0; i < LANES / 2; i++) {
-                next[2 * i] = SHUFFLE(rows[i], rows[i + LANES / 2], LOW_HALVES);
-                next[2 * i + 1] = SHUFFLE(rows[i], rows[i + LANES / 2], HIGH_HALVES);
+#define LOW_WORDS(tile) 4 * tile, LANES + 4 * tile, 4 * tile + 1, LANES + 4 * tile + 1
+#define HIGH_WORDS(tile) 4 * tile + 2, LANES + 4 * tile + 2, 4 * tile + 3, LANES + 4 * tile + 3
+#define EVEN_TILES(tile) 8 * tile, 8 * tile + 1, 8 * tile + 2, 8 * tile + 3
+#define ODD_TILES(tile) 8 * tile + 4, 8 * tile + 5, 8 * tile + 6, 8 * tile + 7
+
+/* Word i of each lane's block goes to block[i]. Shuffles within 128 bits are the cheap ones, so
+ * those transpose each tile of 4 by 4 words, and the others only move whole tiles. */
+INLINE void load_blocks(const byte *at, size_t stride, Set block) {
+    UNROLLED for (int word = 0; word < 16; word += LANES) {
+        Words *rows = block + word, next[LANES];
+        UNROLLED for (int i = 0; i < LANES; i++) rows[i] = load(at + i * stride + 4 * word);
+        UNROLLED for (int pass = 0; pass < 2; pass++) {
+            UNROLLED for (int i = 0; i < LANES; i += 2) {
+                int from = i / 4 * 4 + i / 2 % 2;
+                next[i] = SHUFFLE(rows[from], rows[from + 2], EACH_TILE(LOW_WORDS));
+                next[i + 1] = SHUFFLE(rows[from], rows[from + 2], EACH_TILE(HIGH_WORDS));
             }
             UNROLLED for (int i = 0; i < LANES; i++) rows[i] = next[i];
         }
+#if LANES > 4
+        UNROLLED for (int pass = 0; pass < __builtin_ctz(LANES / 4); pass++) {
+            UNROLLED for (int i = 0; i < LANES / 2; i++) {
+                int from = i / 4 * 8 + i % 4;
+                next[i] = SHUFFLE(rows[from], rows[from + 4], EACH_TILE(EVEN_TILES));
+                next[i + LANES / 2] = SHUFFLE(rows[from], rows[from + 4], EACH_TILE(ODD_TILES));
+            }
+            UNROLLED for (int i = 0; i < LANES; i++) rows[i] = next[i];
+        }
+#endif
     }
 }
 
@@ -86,35 +118,48 @@ typedef struct {
     size_t node_bytes;
     uint32_t first_flags, last_flags;
     uint32_t counter, counter_step;
-    const byte *wanted[2]; /* Hashing leaves memory idle, so as much again is fetched from each. */
+    const byte *wanted[TOUCHED]; /* Memory is idle meanwhile, so as much is fetched from each. */
 } Row;
 
-/* LANES nodes from node `first` on, each of `size` bytes and padded with zeros. */
-TARGET static void hash_lanes(const byte *at, size_t size, size_t first, Row row,
-                              uint32_t hashes[LANES][8]) {
-    Words v[16], block[16], counters;
+/* LANES nodes for each set, from node `first` on, each of `size` bytes and padded with zeros. */
+INLINE void hash_sets(int sets, const byte *at, size_t size, size_t first, Row row,
+                      uint32_t (*hashes)[8]) {
+    Set v[SETS], blocks[SETS];
+    Words counters;
     for (int lane = 0; lane < LANES; lane++)
         counters[lane] = row.counter + (first + lane) * row.counter_step;
-    UNROLLED for (int i = 0; i < 8; i++) v[i] = all(IV[i]);
+    EACH_SET(s, sets) UNROLLED for (int i = 0; i < 8; i++) v[s][i] = all(IV[i]);
     for (size_t done = 0; done < size || done == 0; done += BLOCK_BYTES) {
         bool is_last = size - done <= BLOCK_BYTES;
-        load_blocks(at + done, row.node_bytes, block);
-        UNROLLED for (int i = 0; i < 4; i++) v[8 + i] = all(IV[i]);
-        v[12] = counters, v[13] = all(0), v[14] = all(is_last ? size - done : BLOCK_BYTES);
-        v[15] = all((done ? 0 : row.first_flags) | (is_last ? row.last_flags : 0));
-        compress(v, block, row.wanted, LANES * done);
-        UNROLLED for (int i = 0; i < 8; i++) v[i] ^= v[8 + i];
+        EACH_SET(s, sets) {
+            load_blocks(at + s * LANES * row.node_bytes + done, row.node_bytes, blocks[s]);
+            UNROLLED for (int i = 0; i < 4; i++) v[s][8 + i] = all(IV[i]);
+            v[s][12] = counters + s * LANES * row.counter_step, v[s][13] = all(0);
+            v[s][14] = all(is_last ? size - done : BLOCK_BYTES);
+            v[s][15] = all((done ? 0 : row.first_flags) | (is_last ? row.last_flags : 0));
+        }
+        compress(sets, v, blocks, row.wanted, sets * LANES * done);
+        EACH_SET(s, sets) UNROLLED for (int i = 0; i < 8; i++) v[s][i] ^= v[s][8 + i];
     }
-    Words words[8];
-    UNROLLED for (int i = 0; i < 8; i++) words[i] = v[i];
-    for (int lane = 0; lane < LANES; lane++)
-        for (int i = 0; i < 8; i++) hashes[lane][i] = words[i][lane];
+    EACH_SET(s, sets) {
+        Words words[8];
+        UNROLLED for (int i = 0; i < 8; i++) words[i] = v[s][i];
+        for (int lane = 0; lane < LANES; lane++)
+            for (int i = 0; i < 8; i++) hashes[s * LANES + lane][i] = words[i][lane];
+    }
+}
+
+TARGET static void hash_lanes(const byte *at, size_t size, size_t first, Row row,
+                              uint32_t (*hashes)[8]) {
+    hash_sets(1, at, size, first, row, hashes);
 }
 
 /* Returns how many nodes there were. `hashes` may be where they lie, and has room for LANES more.
  */
 TARGET static size_t hash_row(const byte *at, size_t size, Row row, uint32_t (*hashes)[8]) {
     size_t step = row.node_bytes, whole = size / step, done = 0;
+    for (; done + SETS * LANES <= whole; done += SETS * LANES)
+        hash_sets(SETS, at + done * step, step, done, row, hashes + done);
     for (; done + LANES <= whole; done += LANES)
         hash_lanes(at + done * step, step, done, row, hashes + done);
     if (size && done * step == size) return whole;
@@ -132,21 +177,12 @@ typedef struct {
     size_t count;
 } Tree;
 
-#define STEP_BYTES (LANES * LEAF_BYTES)
-
-INLINE size_t step_bytes(size_t left) { return left < STEP_BYTES ? left : STEP_BYTES; }
-
-INLINE void add_leaves(Tree *tree, const byte *at, size_t part, size_t whole, const byte *wanted,
-                       const byte *also_wanted) {
-    uint32_t last_flags = LEAF_END | (whole <= LEAF_BYTES ? ROOT : 0);
-    Row leaves = {LEAF_BYTES, LEAF_START, last_flags, tree->count, 1, {wanted, also_wanted}};
-    tree->count += hash_row(at, part, leaves, tree->nodes + tree->count);
-}
+#define STRETCH_BYTES (SETS * LANES * LEAF_BYTES)
 
 TARGET static void hash_to_root(Tree *tree, byte out[HASH_BYTES]) {
     const byte *at = (byte *)tree->nodes;
     for (size_t count = tree->count; count > 1; count -= count / 2) {
-        Row parents = {BLOCK_BYTES, PARENT, count == 2 ? ROOT : 0, 0, 0, {at, at}};
+        Row parents = {BLOCK_BYTES, PARENT, count == 2 ? ROOT : 0, 0, 0, {at, at, at}};
         memcpy(out, tree->nodes[count - 1], HASH_BYTES); /* Without a sibling, it moves up. */
         hash_row(at, count / 2 * BLOCK_BYTES, parents, tree->nodes);
         memcpy(tree->nodes[count / 2], out, HASH_BYTES);
@@ -154,12 +190,18 @@ TARGET static void hash_to_root(Tree *tree, byte out[HASH_BYTES]) {
     memcpy(out, at, HASH_BYTES);
 }
 
-TARGET static void hash(const byte *bytes, size_t size, byte out[HASH_BYTES]) {
+TARGET static void hash(const byte *bytes, size_t size, const Stretches *before,
+                        byte out[HASH_BYTES]) {
+    const byte *const *wanted = before ? before->touches : (const byte *[]){bytes, bytes, bytes};
+    uint32_t last_flags = LEAF_END | (size <= LEAF_BYTES ? ROOT : 0);
     Tree tree;
     tree.count = 0;
-    for (size_t done = 0; done < size || done == 0; done += STEP_BYTES) {
-        size_t part = step_bytes(size - done);
-        add_leaves(&tree, bytes + done, part, size, bytes + done + part, bytes + done);
+    for (size_t done = 0; done < size || done == 0; done += STRETCH_BYTES) {
+        size_t part = size - done < STRETCH_BYTES ? size - done : STRETCH_BYTES;
+        if (before) before->run(before->context, done, part);
+        Row leaves = {LEAF_BYTES, LEAF_START, last_flags, tree.count, 1, {NULL}};
+        for (int i = 0; i < TOUCHED; i++) leaves.wanted[i] = wanted[i] + done + part;
+        tree.count += hash_row(bytes + done, part, leaves, tree.nodes + tree.count);
     }
     hash_to_root(&tree, out);
 }
@@ -169,46 +211,25 @@ TARGET static void hash(const byte *bytes, size_t size, byte out[HASH_BYTES]) {
 #define STRIPE_BYTES 256
 #define SUMS (STRIPE_BYTES / 4 / LANES)
 
-INLINE void add_stripe(const byte *at, Words *sums) {
-    UNROLLED for (int i = 0; i < SUMS; i++) sums[i] =
-        rotate(sums[i] + load(at + i * sizeof(Words)) * 0x85EBCA77, 19) * 0x9E3779B1;
-}
-
-/* Only the last call may end within a stripe. */
-INLINE void add_bytes(const byte *bytes, size_t size, Words *sums) {
-    for (; size >= STRIPE_BYTES; bytes += STRIPE_BYTES, size -= STRIPE_BYTES)
-        add_stripe(bytes, sums);
-    if (size) add_stripe(memcpy((byte[STRIPE_BYTES]){0}, bytes, size), sums);
-}
-
-INLINE uint64_t total(const Words *sums, uint64_t size) {
-    uint64_t sum = size;
-    for (int i = 0; i < SUMS; i++)
-        for (int lane = 0; lane < LANES; lane++)
-            sum = ((sum << 31 | sum >> 33) + sums[i][lane]) * 0x9E3779B185EBCA87;
-    return sum;
-}
-
-TARGET static uint64_t checksum(const byte *bytes, size_t size) {
-    Words sums[SUMS] = {0};
-    add_bytes(bytes, size, sums);
-    return total(sums, size);
-}
-
-/* ---- All of them, a step at a time, while the next step comes from memory ---- */
-
-TARGET static void survey(const byte *source, byte *copy, const byte *base, size_t size,
-                          Survey *found) {
-    Words sums[SUMS] = {0}, base_sums[SUMS] = {0};
-    Tree tree;
-    tree.count = 0;
-    for (size_t done = 0; done < size || done == 0; done += STEP_BYTES) {
-        size_t part = step_bytes(size - done), next = done + part;
-        if (copy != source) memcpy(copy + done, source + done, part);
-        add_bytes(copy + done, part, sums);
-        if (base) add_bytes(base + done, part, base_sums);
-        add_leaves(&tree, copy + done, part, size, source + next, (base ? base : copy) + next);
+INLINE void add_stripe(const byte *at, Words *sums, byte *copy) {
+    UNROLLED for (int i = 0; i < SUMS; i++) {
+        Words words = load(at + i * sizeof words);
+        if (copy) memcpy(copy + i * sizeof words, &words, sizeof words);
+        sums[i] = rotate(sums[i] + words * 0x85EBCA77, 19) * 0x9E3779B1;
     }
-    hash_to_root(&tree, found->hash);
-    found->checksum = total(sums, size), found->base_checksum = total(base_sums, size);
+}
+
+TARGET static void add_to_checksum(Checksum *checksum, const byte *bytes, size_t size, byte *copy) {
+    Words sums[SUMS];
+    memcpy(sums, checksum->sums, sizeof sums);
+    size_t done = 0;
+    for (; done + STRIPE_BYTES <= size; done += STRIPE_BYTES)
+        add_stripe(bytes + done, sums, copy ? copy + done : NULL);
+    if (done < size) {
+        byte last[STRIPE_BYTES] = {0};
+        add_stripe(memcpy(last, bytes + done, size - done), sums, NULL);
+        if (copy) memcpy(copy + done, last, size - done);
+    }
+    memcpy(checksum->sums, sums, sizeof sums);
+    checksum->size += size;
 }

@@ -1,9 +1,9 @@
 #include "digests.h"
 
 #define LANES 4
-#define TARGET
-#define LOW_HALVES 0, 4, 1, 5
-#define HIGH_HALVES 2, 6, 3, 7
+#define TARGET FOR_PORTABLE
+#define EACH_TILE(picks) picks(0)
+#define SHUFFLE_BYTES(words, places) look_up((Bytes)(words), (Bytes)(places))
 #include "digests_lanes.h"
 
-const Digests portable_digests = {hash, checksum, survey};
+const Digests portable_digests = {hash, add_to_checksum};

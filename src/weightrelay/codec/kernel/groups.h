@@ -16,6 +16,7 @@
 #define JUST_UNDER_ONE (1.0f - 1.0f / (1 << 21))
 #define FEW_LANES 16
 #define MANY_LANES 64
+#define MOST_LANES 128 /* So a group need not wait for the one before it. */
 
 /* A tensor in a file need not be aligned. */
 typedef uint16_t Word __attribute__((aligned(1), may_alias));
@@ -25,7 +26,7 @@ typedef byte Tag;
 
 /* Binary rANS. Item `i` of a round uses state `i % lanes`, and all share one stream of spills. */
 typedef struct {
-    uint32_t states[MANY_LANES];
+    uint32_t states[MOST_LANES];
     size_t lanes;
     Word *at;
     const Word *wanted[2]; /* where set, as many words as are being decoded will soon be needed */
@@ -58,9 +59,9 @@ typedef struct {
     size_t (*keep)(const Tag *tags, size_t groups, const uint64_t *masks, Tag *kept);
     /* The reverse. The tags that are not marked get `depth`, which is already shifted. */
     void (*restore)(Tag *tags, size_t groups, const uint64_t *masks, const Tag *kept, Tag depth);
-    /* Codes the masks, last first. */
+    /* Codes the masks, last first. Here and in `pop`, the first group starts at lane 0. */
     void (*push)(Coder *, const Tag *tags, size_t groups, const uint64_t *masks, const Chances *);
-    /* Decodes them. False once it has read past `end`, which it does by one group at most. */
+    /* Decodes them. False once it has read past `end`, which it does by two groups at most. */
     bool (*pop)(Coder *, const Tag *tags, size_t groups, uint64_t *masks, const Chances *,
                 const Word *end);
     /* `split_steps` and `join_steps`, below, which count items and not groups. */
@@ -69,6 +70,15 @@ typedef struct {
 } Groups;
 
 extern const Groups portable_groups, avx2_groups, avx512_groups;
+
+/* For each mask of 8 items, how many it marks, and the byte shuffles that spread so many out to the
+ * marks, or pack the marked ones together. Items are words, unless the name says bytes. */
+typedef struct {
+    _Alignas(16) byte spread[256][16], pack[256][16], pack_last[256][16];
+    byte spread_bytes[256][8], pack_bytes[256][8], counts[256];
+} Shuffles;
+
+extern Shuffles shuffles;
 
 /* ---- One item at a time: the definition, which the vectors must match ---- */
 
@@ -80,6 +90,17 @@ INLINE void warm(const Coder *coder, size_t group) {
         __builtin_prefetch(coder->wanted[i] + group * GROUP, 0, 2);
         __builtin_prefetch(coder->wanted[i] + group * GROUP + GROUP / 2, 0, 2);
     }
+}
+
+/* Vectors hold twice as many lanes if each state, times `scale`, is kept in two halves. */
+INLINE void split_states(const Coder *coder, int scale, Word *high, Word *low) {
+    for (size_t i = 0; i < MOST_LANES; i++)
+        high[i] = coder->states[i] * scale >> 16, low[i] = coder->states[i] * scale;
+}
+
+INLINE void join_states(const Word *high, const Word *low, int scale, Coder *coder) {
+    for (size_t i = 0; i < MOST_LANES; i++)
+        coder->states[i] = ((uint32_t)high[i] << 16 | low[i]) / scale;
 }
 
 INLINE void push_one(uint32_t *state, Word **at, uint32_t no, bool is_yes) {

@@ -22,23 +22,6 @@ FOR_AVX2 INLINE uint64_t word_mask(uint64_t bits) {
 
 typedef uint64_t Eight __attribute__((aligned(1), may_alias));
 
-/* For each mask of 8 words, the shuffle that spreads them out, and the one that packs them last. */
-static _Alignas(16) byte spreads[256][16], packs[256][16];
-
-__attribute__((constructor)) static void make_shuffles(void) {
-    for (int mask = 0; mask < 256; mask++) {
-        int before = 0, skipped = 8 - __builtin_popcount(mask);
-        memset(spreads[mask], 0x80, 16); /* which shuffles in a zero */
-        EACH_MARKED(i, mask) {
-            for (int half = 0; half < 2; half++) {
-                spreads[mask][2 * i + half] = 2 * before + half;
-                packs[mask][2 * (skipped + before) + half] = 2 * i + half;
-            }
-            before++;
-        }
-    }
-}
-
 FOR_AVX2 INLINE __m256i load_halves(const void *low, const void *high) {
     return _mm256_loadu2_m128i(high, low);
 }
@@ -48,7 +31,7 @@ FOR_AVX2 INLINE __m256i take_spread(const Word **from, byte first, byte second) 
     const Word *start = *from, *middle = start + _mm_popcnt_u32(first);
     *from = middle + _mm_popcnt_u32(second);
     return _mm256_shuffle_epi8(load_halves(start, middle),
-                               load_halves(spreads[first], spreads[second]));
+                               load_halves(shuffles.spread[first], shuffles.spread[second]));
 }
 
 FOR_AVX2 static void classify(const Word *base, size_t groups, int mantissa_bits, int top,
@@ -170,16 +153,18 @@ typedef struct {
     __m256i high, low;
 } States;
 
-FOR_AVX2 INLINE States load_states(const uint32_t *states, int scale) {
-    Word high[16], low[16];
-    for (int i = 0; i < 16; i++) high[i] = states[i] * scale >> 16, low[i] = states[i] * scale;
-    return (States){LOAD(high), LOAD(low)};
+FOR_AVX2 INLINE void load_states(const Coder *coder, int scale, size_t vectors, States *states) {
+    Word high[MOST_LANES], low[MOST_LANES];
+    split_states(coder, scale, high, low);
+    for (size_t v = 0; v < vectors; v++)
+        states[v] = (States){LOAD(high + 16 * v), LOAD(low + 16 * v)};
 }
 
-FOR_AVX2 INLINE void store_states(States x, uint32_t *states, int scale) {
-    Word high[16], low[16];
-    STORE(high, x.high), STORE(low, x.low);
-    for (int i = 0; i < 16; i++) states[i] = ((uint32_t)high[i] << 16 | low[i]) / scale;
+FOR_AVX2 INLINE void store_states(const States *states, int scale, size_t vectors, Coder *coder) {
+    Word high[MOST_LANES] = {0}, low[MOST_LANES] = {0};
+    for (size_t v = 0; v < vectors; v++)
+        STORE(high + 16 * v, states[v].high), STORE(low + 16 * v, states[v].low);
+    join_states(high, low, scale, coder);
 }
 
 FOR_AVX2 INLINE __m256i quotients(__m256i x, __m256i chance) {
@@ -195,7 +180,8 @@ FOR_AVX2 INLINE States push_16(States x, __m256i no, __m256i yes, Word **at) {
     uint32_t spills = ~_mm256_movemask_epi8(_mm256_packs_epi16(stays, stays));
     byte first = spills, second = spills >> 16;
     /* Each half ends at `at`. What is stored before it will be written over. */
-    __m256i words = _mm256_shuffle_epi8(x.low, load_halves(packs[first], packs[second]));
+    __m256i words = _mm256_shuffle_epi8(
+        x.low, load_halves(shuffles.pack_last[first], shuffles.pack_last[second]));
     _mm_storeu_si128((__m128i *)(*at - 8), _mm256_extracti128_si256(words, 1));
     *at -= _mm_popcnt_u32(second);
     _mm_storeu_si128((__m128i *)(*at - 8), _mm256_castsi256_si128(words));
@@ -214,14 +200,15 @@ FOR_AVX2 INLINE States push_16(States x, __m256i no, __m256i yes, Word **at) {
                     _mm256_or_si256(_mm256_slli_epi16(whole, 15), rest)};
 }
 
-/* `vectors` is a constant in each use, which keeps the states in registers. */
-FOR_AVX2 INLINE void push_with(int vectors, Coder *coder, const Tag *tags, size_t groups,
+/* `vectors` is a constant in each use, which keeps the states in registers where they fit. */
+FOR_AVX2 INLINE void push_with(size_t vectors, Coder *coder, const Tag *tags, size_t groups,
                                const uint64_t *masks, const Chances *chances) {
     const Table table = table_of(chances, 1);
     const __m256i own_bit = _mm256_setr_epi16(1, 2, 4, 8, 16, 32, 64, 128, 1 << 8, 1 << 9, 1 << 10,
                                               1 << 11, 1 << 12, 1 << 13, 1 << 14, INT16_MIN);
-    States states[4];
-    for (int v = 0; v < vectors; v++) states[v] = load_states(coder->states + 16 * v, 1);
+    States states[MOST_LANES / 16];
+    load_states(coder, 1, vectors, states);
+    size_t last = vectors - 1;
     Word *at = coder->at;
     for (size_t g = groups; g--;) {
         __m256i nos[4];
@@ -233,17 +220,19 @@ FOR_AVX2 INLINE void push_with(int vectors, Coder *coder, const Tag *tags, size_
         for (int v = 3; v >= 0; v--) {
             __m256i bits = _mm256_and_si256(ALL16(((const Word *)masks)[4 * g + v]), own_bit);
             __m256i yes = _mm256_cmpeq_epi16(bits, own_bit);
-            states[v % vectors] = push_16(states[v % vectors], nos[v], yes, &at);
+            States *x = &states[(4 * g + v) & last];
+            *x = push_16(*x, nos[v], yes, &at);
         }
     }
-    for (int v = 0; v < vectors; v++) store_states(states[v], coder->states + 16 * v, 1);
+    store_states(states, 1, vectors, coder);
     coder->at = at;
 }
 
 FOR_AVX2 static void push(Coder *coder, const Tag *tags, size_t groups, const uint64_t *masks,
                           const Chances *chances) {
     if (coder->lanes == FEW_LANES) push_with(1, coder, tags, groups, masks, chances);
-    else push_with(4, coder, tags, groups, masks, chances);
+    else if (coder->lanes == MANY_LANES) push_with(4, coder, tags, groups, masks, chances);
+    else push_with(8, coder, tags, groups, masks, chances);
 }
 
 /* States and chances are doubled here, which makes the low half the slot, and the high the rest. */
@@ -264,11 +253,12 @@ FOR_AVX2 INLINE States pop_16(States x, __m256i no, __m256i *yes, const Word **a
                     _mm256_or_si256(_mm256_xor_si256(low, raised), _mm256_add_epi16(words, words))};
 }
 
-FOR_AVX2 INLINE bool pop_with(int vectors, Coder *coder, const Tag *tags, size_t groups,
+FOR_AVX2 INLINE bool pop_with(size_t vectors, Coder *coder, const Tag *tags, size_t groups,
                               uint64_t *masks, const Chances *chances, const Word *end) {
     const Table table = table_of(chances, 2);
-    States states[4];
-    for (int v = 0; v < vectors; v++) states[v] = load_states(coder->states + 16 * v, 2);
+    States states[MOST_LANES / 16];
+    load_states(coder, 2, vectors, states);
+    size_t last = vectors - 1;
     const Word *at = coder->at;
     for (size_t g = 0; g < groups && at <= end; g++) {
         warm(coder, g);
@@ -276,12 +266,13 @@ FOR_AVX2 INLINE bool pop_with(int vectors, Coder *coder, const Tag *tags, size_t
         for (int v = 0; v < 4; v += 2) {
             __m256i nos[2], yes[2];
             look_up(table, LOAD(tags + g * GROUP + 16 * v), nos);
-            states[v % vectors] = pop_16(states[v % vectors], nos[0], &yes[0], &at);
-            states[(v + 1) % vectors] = pop_16(states[(v + 1) % vectors], nos[1], &yes[1], &at);
+            States *x = &states[(4 * g + v) & last], *next = &states[(4 * g + v + 1) & last];
+            *x = pop_16(*x, nos[0], &yes[0], &at);
+            *next = pop_16(*next, nos[1], &yes[1], &at);
             memcpy((byte *)(masks + g) + 2 * v, &(uint32_t){bits_of(yes[0], yes[1])}, 4);
         }
     }
-    for (int v = 0; v < vectors; v++) store_states(states[v], coder->states + 16 * v, 2);
+    store_states(states, 2, vectors, coder);
     coder->at = (Word *)at;
     return at <= end;
 }
@@ -289,13 +280,84 @@ FOR_AVX2 INLINE bool pop_with(int vectors, Coder *coder, const Tag *tags, size_t
 FOR_AVX2 static bool pop(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
                          const Chances *chances, const Word *end) {
     if (coder->lanes == FEW_LANES) return pop_with(1, coder, tags, groups, masks, chances, end);
-    return pop_with(4, coder, tags, groups, masks, chances, end);
+    if (coder->lanes == MANY_LANES) return pop_with(4, coder, tags, groups, masks, chances, end);
+    return pop_with(8, coder, tags, groups, masks, chances, end);
 }
 
 /* ---- Extras ---- */
 
+#define LOAD_16(at) _mm_loadu_si128((const __m128i *)(at))
+
+FOR_AVX2 INLINE __m128i low_nibbles(__m128i bytes) {
+    return _mm_and_si128(bytes, _mm_set1_epi8(15));
+}
+
+FOR_AVX2 INLINE __m128i high_nibbles(__m128i bytes) {
+    return low_nibbles(_mm_srli_epi16(bytes, 4));
+}
+
+/* As words. An exponent of 16 or more gives zero. */
+FOR_AVX2 INLINE __m256i powers_of_two(__m128i exponents) {
+    const __m128i powers = _mm_setr_epi8(1, 2, 4, 8, 16, 32, 64, -128, 0, 0, 0, 0, 0, 0, 0, 0);
+    exponents = _mm_or_si128(exponents, _mm_cmpgt_epi8(exponents, _mm_set1_epi8(15)));
+    __m128i low = _mm_shuffle_epi8(powers, exponents);
+    __m128i high = _mm_shuffle_epi8(_mm_slli_si128(powers, 8), exponents);
+    return _mm256_setr_m128i(_mm_unpacklo_epi8(low, high), _mm_unpackhi_epi8(low, high));
+}
+
+/* Two to the power of the width that `Buckets.of` holds. */
+FOR_AVX2 INLINE __m256i bucket_sizes(__m128i shift, __m128i depth) {
+    const __m128i widenings = _mm_setr_epi8(0, 0, 0, 0, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 16);
+    return powers_of_two(_mm_add_epi8(shift, _mm_shuffle_epi8(widenings, depth)));
+}
+
+/* As in `split_steps`. Each nibble of a size asks for some depth, and the greatest wins. */
+FOR_AVX2 INLINE __m128i depths_of(__m256i sizes) {
+    static const byte by_nibble[4][16] = {
+        {1, 2, 3, 4, 5, 5, 5, 5, 6, 6, 6, 6, 6, 6, 6, 6},
+        {0, 7, 8, 8, 9, 9, 9, 9, 10, 10, 10, 10, 10, 10, 10, 10},
+        {0, 11, 12, 12, 13, 13, 13, 13, 14, 14, 14, 14, 14, 14, 14, 14},
+        {0, 15, 15, 15, 15, 15, 15, 15, 15, 15, 15, 15, 15, 15, 15, 15},
+    };
+    /* The low bytes, and then the high bytes. */
+    __m256i bytes = _mm256_permute4x64_epi64(
+        _mm256_packus_epi16(_mm256_and_si256(sizes, ALL16(255)), _mm256_srli_epi16(sizes, 8)),
+        0xD8);
+    __m256i low = _mm256_and_si256(bytes, ALL8(15));
+    __m256i high = _mm256_and_si256(_mm256_srli_epi16(bytes, 4), ALL8(15));
+    __m256i depths =
+        _mm256_max_epu8(_mm256_shuffle_epi8(load_halves(by_nibble[0], by_nibble[2]), low),
+                        _mm256_shuffle_epi8(load_halves(by_nibble[1], by_nibble[3]), high));
+    return _mm_max_epu8(_mm256_castsi256_si128(depths), _mm256_extracti128_si256(depths, 1));
+}
+
+/* Writes the bits of `words` that are under the ones of `masks`. */
+FOR_AVX2 INLINE void put_four(BitWriter *to, uint64_t words, uint64_t masks) {
+    uint64_t bits = _pext_u64(words, masks), count = _mm_popcnt_u64(masks);
+    if (__builtin_expect(count > 56, 0)) put_bits(to, (uint32_t)bits, 32), bits >>= 32, count -= 32;
+    put_bits(to, bits, count);
+}
+
+/* It shifts by multiplying, which needs every shift to be 1 or more, as the encoder's are. */
 FOR_AVX2 static void split(const Word *steps, size_t count, const Buckets *buckets, Tag *tags,
                            BitWriter *extras) {
+    const __m128i shifts = LOAD_16(buckets->shifts);
+    BitWriter to = *extras;
+    for (; count >= 16; count -= 16, steps += 16, tags += 16) {
+        __m256i step = LOAD(steps);
+        __m256i zigzag =
+            _mm256_xor_si256(_mm256_add_epi16(step, step), _mm256_srai_epi16(step, 15));
+        __m256i folded = _mm256_sub_epi16(zigzag, ALL16(1));
+        __m128i classes = LOAD_16(tags), shift = _mm_shuffle_epi8(shifts, classes);
+        __m256i scale = powers_of_two(_mm_sub_epi8(_mm_set1_epi8(16), shift));
+        __m128i depth = depths_of(_mm256_mulhi_epu16(folded, scale));
+        _mm_storeu_si128((__m128i *)tags, _mm_or_si128(classes, _mm_slli_epi16(depth, 4)));
+
+        uint64_t words[4], masks[4];
+        STORE(words, folded), STORE(masks, _mm256_sub_epi16(bucket_sizes(shift, depth), ALL16(1)));
+        for (int i = 0; i < 4; i++) put_four(&to, words[i], masks[i]);
+    }
+    *extras = to;
     split_steps(steps, count, buckets, tags, extras);
 }
 
@@ -310,23 +372,13 @@ FOR_AVX2 INLINE uint64_t take_four(BitReader *from, uint64_t masks) {
 
 FOR_AVX2 static void join(const Tag *tags, size_t count, const Buckets *buckets, BitReader *extras,
                           Word *steps) {
-    /* What `Buckets.of` holds, worked out from these, by depth and by width. */
-    const __m128i widenings = _mm_setr_epi8(0, 0, 0, 0, 0, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 16);
+    /* For each depth, its bucket's first step, divided by the bucket's size. */
     const __m128i leads = _mm_setr_epi8(0, 0, 1, 2, 3, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 1);
-    const __m128i powers = _mm_setr_epi8(1, 2, 4, 8, 16, 32, 64, -128, 0, 0, 0, 0, 0, 0, 0, 0);
-    const __m128i shifts = _mm_loadu_si128((const __m128i *)buckets->shifts),
-                  nibble = _mm_set1_epi8(15);
+    const __m128i shifts = LOAD_16(buckets->shifts);
     BitReader from = *extras;
     for (; count >= 16; count -= 16, tags += 16, steps += 16) {
-        __m128i tag = _mm_loadu_si128((const __m128i *)tags);
-        __m128i depth = _mm_and_si128(_mm_srli_epi16(tag, 4), nibble);
-        __m128i width = _mm_add_epi8(_mm_shuffle_epi8(shifts, _mm_and_si128(tag, nibble)),
-                                     _mm_shuffle_epi8(widenings, depth));
-        width = _mm_or_si128(width, _mm_cmpgt_epi8(width, nibble)); /* 16 or more looks up zero. */
-        __m128i low = _mm_shuffle_epi8(powers, width);
-        __m128i high = _mm_shuffle_epi8(_mm_slli_si128(powers, 8), width);
-        __m256i power =
-            _mm256_setr_m128i(_mm_unpacklo_epi8(low, high), _mm_unpackhi_epi8(low, high));
+        __m128i tag = LOAD_16(tags), depth = high_nibbles(tag);
+        __m256i power = bucket_sizes(_mm_shuffle_epi8(shifts, low_nibbles(tag)), depth);
         __m256i lead = _mm256_cvtepu8_epi16(_mm_shuffle_epi8(leads, depth));
 
         uint64_t masks[4], bits[4];

@@ -6,6 +6,7 @@
 #define LOAD(at) _mm512_loadu_si512(at)
 #define STORE(at, vector) _mm512_storeu_si512(at, vector)
 #define ALL(value) _mm512_set1_epi32(value)
+#define ALL16(value) _mm512_set1_epi16(value)
 
 typedef uint16_t Mask16 __attribute__((may_alias));
 typedef uint32_t Mask32 __attribute__((may_alias));
@@ -40,7 +41,10 @@ FOR_AVX512 static size_t step(const Word *base, size_t groups, const uint64_t *m
     const Word *from = steps;
     for (size_t half = 0; half < 2 * groups; half++, base += 32, out += 32) {
         __mmask32 changed = ((const Mask32 *)masks)[half];
-        STORE(out, _mm512_add_epi16(LOAD(base), _mm512_maskz_expand_epi16(changed, LOAD(from))));
+        /* An expansion into zeros would wait for the one before it, on AMD's processors. */
+        __m512i next = LOAD(from), words = LOAD(base);
+        next = _mm512_mask_expand_epi16(next, changed, next);
+        STORE(out, _mm512_mask_add_epi16(words, changed, words, next));
         from += _mm_popcnt_u32(changed);
     }
     return from - steps;
@@ -71,96 +75,193 @@ FOR_AVX512 static void restore(Tag *tags, size_t groups, const uint64_t *masks, 
     }
 }
 
-FOR_AVX512 INLINE __m512i widen(const Tag *tags) {
-    return _mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)tags));
+/* ---- rANS. A state is kept in two halves, so that a vector holds 32 lanes and not 16. ---- */
+
+typedef struct {
+    __m512i high, low;
+} States;
+
+/* Each loop does one stage for every vector, so that the processor sees their work side by side. */
+#define EACH_VECTOR(v, count) _Pragma("GCC unroll 4") for (int v = 0; v < (count); v++)
+
+FOR_AVX512 INLINE void load_states(const Coder *coder, int scale, States *states) {
+    Word high[MOST_LANES], low[MOST_LANES];
+    split_states(coder, scale, high, low);
+    EACH_VECTOR(v, 4) states[v] = (States){LOAD(high + 32 * v), LOAD(low + 32 * v)};
 }
 
-/* `vectors` is a constant in each use, which keeps the states in registers. */
-FOR_AVX512 INLINE void push_with(int vectors, Coder *coder, const Tag *tags, size_t groups,
-                                 const uint64_t *masks, const Chances *chances) {
-    const __m512i nos = LOAD(chances->no), yeses = _mm512_sub_epi32(ALL(CERTAIN), nos);
-    const __m512 under_one = _mm512_set1_ps(JUST_UNDER_ONE);
-    const __m512 no_inverses = _mm512_div_ps(under_one, _mm512_cvtepi32_ps(nos));
-    const __m512 yes_inverses = _mm512_div_ps(under_one, _mm512_cvtepi32_ps(yeses));
-    __m512i states[4];
-    for (int v = 0; v < vectors; v++) states[v] = LOAD(coder->states + 16 * v);
-    Word *at = coder->at;
-    for (size_t g = groups; g--;) {
-#pragma GCC unroll 4
-        for (int v = 3; v >= 0; v--) {
-            __m512i x = states[v % vectors], classes = widen(tags + g * GROUP + 16 * v);
-            __mmask16 yes = ((const Mask16 *)masks)[4 * g + v];
-            __m512i no = _mm512_permutexvar_epi32(classes, nos);
-            __m512i chance = _mm512_mask_sub_epi32(no, yes, ALL(CERTAIN), no);
-            __m512 inverse = _mm512_mask_permutexvar_ps(_mm512_permutexvar_ps(classes, no_inverses),
-                                                        yes, classes, yes_inverses);
+FOR_AVX512 INLINE void store_states(const States *states, int scale, Coder *coder) {
+    Word high[MOST_LANES], low[MOST_LANES];
+    EACH_VECTOR(v, 4) STORE(high + 32 * v, states[v].high), STORE(low + 32 * v, states[v].low);
+    join_states(high, low, scale, coder);
+}
 
-            __m512i upper = _mm512_srli_epi32(x, 16);
-            __mmask16 spills = _mm512_cmpge_epu32_mask(upper, chance);
-            unsigned count = _mm_popcnt_u32(spills);
-            __m256i words = _mm512_cvtepi32_epi16(_mm512_mask_compress_epi32(x, spills, x));
-            _mm256_mask_storeu_epi16(at -= count, _bzhi_u32(-1, count), words);
-            x = _mm512_mask_mov_epi32(x, spills, upper);
+FOR_AVX512 INLINE __m512i load_tags(const Tag *tags) {
+    return _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)tags));
+}
 
-            __m512i whole = _mm512_cvttps_epi32(_mm512_mul_ps(_mm512_cvtepi32_ps(x), inverse));
-            __m512i rest = _mm512_sub_epi32(x, _mm512_mullo_epi32(whole, chance));
-            x = _mm512_slli_epi32(whole, CHANCE_BITS);
-            x = _mm512_add_epi32(_mm512_mask_add_epi32(x, yes, x, no), rest);
-            __mmask16 is_short = _mm512_cmpge_epu32_mask(rest, chance);
-            __m512i carry = _mm512_sub_epi32(ALL(CERTAIN), chance);
-            states[v % vectors] = _mm512_mask_add_epi32(x, is_short, x, carry);
-        }
+/* For each class, and then again for a "yes". Each inverse is a float, in two halves. */
+typedef struct {
+    __m512i chance, start, inverse_high, inverse_low;
+} Answers;
+
+FOR_AVX512 INLINE Answers answers_of(const Chances *chances) {
+    Word chance[32], start[32], high[32], low[32];
+    for (int i = 0; i < 32; i++) {
+        uint32_t no = chances->no[i % CLASSES], bits;
+        chance[i] = i < CLASSES ? no : CERTAIN - no, start[i] = i < CLASSES ? 0 : no;
+        memcpy(&bits, &(float){JUST_UNDER_ONE / chance[i]}, 4);
+        high[i] = bits >> 16, low[i] = bits;
     }
-    for (int v = 0; v < vectors; v++) STORE(coder->states + 16 * v, states[v]);
-    coder->at = at;
+    return (Answers){LOAD(chance), LOAD(start), LOAD(high), LOAD(low)};
+}
+
+/* Whole numbers times floats, rounded down. */
+FOR_AVX512 INLINE __m512i times(__m512i x, __m512i inverse) {
+    return _mm512_cvttps_epi32(_mm512_mul_ps(_mm512_cvtepi32_ps(x), _mm512_castsi512_ps(inverse)));
+}
+
+FOR_AVX512 INLINE States spill(States x, __m512i chance, Word **at) {
+    __mmask32 spills = _mm512_cmpge_epu16_mask(x.high, chance);
+    unsigned count = _mm_popcnt_u32(spills);
+    _mm512_mask_storeu_epi16(*at -= count, _bzhi_u32(-1, count),
+                             _mm512_mask_compress_epi16(x.low, spills, x.low));
+    return (States){_mm512_mask_sub_epi16(x.high, spills, x.high, x.high),
+                    _mm512_mask_mov_epi16(x.low, spills, x.high)};
+}
+
+/* Each is right, or one short. */
+FOR_AVX512 INLINE __m512i quotients(States x, __m512i given, const Answers *answers) {
+    __m512i high = _mm512_permutexvar_epi16(given, answers->inverse_high);
+    __m512i low = _mm512_permutexvar_epi16(given, answers->inverse_low);
+    return _mm512_packus_epi32(
+        times(_mm512_unpacklo_epi16(x.low, x.high), _mm512_unpacklo_epi16(low, high)),
+        times(_mm512_unpackhi_epi16(x.low, x.high), _mm512_unpackhi_epi16(low, high)));
+}
+
+FOR_AVX512 INLINE States pushed(States x, __m512i whole, __m512i chance, __m512i start) {
+    __m512i rest = _mm512_sub_epi16(x.low, _mm512_mullo_epi16(whole, chance));
+    __m512i less = _mm512_sub_epi16(rest, chance);
+    whole = _mm512_add_epi16(_mm512_add_epi16(whole, ALL16(1)), _mm512_srai_epi16(less, 15));
+    rest = _mm512_add_epi16(_mm512_min_epu16(rest, less), start);
+    return (States){_mm512_srli_epi16(whole, 1),
+                    _mm512_or_si512(_mm512_slli_epi16(whole, 15), rest)};
+}
+
+/* One item for each lane of the first `vectors`, which is a constant: so `x` stays in registers. */
+FOR_AVX512 INLINE void push_turn(int vectors, States *x, const Tag *tags, const uint64_t *masks,
+                                 const Answers *answers, Word **at) {
+    __m512i given[4], chance[4], whole[4];
+    EACH_VECTOR(v, vectors) {
+        __m512i classes = _mm512_and_si512(load_tags(tags + 32 * v), ALL16(CLASSES - 1));
+        __mmask32 yes = ((const Mask32 *)masks)[v];
+        given[v] = _mm512_mask_add_epi16(classes, yes, classes, ALL16(CLASSES));
+        chance[v] = _mm512_permutexvar_epi16(given[v], answers->chance);
+    }
+    EACH_VECTOR(back, vectors) {
+        int v = vectors - 1 - back;
+        x[v] = spill(x[v], chance[v], at);
+    }
+    EACH_VECTOR(v, vectors) whole[v] = quotients(x[v], given[v], answers);
+    EACH_VECTOR(v, vectors) {
+        __m512i start = _mm512_permutexvar_epi16(given[v], answers->start);
+        x[v] = pushed(x[v], whole[v], chance[v], start);
+    }
 }
 
 FOR_AVX512 static void push(Coder *coder, const Tag *tags, size_t groups, const uint64_t *masks,
                             const Chances *chances) {
-    if (coder->lanes == FEW_LANES) push_with(1, coder, tags, groups, masks, chances);
-    else push_with(4, coder, tags, groups, masks, chances);
+    if (coder->lanes == FEW_LANES) { /* They fill only half a vector. */
+        avx2_groups.push(coder, tags, groups, masks, chances);
+        return;
+    }
+    const Answers answers = answers_of(chances);
+    States x[4];
+    load_states(coder, 1, x);
+    Word *at = coder->at;
+    size_t g = groups, paired = coder->lanes == MOST_LANES ? groups / 2 * 2 : 0;
+    while (g > paired) g -= 1, push_turn(2, x, tags + g * GROUP, masks + g, &answers, &at);
+    while (g > 0) g -= 2, push_turn(4, x, tags + g * GROUP, masks + g, &answers, &at);
+    store_states(x, 1, coder);
+    coder->at = at;
 }
 
-FOR_AVX512 INLINE bool pop_with(int vectors, Coder *coder, const Tag *tags, size_t groups,
-                                uint64_t *masks, const Chances *chances, const Word *end) {
-    const __m512i nos = LOAD(chances->no);
-    __m512i states[4];
-    for (int v = 0; v < vectors; v++) states[v] = LOAD(coder->states + 16 * v);
-    Word *at = coder->at;
-    for (size_t g = 0; g < groups && at <= end; g++) {
-        warm(coder, g);
-#pragma GCC unroll 4
-        for (int v = 0; v < 4; v++) {
-            __m512i x = states[v % vectors], slot = _mm512_and_si512(x, ALL(CERTAIN - 1));
-            __m512i no = _mm512_permutexvar_epi32(widen(tags + g * GROUP + 16 * v), nos);
-            __mmask16 yes = ((Mask16 *)masks)[4 * g + v] = _mm512_cmpge_epu32_mask(slot, no);
-            __m512i scaled = _mm512_mullo_epi32(_mm512_srli_epi32(x, CHANCE_BITS), no);
-            x = _mm512_mask_sub_epi32(_mm512_add_epi32(scaled, slot), yes, _mm512_sub_epi32(x, no),
-                                      scaled);
+/* States and chances are doubled here, which makes the low half the slot, and the high the rest. */
+FOR_AVX512 INLINE States popped(States x, __m512i no, Mask32 *yes) {
+    __mmask32 is_yes = *yes = _mm512_cmpge_epu16_mask(x.low, no);
+    __m512i slot = _mm512_min_epu16(x.low, _mm512_sub_epi16(x.low, no));
+    __m512i chance = _mm512_mask_sub_epi16(no, is_yes, ALL16(0), no);
+    __m512i product = _mm512_mullo_epi16(x.high, chance);
+    /* Both terms are even, so their sum is odd only if it saturates. */
+    __m512i carry = _mm512_and_si512(_mm512_adds_epu16(product, slot), ALL16(1));
+    return (States){_mm512_add_epi16(_mm512_mulhi_epu16(x.high, chance), carry),
+                    _mm512_add_epi16(product, slot)};
+}
 
-            __mmask16 refills = _mm512_cmplt_epu32_mask(x, ALL(STATE_FLOOR));
-            __m512i words = _mm512_cvtepu16_epi32(_mm256_loadu_si256((const __m256i *)at));
-            words = _mm512_mask_expand_epi32(words, refills, words);
-            at += _mm_popcnt_u32(refills);
-            states[v % vectors] = _mm512_mask_or_epi32(x, refills, _mm512_slli_epi32(x, 16), words);
-        }
+FOR_AVX512 INLINE States refill(States x, const Word **at) {
+    __mmask32 refills = _mm512_testn_epi16_mask(x.high, x.high);
+    __m512i words = LOAD(*at);
+    words = _mm512_mask_expand_epi16(words, refills, words);
+    *at += _mm_popcnt_u32(refills);
+    return (States){_mm512_mask_add_epi16(x.high, refills, x.low, _mm512_srli_epi16(words, 15)),
+                    _mm512_mask_add_epi16(x.low, refills, words, words)};
+}
+
+FOR_AVX512 INLINE void pop_turn(int vectors, States *x, const Tag *tags, uint64_t *masks,
+                                __m512i nos, const Word **at) {
+    EACH_VECTOR(v, vectors) {
+        __m512i no = _mm512_permutexvar_epi16(load_tags(tags + 32 * v), nos);
+        x[v] = popped(x[v], no, (Mask32 *)masks + v);
     }
-    for (int v = 0; v < vectors; v++) STORE(coder->states + 16 * v, states[v]);
+    EACH_VECTOR(v, vectors) x[v] = refill(x[v], at);
+}
+
+/* The few lanes fit in one vector with their states whole, and each turn then has fewer steps. */
+FOR_AVX512 static bool pop_few(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
+                               const Chances *chances, const Word *end) {
+    const __m512i nos = LOAD(chances->no);
+    __m512i x = LOAD(coder->states);
+    Word *at = coder->at;
+    for (size_t i = 0; i < 4 * groups && at <= end; i++) {
+        if (i % 4 == 0) warm(coder, i / 4);
+        __m512i classes = _mm512_cvtepu8_epi32(_mm_loadu_si128((const __m128i *)tags + i));
+        __m512i no = _mm512_permutexvar_epi32(classes, nos);
+        __m512i slot = _mm512_and_si512(x, ALL(CERTAIN - 1));
+        __mmask16 yes = ((Mask16 *)masks)[i] = _mm512_cmpge_epu32_mask(slot, no);
+        __m512i scaled = _mm512_mullo_epi32(_mm512_srli_epi32(x, CHANCE_BITS), no);
+        x = _mm512_mask_sub_epi32(_mm512_add_epi32(scaled, slot), yes, _mm512_sub_epi32(x, no),
+                                  scaled);
+
+        __mmask16 refills = _mm512_cmplt_epu32_mask(x, ALL(STATE_FLOOR));
+        __m512i words = _mm512_cvtepu16_epi32(_mm256_loadu_si256((const __m256i *)at));
+        words = _mm512_mask_expand_epi32(words, refills, words);
+        at += _mm_popcnt_u32(refills);
+        x = _mm512_mask_or_epi32(x, refills, _mm512_slli_epi32(x, 16), words);
+    }
+    STORE(coder->states, x);
     coder->at = at;
     return at <= end;
 }
 
 FOR_AVX512 static bool pop(Coder *coder, const Tag *tags, size_t groups, uint64_t *masks,
                            const Chances *chances, const Word *end) {
-    if (coder->lanes == FEW_LANES) return pop_with(1, coder, tags, groups, masks, chances, end);
-    return pop_with(4, coder, tags, groups, masks, chances, end);
+    if (coder->lanes == FEW_LANES) return pop_few(coder, tags, groups, masks, chances, end);
+    const __m512i nos =
+        _mm512_zextsi256_si512(_mm512_cvtepi32_epi16(_mm512_slli_epi32(LOAD(chances->no), 1)));
+    States x[4];
+    load_states(coder, 2, x);
+    const Word *at = coder->at;
+    size_t g = 0, paired = coder->lanes == MOST_LANES ? groups / 2 * 2 : 0;
+    for (; g < paired && at <= end; g += 2)
+        warm(coder, g), warm(coder, g + 1), pop_turn(4, x, tags + g * GROUP, masks + g, nos, &at);
+    for (; g < groups && at <= end; g += 1)
+        warm(coder, g), pop_turn(2, x, tags + g * GROUP, masks + g, nos, &at);
+    store_states(x, 2, coder);
+    coder->at = (Word *)at;
+    return at <= end;
 }
 
-#define ALL16(value) _mm512_set1_epi16(value)
-
-FOR_AVX512 INLINE __m512i load_tags(const Tag *tags) {
-    return _mm512_cvtepu8_epi16(_mm256_loadu_si256((const __m256i *)tags));
-}
+/* ---- Extras ---- */
 
 /* Twice over, so that a lookup may ignore a tag's depth. */
 FOR_AVX512 INLINE __m512i load_shifts(const Buckets *buckets) {

@@ -7,6 +7,8 @@ extern Isa isa;
 
 #if defined(__x86_64__) && defined(__GNUC__)
 #define HAS_X86 1
+/* What NEON has too: a shuffle of bytes, and a product of 32-bit lanes. */
+#define FOR_PORTABLE __attribute__((target("sse4.1")))
 #define FOR_AVX2 __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt")))
 #define FOR_AVX512                                                                                 \
     __attribute__((target("avx2,bmi,bmi2,lzcnt,popcnt,avx512f,avx512bw,avx512dq,avx512vl,"         \
@@ -19,5 +21,6 @@ static inline Isa best_isa(void) {
 }
 #else
 #define HAS_X86 0
+#define FOR_PORTABLE
 static inline Isa best_isa(void) { return PORTABLE; }
 #endif

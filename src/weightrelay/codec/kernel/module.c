@@ -6,7 +6,6 @@
 #include <stdlib.h>
 
 #include "chunk.h"
-#include "digests.h"
 
 Isa isa;
 
@@ -69,9 +68,10 @@ static PyObject *decode(Decoder *decoder, PyObject *args) {
 typedef struct {
     Chunk chunk;
     Py_buffer in, base, out; /* Zeroed ones are safe to release. */
+    int is_hashed;
     bool succeeded;
     unsigned long long base_checksum;
-    Survey found;
+    Captured found;
     char *coded;
     Py_ssize_t coded_bytes;
 } Job;
@@ -115,17 +115,22 @@ static PyObject *run_batch(Verb verb, PyObject *args) {
 
 static bool open_decode(Job *job, PyObject *args, const Py_buffer *scratch) {
     Py_ssize_t plane_count;
-    return PyArg_ParseTuple(args, "y#y*z*w*", &job->chunk.widths, &plane_count, &job->in,
-                            &job->base, &job->out) &&
+    return PyArg_ParseTuple(args, "y#y*z*w*p", &job->chunk.widths, &plane_count, &job->in,
+                            &job->base, &job->out, &job->is_hashed) &&
            prepare(&job->chunk, plane_count, &job->out, &job->base, scratch);
 }
 
 static void run_decode(Job *job) {
     Reader reader = {job->in.buf, (byte *)job->in.buf + job->in.len};
-    job->succeeded = decode_chunk(&job->chunk, reader, job->out.buf);
+    job->succeeded = job->is_hashed
+                         ? decode_and_hash(&job->chunk, reader, job->out.buf, job->found.hash)
+                         : decode_chunk(&job->chunk, reader, job->out.buf);
 }
 
-static PyObject *decode_result(const Job *job) { return PyBool_FromLong(job->succeeded); }
+static PyObject *decode_result(const Job *job) {
+    if (!job->succeeded) Py_RETURN_NONE;
+    return PyBytes_FromStringAndSize((const char *)job->found.hash, job->is_hashed * HASH_BYTES);
+}
 
 static bool open_hash(Job *job, PyObject *bytes, const Py_buffer *Py_UNUSED(scratch)) {
     if (PyObject_GetBuffer(bytes, &job->in, PyBUF_SIMPLE) < 0) return false;
@@ -133,7 +138,7 @@ static bool open_hash(Job *job, PyObject *bytes, const Py_buffer *Py_UNUSED(scra
     return PyErr_SetString(PyExc_ValueError, "a chunk is 1 MiB at most"), false;
 }
 
-static void run_hash(Job *job) { digests()->hash(job->in.buf, job->in.len, job->found.hash); }
+static void run_hash(Job *job) { digests()->hash(job->in.buf, job->in.len, NULL, job->found.hash); }
 
 static PyObject *hash_result(const Job *job) {
     return PyBytes_FromStringAndSize((const char *)job->found.hash, HASH_BYTES);
@@ -151,9 +156,8 @@ static bool open_capture(Job *job, PyObject *args, const Py_buffer *scratch) {
 
 static void run_capture(Job *job) {
     Chunk *chunk = &job->chunk;
-    digests()->survey(job->in.buf, job->out.buf, chunk->base, chunk->size_bytes, &job->found);
-    if (job->found.base_checksum != job->base_checksum) chunk->base = NULL;
-    job->coded_bytes = encode_chunk(chunk, job->out.buf);
+    job->coded_bytes =
+        capture_chunk(chunk, job->base_checksum, job->in.buf, job->out.buf, &job->found);
     if ((job->coded = malloc(job->coded_bytes + 1)))
         memcpy(job->coded, chunk->scratch->coded, job->coded_bytes);
 }
@@ -166,13 +170,13 @@ static PyObject *capture_result(const Job *job) {
 
 static PyObject *checksum(PyObject *Py_UNUSED(module), PyObject *args) {
     Py_buffer bytes;
-    uint64_t sum;
+    Checksum sum = {0};
     if (!PyArg_ParseTuple(args, "y*", &bytes)) return NULL;
     Py_BEGIN_ALLOW_THREADS
-    sum = digests()->checksum(bytes.buf, bytes.len);
+    digests()->add_to_checksum(&sum, bytes.buf, bytes.len, NULL);
     Py_END_ALLOW_THREADS
     PyBuffer_Release(&bytes);
-    return PyLong_FromUnsignedLongLong(sum);
+    return PyLong_FromUnsignedLongLong(total_of(&sum));
 }
 
 static size_t encode_planes_alone(const Chunk *chunk, const void *new) {
@@ -222,6 +226,12 @@ static PyMethodDef methods[] = {
 static PyModuleDef module = {PyModuleDef_HEAD_INIT, .m_name = "_kernel", .m_methods = methods};
 
 PyMODINIT_FUNC PyInit__kernel(void) {
+#if HAS_X86
+    if (!__builtin_cpu_supports("sse4.1")) {
+        PyErr_SetString(PyExc_ImportError, "weightrelay needs a processor with SSE4.1");
+        return NULL;
+    }
+#endif
     isa = best_isa();
     return PyModuleDef_Init(&module);
 }
