@@ -1,0 +1,171 @@
+"""A version that is a base model with a LoRA adapter beside it.
+
+The base's tensors have their checkpoint's names. The adapter's have the names that PEFT saves, such
+as `base_model.model.model.layers.0.mlp.up_proj.lora_A.weight`.
+
+adapter_config.json scales the adapter, so it is part of the policy. That is why it is a tensor of
+bytes among the weights, and not one of the small files: the hash covers it, and it comes and goes
+with its adapter.
+"""
+
+import math
+import re
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import msgspec
+
+from weightrelay.errors import BadWeights
+from weightrelay.weights.hashing import HASH_BYTES, hash_chunk, hash_weights
+from weightrelay.weights.header import PAGE_BYTES, encode_header
+from weightrelay.weights.layout import Chunk, Layout
+
+PREFIX = "base_model.model."
+CONFIG_TENSOR = f"{PREFIX}lora_config"
+# In a folder, beside the base's files.
+CONFIG_FILE = "adapter_config.json"
+ADAPTER_FILE = "adapter_model.safetensors"
+
+_FACTOR = re.compile(rf"{re.escape(PREFIX)}(.+)\.lora_(?:[AB]\.weight|embedding_[AB])")
+# With any other, PEFT changes the base as it loads the adapter.
+_PLAIN_STARTS = (True, False, "gaussian", "eva", "orthogonal")
+# Settings that change nothing about what the saved factors compute.
+_INERT = re.compile(
+    r"auto_mapping|base_model_name_or_path|bias|ensure_weight_tying|eva_config|exclude_modules"
+    r"|fan_in_fan_out|inference_mode|layers_\w+|lora_dropout|megatron_core|peft_\w+"
+    r"|qalora_group_size|revision|target_\w+|task_type"
+)
+
+
+class _Config(msgspec.Struct):
+    peft_type: str
+    r: int
+    lora_alpha: float
+    use_rslora: bool = False
+    rank_pattern: dict[str, int] | None = None
+    alpha_pattern: dict[str, float] | None = None
+    init_lora_weights: bool | str = True
+
+
+def is_adapter(name: str) -> bool:
+    return name.startswith(PREFIX)
+
+
+def has_adapter(layout: Layout) -> bool:
+    return CONFIG_TENSOR in layout.starts_bytes
+
+
+def base_of(layout: Layout) -> Layout:
+    """Its places are not those in the version's data: take them from `layout`."""
+    return Layout(tensor for tensor in layout.weights.tensors if not is_adapter(tensor.name))
+
+
+def adapter_of(layout: Layout) -> Layout:
+    """What goes into ADAPTER_FILE."""
+    return Layout(it for it in layout.tensors if is_adapter(it.name) and it.name != CONFIG_TENSOR)
+
+
+def padded(config: bytes) -> bytes:
+    """As CONFIG_TENSOR holds it. A setting with one more digit is then no new layout."""
+    return config + b" " * (-len(config) % PAGE_BYTES)
+
+
+def base_hash(layout: Layout, chunk_hashes: bytes) -> str:
+    """The hash that the base alone would have, by the manifest. It reads no weights."""
+    hashes = memoryview(chunk_hashes)
+    return _hash_base(layout, lambda it: bytes(hashes[it.index * HASH_BYTES :][:HASH_BYTES]))
+
+
+def base_hash_of_data(layout: Layout, data: memoryview) -> str:
+    """An engine that keeps its copy of a base across versions takes this once it has the copy, and
+    compares it with each later `base_hash`. So a copy of damaged memory is never kept."""
+    return _hash_base(layout, lambda it: hash_chunk(data[it.in_data]))
+
+
+def _hash_base(layout: Layout, hash_of: Callable[[Chunk], bytes]) -> str:
+    chunks = (it for it in layout.weights.chunks if not is_adapter(it.tensor.name))
+    return hash_weights(base_of(layout), b"".join(map(hash_of, chunks)))
+
+
+@dataclass(frozen=True, slots=True)
+class Adapter:
+    config: dict[str, Any]  # as in CONFIG_FILE
+    layout: Layout  # of its tensors
+    data: dict[str, memoryview]  # of each, in the version's buffer
+
+    @classmethod
+    def of(cls, layout: Layout, data: memoryview) -> Self | None:
+        """None if the version is a plain model. Raises BadWeights if it is neither that nor a base
+        with a LoRA adapter, so that an engine that asks never serves a bare base for one."""
+        own = [tensor for tensor in layout.tensors if is_adapter(tensor.name)]
+        if not own:
+            return None
+        views = {it.name: data[layout.starts_bytes[it.name] :][: it.size_bytes] for it in own}
+        if (config := views.pop(CONFIG_TENSOR, None)) is None:
+            raise BadWeights(
+                f"it has {own[0].name}, but no adapter's configuration: publish the PEFT model"
+                " itself, and not its state dict"
+            )
+        if not views or len(own) == len(layout.weights.tensors):
+            raise BadWeights("it is only a part of a LoRA model: publish the base and the adapter")
+        return cls(parse_config(bytes(config)), adapter_of(layout), views)
+
+    @property
+    def layers(self) -> list[str]:
+        """The paths of those that have factors. Of two parameters of one layer, as a mixture's
+        experts have, the first is under `.base_layer`."""
+        return sorted({found[1] for name in self.data if (found := _FACTOR.fullmatch(name))})
+
+    @property
+    def most_rank(self) -> int:
+        return int(max([self.config["r"], *(self.config.get("rank_pattern") or {}).values()]))
+
+    def rank_and_scale(self, path: str) -> tuple[int, float]:
+        """Of a layer, or of a parameter that is adapted directly. It adds `scale * B @ A`."""
+
+        def setting(name: str, patterns: str) -> Any:
+            given = (self.config.get(patterns) or {}).items()
+            fitting = (it for key, it in given if re.match(rf"(.*\.)?({key})$", path))
+            return next(fitting, self.config[name])
+
+        rank, alpha = setting("r", "rank_pattern"), setting("lora_alpha", "alpha_pattern")
+        return rank, alpha / (math.sqrt(rank) if self.config.get("use_rslora") else rank)
+
+    def check_is_plain(self, engine: str) -> None:
+        """For an engine that knows only pairs of factors, with a rank and a scale for each."""
+        known = _Config.__struct_fields__
+        extras = [
+            *(k for k, it in self.config.items() if it and not (k in known or _INERT.fullmatch(k))),
+            *(name for name in self.data if not _FACTOR.fullmatch(name)),
+        ]
+        if extras:
+            raise BadWeights(
+                f"{engine} serves only plain LoRA, and this adapter has {extras[0]}: use the"
+                " transformers engine, or publish a merged model"
+            )
+
+    def write(self, folder: Path) -> None:
+        """As PEFT would save it. The folder must exist."""
+        (folder / CONFIG_FILE).write_bytes(msgspec.json.encode(self.config))
+        with (folder / ADAPTER_FILE).open("wb") as file:
+            file.write(encode_header(self.layout))
+            file.writelines(self.data[tensor.name] for tensor in self.layout.tensors)
+
+
+def parse_config(encoded: bytes) -> dict[str, Any]:
+    """Raises BadWeights unless it describes LoRA over the base as that is."""
+    try:
+        config = msgspec.json.decode(encoded, type=dict[str, Any])
+        if (kind := config.get("peft_type")) != "LORA":
+            raise BadWeights(f"the adapter is of the kind {kind}, and not LoRA: merge it first")
+        start = msgspec.convert(config, _Config).init_lora_weights
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise BadWeights(f"the adapter's configuration is malformed: {error}") from None
+    if start not in _PLAIN_STARTS:
+        raise BadWeights(
+            f"with init_lora_weights={start!r}, the adapter is for a base that PEFT has yet to"
+            " change: load it, and publish the PEFT model itself"
+        )
+    return config
