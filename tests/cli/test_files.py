@@ -103,6 +103,8 @@ def test_a_sharded_folder_becomes_one_file_that_safetensors_reads(files: Files) 
     folder.mkdir()
     for name in "ab":
         write_tensors(folder / f"{name}.safetensors", {name: ("U8", [1], name.encode())})
+    shards = {name: f"{name}.safetensors" for name in "ab"}
+    (folder / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
     deltafile.diff(files.base, folder, files.delta)
     deltafile.patch(files.base, files.delta, files.out)
     tensors = read_with_safetensors(files.out.read_bytes()).items()

@@ -145,8 +145,7 @@ def test_a_checkpoint_that_is_being_saved_again_is_not_published(
     for name, shard in shards.items():
         save_file({name: np.ones(3)}, folder / shard)
     (folder / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
-    for path in folder.iterdir():
-        os.utime(path, (0, 0))
+    original = cli("hash", folder).stdout.strip()
 
     with TensorFiles(folder) as files, weightrelay.Publisher(local.config_path) as publisher:
         with (folder / shards["a"]).open("r+b") as file:
@@ -156,7 +155,9 @@ def test_a_checkpoint_that_is_being_saved_again_is_not_published(
             publisher.publish(files)
     command = ("publish", folder, "--config", local.config_path)
     assert_one_clear_line(cli(*command), "half saved again")
-    assert "published version 1 " in cli(*command, "--copied").stdout
+    assert_one_clear_line(cli(*command, "--hash", original), "has the hash")
+    changed = cli("hash", folder).stdout.strip()
+    assert f"published version 1 {changed}" in cli(*command, "--hash", changed).stdout
 
 
 def test_a_folder_with_an_adapter_beside_its_model_is_not_published(

@@ -2,6 +2,7 @@
 
 import errno
 import fcntl
+import json
 import os
 import subprocess
 import sys
@@ -26,7 +27,6 @@ NO_TRACE = pytest.mark.xfail(
 
 def read_to_publish(path: Path) -> None:
     with TensorFiles(path) as files:
-        files.check_one_save()
         tensors = tensors_of(files, None)
         for chunk in files.layout.chunks:
             tensors.read(chunk, memoryview(bytearray(chunk.size_bytes)))
@@ -44,10 +44,11 @@ def path(tmp_path: Path) -> Path:
 
 
 @pytest.fixture
-def half_saved(tmp_path: Path) -> Path:
+def sharded(tmp_path: Path) -> Path:
     for name in "ab":
         save_file({name: np.zeros(3)}, tmp_path / f"{name}.safetensors")
-    save_file({"a": np.ones(3)}, tmp_path / "a.safetensors")
+    shards = {name: f"{name}.safetensors" for name in "ab"}
+    (tmp_path / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
     return tmp_path
 
 
@@ -87,13 +88,13 @@ def test_a_writer_that_has_only_a_mapping_left_is_noticed(path: Path) -> None:
 
 @pytest.mark.parametrize("name", [".tmpAb3dEf", ".b.safetensors.Ab3dEf", "b.safetensors.part"])
 def test_a_folder_is_refused_while_its_next_shard_is_being_written(
-    half_saved: Path, name: str
+    sharded: Path, name: str
 ) -> None:
-    with (half_saved / name).open("wb"):
-        assert_refused(half_saved)
-    (half_saved / name).replace(half_saved / "train.log")
-    with (half_saved / "train.log").open("wb"):
-        read_to_publish(half_saved)
+    with (sharded / name).open("wb"):
+        assert_refused(sharded)
+    (sharded / name).replace(sharded / "train.log")
+    with (sharded / "train.log").open("wb"):
+        read_to_publish(sharded)
 
 
 def test_a_small_file_that_is_being_written_is_refused(tmp_path: Path) -> None:
@@ -121,7 +122,7 @@ def and_a_writer_comes(fd, command, argument):
 
 fcntl.fcntl = and_a_writer_comes
 with TensorFiles(sys.argv[1]) as files:
-    files.check_have_no_writer()
+    files.check_finished()
     os.open(sys.argv[1], os.O_WRONLY | os.O_NONBLOCK)
 """
     said = subprocess.check_output([sys.executable, "-c", script, os.fspath(path)])
@@ -135,6 +136,6 @@ def test_a_file_whose_writer_died_half_way_is_refused(path: Path) -> None:
     assert_refused(path)
 
 
-@NO_TRACE
-def test_half_of_a_save_that_has_no_index_and_no_open_file_is_refused(half_saved: Path) -> None:
-    assert_refused(half_saved)
+def test_a_file_that_aria2_has_not_finished_is_refused(path: Path) -> None:
+    Path(f"{path}.aria2").touch()
+    assert_refused(path)

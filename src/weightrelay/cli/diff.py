@@ -4,7 +4,7 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.bar import showing_progress
-from weightrelay.cli.options import Threads, WeightsPath
+from weightrelay.cli.options import KnownHash, Threads, WeightsPath
 from weightrelay.files import deltafile
 
 
@@ -13,8 +13,9 @@ def run(
     new: Annotated[Path, typer.Argument(help="The later weights, likewise.")],
     output: Annotated[Path, typer.Option("--output", "-o", help="The delta file to write.")],
     threads: Threads = None,
+    new_hash: KnownHash = None,
 ) -> None:
     """Write the delta that turns BASE into NEW."""
     with showing_progress():
-        deltafile.diff(base, new, output, threads)
+        deltafile.diff(base, new, output, threads, new_hash)
     print(f"{output}: {output.stat().st_size:,} bytes")

@@ -15,7 +15,16 @@ DataRoot = Annotated[
     typer.Option(help="Holds a folder for each node.", show_default="data, beside the file"),
 ]
 Threads = Annotated[int | None, typer.Option(min=1, help="Default: the cores, to 16.")]
-WeightsPath = Annotated[Path, typer.Argument(help="A safetensors file or a Hugging Face folder.")]
+WeightsPath = Annotated[
+    Path, typer.Argument(help="A Hugging Face folder, a safetensors file, or an index of shards.")
+]
+# Proves that a copy is whole, even where its files' times can't. It is off since it needs the
+# original's hash, and reads the weights once more. Give it for whatever was copied over an older
+# checkpoint. See journal/folders.md.
+KnownHash = Annotated[
+    str | None,
+    typer.Option("--hash", help="Refuse new weights that lack this hash, from `weightrelay hash`."),
+]
 
 # For a worker that joins, and so is in no configuration.
 Region = Annotated[

@@ -4,9 +4,10 @@ from typing import Annotated
 import typer
 
 from weightrelay.cli.bar import showing_progress
-from weightrelay.cli.options import Config, WeightsPath
+from weightrelay.cli.options import Config, KnownHash, WeightsPath
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
+from weightrelay.files.deltafile import check_finished
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.publisher import Publisher
 from weightrelay.publisher.files import contents_of
@@ -31,12 +32,7 @@ def run(
     keep_files: Annotated[
         bool, typer.Option("--keep-files", help="Carry the last version's files in any case.")
     ] = False,
-    # Lets a folder through whose files' times look like those of a save in progress (a gain that
-    # was not measured). It is off since such a folder may mix two checkpoints. Turn it on for one
-    # that was downloaded or copied. See journal/bugs/w9-checkpoint-saved-again.md.
-    copied: Annotated[
-        bool, typer.Option("--copied", help="Ignore the order in which the shards were written.")
-    ] = False,
+    known_hash: KnownHash = None,
 ) -> None:
     """Publish weights as the next version. This fences off any other publisher."""
     if keep_files and not files:
@@ -50,11 +46,7 @@ def run(
         keep_files=keep_files,
     )
     with TensorFiles(path) as weights, showing_progress():
-        # transformers would load such a folder with the adapter applied.
-        if (adapter := path / "adapter_model.safetensors").exists() and weights.shards != [adapter]:
-            raise BadConfig(f"{path} holds an adapter beside a model: merge it, or move it away")
-        if not copied:
-            weights.check_one_save()
+        check_finished(weights, known_hash)
         asyncio.run(check_without_fencing(load_cluster(config), OnDisk(weights), options))
         with Publisher(config) as publisher:
             version = publisher.publish(

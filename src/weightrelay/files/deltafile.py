@@ -29,6 +29,7 @@ from weightrelay.errors import BadConfig, Corrupt, WrongBase
 from weightrelay.files.tensorfile import InputFile, TensorFiles
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, Entry, Manifest, PieceInfo
 from weightrelay.runtime import progress
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.header import MAX_HEADER_BYTES, Header, decode_header, encode_header
@@ -45,11 +46,35 @@ _DEFAULT_MAX_THREADS = 16  # More would only wait for memory and disk.
 
 
 def hash_files(path: Path, threads: int | None = None) -> str:
+    """A copy that may be unfinished is hashed too, since that is how to find out."""
     with TensorFiles(path) as files:
+        try:
+            files.check_finished()
+        except Corrupt as doubt:
+            logger.warning("%s", doubt)
         return _Source(files).hash(threads)
 
 
-def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None = None) -> None:
+def check_finished(files: TensorFiles, known_hash: str | None, threads: int | None = None) -> None:
+    """By the hash of the original, or without one, by what the file system shows."""
+    if known_hash is not None:
+        if (found := _Source(files).hash(threads)) != known_hash.strip().lower():
+            raise Corrupt(
+                f"{files.path} has the hash {found}, and not {known_hash!r}:"
+                " wait for its writer, or copy it again"
+            )
+        files.has_known_hash = True
+    files.check_finished()
+
+
+def diff(
+    base_path: Path,
+    new_path: Path,
+    delta_path: Path,
+    threads: int | None = None,
+    new_hash: str | None = None,
+) -> None:
+    """The base needs no check, since `patch` refuses any other."""
     with (
         TensorFiles(base_path) as base_files,
         TensorFiles(new_path) as new_files,
@@ -58,6 +83,7 @@ def diff(base_path: Path, new_path: Path, delta_path: Path, threads: int | None 
     ):
         for files in (base_files, new_files):
             _refuse_to_overwrite(delta_path, files.index, *files.shards)
+        check_finished(new_files, new_hash, threads)
         base, new, layout = _Source(base_files), _Source(new_files), new_files.layout
         spans, pieces = plan_spans(layout), []
         out.write(MAGIC)

@@ -6,20 +6,24 @@ that changes under us is an error, not a SIGBUS or a mixture of two checkpoints.
 
 import os
 import re
+import shlex
 import stat
 from contextlib import ExitStack, closing, suppress
 from pathlib import Path
 from typing import Self
 
-import msgspec
-
 from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.files.checkpoint import JOIN_ADVICE, Checkpoint, check_lists, find_checkpoint
+from weightrelay.files.finished import late_shard
 from weightrelay.runtime.host import is_open_for_writing
+from weightrelay.runtime.logging import logger
+from weightrelay.weights.difference import some_of
 from weightrelay.weights.header import LENGTH_BYTES, Header, decode_header, header_size_bytes
 from weightrelay.weights.layout import Chunk, Layout
 
 # What may be about to replace a shard, as safetensors, rsync and downloaders name it.
 _TEMPORARY = re.compile(r"\.tmp\w{6}|.*\.safetensors\..+")
+_LFS_POINTER = b"version https://git-lfs"
 
 
 class InputFile:
@@ -31,9 +35,9 @@ class InputFile:
             self._fd = os.open(path, os.O_RDONLY | os.O_NONBLOCK)  # Opening a pipe would hang.
         except OSError as error:
             raise BadConfig(f"can't read {path}: {error.strerror}; check the path") from None
-        status = os.fstat(self._fd)
-        self.size_bytes, self.written_at_ns = status.st_size, status.st_mtime_ns
-        if not stat.S_ISREG(status.st_mode):
+        self.status = os.fstat(self._fd)
+        self.size_bytes = self.status.st_size
+        if not stat.S_ISREG(self.status.st_mode):
             self.close()
             raise BadConfig(f"{path} is not a regular file: check the path")
 
@@ -53,7 +57,7 @@ class InputFile:
     def check_unchanged(self) -> None:
         """A write sets the file's time before its bytes, so this vouches for all earlier reads."""
         status = os.fstat(self._fd)
-        if (status.st_size, status.st_mtime_ns) != (self.size_bytes, self.written_at_ns):
+        if (status.st_size, status.st_mtime_ns) != (self.size_bytes, self.status.st_mtime_ns):
             raise Corrupt(f"{self.path} changed while it was read: wait for its writer")
 
     def check_has_no_writer(self) -> None:
@@ -68,20 +72,30 @@ class InputFile:
 
 
 class TensorFiles:
-    """The weights in a safetensors file, or in a Hugging Face folder of them."""
+    """The weights in a safetensors file, or in the files that `find_checkpoint` chooses."""
 
     def __init__(self, path: str | os.PathLike[str]) -> None:
         self.path = Path(path)
         self._places: dict[str, tuple[InputFile, int]] = {}
-        self.index = _find_index(self.path)
-        self._indexed_at_ns = self.index.stat().st_mtime_ns if self.index else None
-        self.shards = _find_shards(self.path, self.index)
+        checkpoint = find_checkpoint(self.path)
+        self.index, self.shards = checkpoint.index_path, checkpoint.shards
+        # Before the shards are opened, so that one that is replaced meanwhile is the newer.
+        self._index_status = self.index.stat() if self.index else None
+        self.has_known_hash = False  # Set by whoever has checked it. Times then prove nothing more.
         with ExitStack() as files:
-            headers = [self._add(shard, files) for shard in self.shards]
+            self._shards = [files.enter_context(closing(InputFile(it))) for it in self.shards]
+            headers = [self._add(file) for file in self._shards]
+            self.layout = Layout(tensor for header in headers for tensor in header.layout.tensors)
+            check_lists(checkpoint, self._places)
+            _check_whole_tensors(checkpoint, headers, self.layout)
             self._files = files.pop_all()
-        self.layout = Layout(tensor for header in headers for tensor in header.layout.tensors)
         # With the data, this is enough to write the same file again.
         self.header = headers[0] if len(headers) == 1 else None
+        if checkpoint.left_out:
+            taken = (self.index or self.shards[0]).name
+            logger.warning(
+                "%s is read as %s, which leaves out %s", path, taken, some_of(checkpoint.left_out)
+            )
 
     def __enter__(self) -> Self:
         return self
@@ -98,86 +112,63 @@ class TensorFiles:
         file.read_into(out[: chunk.size_bytes], start_bytes + chunk.offset_bytes)
         file.check_unchanged()
 
-    def check_have_no_writer(self) -> None:
-        """Not every reader can demand this: a worker has its buffers mapped for writing."""
-        for file in dict.fromkeys(file for file, _ in self._places.values()):
+    def check_finished(self) -> None:
+        """Raises Corrupt if these may be half of one checkpoint and half of another.
+
+        Not every reader can demand this: a worker has its buffers mapped for writing.
+        """
+        for file in self._shards:
             file.check_has_no_writer()
-        for path in self.path.glob("*") if len(self.shards) > 1 else ():
+            if (record := Path(f"{file.path}.aria2")).exists():  # aria2 writes in place.
+                raise Corrupt(f"{record} shows an unfinished download: wait for its writer")
+        for path in self.shards[0].parent.glob("*") if len(self.shards) > 1 else ():
             if _TEMPORARY.fullmatch(path.name):
                 with suppress(BadConfig), closing(InputFile(path)) as file:  # It may have gone.
                     file.check_has_no_writer()
+        if not self.has_known_hash:
+            self._check_times()
 
-    def check_one_save(self) -> None:
-        """A save over an older one replaces the shards one by one, and the index last.
-
-        A copy or a download can leave the same times, so not every reader can demand this.
-        """
-        if self._indexed_at_ns is None:
-            return
-        files = dict.fromkeys(file for file, _ in self._places.values())
-        newer = [file for file in files if file.written_at_ns > self._indexed_at_ns]
-        if 0 < len(newer) < len(files):
+    def _check_times(self) -> None:
+        statuses = {file.path: file.status for file in self._shards}
+        index, indexed = self.index, self._index_status
+        if index and indexed and (late := late_shard(index, indexed, statuses)):
             raise Corrupt(
-                f"{self.path} seems to be half saved again, as only some shards are newer than its"
-                f" index ({newer[0].path.name}): wait for its writer, or if it is a finished copy"
-                " or download, say --copied"
+                f"{self.path} may be half saved again or half copied, as {late.name} came after its"
+                " index: wait for its writer. If it is finished, say so by"
+                f" `touch {shlex.quote(str(index))}`, or prove it by --hash, with what"
+                " `weightrelay hash` prints for the original"
             )
 
-    def _add(self, shard: Path, files: ExitStack) -> Header:
-        file = InputFile(shard)
-        files.callback(file.close)
+    def _add(self, file: InputFile) -> Header:
         header = _read_header(file)
         for name, start_bytes in header.starts_bytes.items():
             if name in self._places:
                 other = self._places[name][0].path
-                raise Corrupt(f"tensor {name!r} is in both {other} and {shard}: name one file")
+                raise Corrupt(
+                    f"tensor {name!r} is in both {other} and {file.path}: save the model again,"
+                    f" or if each holds a part of it, {JOIN_ADVICE}"
+                )
             self._places[name] = file, start_bytes
         return header
 
 
-class _Index(msgspec.Struct):
-    weight_map: dict[str, str]
-
-
-def _find_index(path: Path) -> Path | None:
-    indexes = list(path.glob("*.safetensors.index.json")) if path.is_dir() else []
-    if len(indexes) > 1:
-        raise BadConfig(f"{path} holds {len(indexes)} models' indexes: keep one model in a folder")
-    return indexes[0] if indexes else None
-
-
-def _find_shards(path: Path, index: Path | None) -> list[Path]:
-    if not path.is_dir():
-        return [path]
-    # A folder may hold the model twice, or what is left of an older save. The index knows.
-    shards = _read_index(index) if index else sorted(path.glob("*.safetensors"))
-    if not shards:
-        raise BadConfig(f"{path} holds no .safetensors file: check the path")
-    # But transformers prefers the single file to its index, and either may be the older.
-    single = path / index.name.removesuffix(".index.json") if index else None
-    if single and single not in shards and single.exists():
-        raise BadConfig(
-            f"{path} holds both {single.name} and an index of other shards: delete the older"
-        )
-    # transformers writes the index last, so a first save in progress has none.
-    numbered = re.search(r"-of-([0-9]+)$", shards[0].stem)
-    if not index and numbered and len(shards) < int(numbered[1]):
-        found = f"{path} holds {len(shards)} of {int(numbered[1])} shards"
-        raise Corrupt(f"{found}: wait for its writer, or save it again")
-    return shards
-
-
-def _read_index(index: Path) -> list[Path]:
-    try:
-        names = set(msgspec.json.decode(index.read_bytes(), type=_Index).weight_map.values())
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise Corrupt(f"{index} is malformed ({error}): save the model again") from None
-    if not all(name.isprintable() and Path(name).name == name for name in names):
-        raise Corrupt(f"{index} names a file outside its folder: save the model again")
-    return [index.parent / name for name in sorted(names)]
+def _check_whole_tensors(checkpoint: Checkpoint, headers: list[Header], layout: Layout) -> None:
+    """torch.distributed.checkpoint marks its files, whatever they are called later. The first
+    rank's looks like a whole model, so only an index that counts every rank's bytes tells."""
+    facts = checkpoint.index.metadata if checkpoint.index else None
+    if (facts or {}).get("total_size") == layout.size_bytes:
+        return
+    for shard, header in zip(checkpoint.shards, headers, strict=True):
+        if b'"DCP_SHARDING_INFO"' in header.encoded:
+            raise BadConfig(
+                f"{shard} is one rank's shard of a distributed checkpoint, by its metadata:"
+                f" {JOIN_ADVICE}"
+            )
 
 
 def _read_header(file: InputFile) -> Header:
+    if file.read(0, len(_LFS_POINTER)) == _LFS_POINTER:
+        raise Corrupt(f"{file.path} is only a pointer to the weights: run `git lfs pull`")
     try:
         header = decode_header(file.read(0, header_size_bytes(file.read(0, LENGTH_BYTES))))
         if header.file_bytes != file.size_bytes:

@@ -84,7 +84,7 @@ class OnDisk(Tensors):
     """The tensors of safetensors files."""
 
     def __init__(self, files: TensorFiles) -> None:
-        files.check_have_no_writer()
+        files.check_finished()
         super().__init__([Holding(t.name, t.dtype.name, t.shape) for t in files.layout.tensors])
         self._files = files
 

@@ -1,0 +1,33 @@
+# Which files are the model, and whether a copy is finished
+
+**Problem.** A folder's weights were chosen by a glob. With Mistral's `consolidated.safetensors` beside `model.safetensors`, 42 tensors
+went out for 21. The refusal of a distributed checkpoint advised naming one file, which published half of every tensor. And a copy that kept
+times and brought the index first passed the check of mtimes, so half of two checkpoints was published.
+
+## The choice of files
+
+It is transformers' order, in `files/checkpoint.py`. One exception stays: `model.safetensors` beside an index of other shards is refused,
+since transformers and vLLM would load different ones.
+
+Ranks' shards are refused and not joined. torch's files give each shard's offset, but neither the whole shape nor the number of ranks, so a
+folder that lacks the last rank's file would join without a gap into a smaller model. Tensor-parallel files don't even give the dimension.
+A wrong guess: that torch's metadata mark only shards. It marks an unsharded save in the same way, and the first rank's offsets are all 0 too.
+Only the index of such a save tells them apart, by its `total_size`.
+
+## Copies
+
+The test copies a checkpoint of two shards in each of the 6 orders, with and without its times, and then makes 5 partial copies of the
+next over it. That gives 60 mixtures. The counts for the first two rules come from a model of those times.
+
+| Rule | Mixtures that pass | Finished copies that are refused |
+|---|---|---|
+| Some shards but not all have a later mtime than the index (before) | 30 | Those without times whose index came in the middle |
+| The same by ctime | 24 | Those whose index came in the middle |
+| No shard is later than the index by either time, and none was here before a copied index was first written (chosen) | 6 | Those whose index did not come last |
+
+The 6 are copies that set no times, skip a shard and then write the index, which is just what a save looks like. The first two rules let a folder
+through if every shard is later than the index, to spare downloads. But then the next copy over such a folder is never noticed.
+
+**What it costs.** A finished copy whose index did not come last needs one step. Hugging Face's client always brings the small index first, so its own
+record of each file's commit is read instead. For the rest, `--copied` has given way to `--hash`, which is proof and reads the weights once more, and to
+`touch`, which unlike a flag in a script doesn't turn the check off for the next copy.

@@ -1,0 +1,225 @@
+"""Which files hold the model that a path names.
+
+A folder may hold the model twice, the remains of an older save, or tensors of something else. So
+it is read as transformers reads it. A file may be only a part of a model, which its name or an
+index beside it shows. Where that leaves a doubt, the path is refused.
+"""
+
+import re
+from collections.abc import Iterable, Mapping
+from contextlib import suppress
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+
+import msgspec
+
+from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.weights.difference import some_of
+from weightrelay.weights.layout import WEIGHTS_FILE
+
+_INDEX = f"{WEIGHTS_FILE}.index.json"
+_INDEXES = "*.safetensors.index*.json"  # A variant's is model.safetensors.index.fp16.json.
+_ADAPTER = "adapter_model.safetensors"
+_ADAPTER_FILES = (_ADAPTER, "adapter_model.bin", "adapter_config.json")
+_PICKLES = ("pytorch_model*.bin", "pytorch_model.bin.index*.json")
+_NUMBERED = re.compile(r"[-_.]([0-9]+)[-_]of[-_]([0-9]+)(?![0-9])")
+# How torch, verl, Megatron, vLLM, TensorRT-LLM, DeepSeek and Meta name what one rank has saved.
+_OF_A_RANK = re.compile(
+    r"^shard-[0-9]+-model|\.distcp$|^consolidated\.[0-9]+\.|(?<![a-z])(rank|[tpem]p)[-_]?[0-9]+"
+)
+JOIN_ADVICE = (
+    "join the shards with the tool that saved them (torch's is `consolidate_safetensors_files`),"
+    " or publish from the trainer's ranks"
+)
+
+
+class Index(msgspec.Struct):
+    weight_map: dict[str, str]
+    metadata: dict[str, object] | None = None
+
+
+class _Config(msgspec.Struct):
+    transformers_weights: str | None = None
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    shards: list[Path]
+    index_path: Path | None = None
+    index: Index | None = None
+    left_out: list[str] = field(default_factory=list)  # the folder's other safetensors files
+
+
+def find_checkpoint(path: Path) -> Checkpoint:
+    """`path` is a folder, an index or a safetensors file."""
+    found = _in_folder(path) if path.is_dir() else _named(path)
+    for shard in found.shards:
+        _refuse_one_rank(shard)
+    return found
+
+
+def _in_folder(folder: Path) -> Checkpoint:
+    found = _preferred(folder) or _only_model(folder)
+    # transformers would load such a folder with the adapter applied.
+    if found.shards != [folder / _ADAPTER] and _matching(folder, _ADAPTER_FILES):
+        raise BadConfig(f"{folder} holds an adapter beside a model: merge it, or move it away")
+    others = [it.name for it in _safetensors_in(folder) if it not in found.shards]
+    return replace(found, left_out=others)
+
+
+def _preferred(folder: Path) -> Checkpoint | None:
+    """In transformers' order. A link that leads nowhere counts, so nothing stands in for it."""
+    if name := _named_by_config(folder):
+        return _named(folder / name)
+    single, index = _matching(folder, [WEIGHTS_FILE]), _matching(folder, [_INDEX])
+    if not index:
+        return _named(single[0]) if single else None
+    sharded = _indexed(index[0])
+    if not single or single[0] in sharded.shards:
+        return sharded
+    # An unsharded save deletes the older shards but not their index. The other way round, the
+    # older file stays, and transformers would take it while vLLM would take the shards.
+    if any(shard.exists() for shard in sharded.shards):
+        raise BadConfig(
+            f"{folder} holds both {WEIGHTS_FILE} and an index of other shards: delete the older"
+        )
+    return Checkpoint(single)
+
+
+def _named_by_config(folder: Path) -> str | None:
+    with suppress(OSError, msgspec.DecodeError, UnicodeError, RecursionError):
+        if (path := folder / "config.json").is_file():
+            name = msgspec.json.decode(path.read_bytes(), type=_Config).transformers_weights
+            if name and (Path(name).is_absolute() or ".." in Path(name).parts):
+                raise Corrupt(f"{path} names weights outside its folder: correct it")
+            return name
+    return None
+
+
+def _only_model(folder: Path) -> Checkpoint:
+    """For a folder whose weights have none of the usual names."""
+    if pickles := _matching(folder, _PICKLES):
+        raise BadConfig(
+            f"{folder} holds its model as {pickles[0].name}: save it again as safetensors"
+        )
+    for path in _matching(folder, ["*.distcp", "*.pt", "*.pth", "*.safetensors"]):
+        if "optim" not in path.name:
+            _refuse_one_rank(path)
+    indexes = _matching(folder, [_INDEXES])
+    listed = {shard for index in indexes for shard in _indexed(index).shards}
+    files = [it for it in _safetensors_in(folder) if it not in listed]
+    models = [it for it in (*indexes, *files) if it.name != _ADAPTER] or files
+    if not models:
+        raise BadConfig(f"{folder} holds no .safetensors file: check the path")
+    if any(map(_is_numbered, models)):
+        raise Corrupt(
+            f"{folder} holds shards without their index ({some_of([it.name for it in models])}):"
+            " wait for its writer, or save it again"
+        )
+    if len(models) > 1:
+        raise BadConfig(
+            f"{folder} holds {some_of([it.name for it in models])}, and no {_INDEX} says which are"
+            " the model: save it with one, or name the file or index that has all of it"
+        )
+    # Such as Mistral's own format or a value head, in a copy that the model has yet to reach.
+    if "model" not in models[0].name and (folder / "config.json").exists():
+        raise BadConfig(
+            f"{folder} has a config.json but no {WEIGHTS_FILE}: wait for its writer, or if"
+            f" {models[0].name} is the model, name that file"
+        )
+    return _named(models[0])
+
+
+def _named(path: Path) -> Checkpoint:
+    if path.match(_INDEXES):
+        return _indexed(path)
+    _refuse_one_rank(path)
+    found = Checkpoint([path])
+    for name in dict.fromkeys([path.absolute(), _target_of(path)]):
+        for indexed in _indexes_in(name.parent):
+            if indexed.shards == [name]:
+                found = replace(indexed, shards=[path])
+            elif name in indexed.shards:
+                raise BadConfig(
+                    f"{path} is one of the {len(indexed.shards)} shards of {indexed.index_path}:"
+                    " name their folder, or that index"
+                )
+        if _is_numbered(name):
+            raise BadConfig(f"{path} is one shard of several: name their folder, with its index")
+    return found
+
+
+def _indexes_in(folder: Path) -> Iterable[Checkpoint]:
+    for path in _matching(folder, [_INDEXES]):
+        with suppress(BadConfig, Corrupt):  # It may be another model's.
+            yield _indexed(path)
+
+
+def _indexed(path: Path) -> Checkpoint:
+    try:
+        if not path.is_file():
+            raise BadConfig(f"{path} is not a regular file: check the path")
+        index = msgspec.json.decode(path.read_text("utf-8-sig"), type=Index)
+    except OSError as error:
+        raise BadConfig(f"can't read {path}: {error.strerror}; check the path") from None
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise Corrupt(f"{path} is malformed ({error}): save the model again") from None
+    if not (names := set(index.weight_map.values())):
+        raise Corrupt(f"{path} names no shard: save the model again")
+    if not all(name.isprintable() and Path(name).name == name for name in names):
+        raise Corrupt(f"{path} names a file outside its folder: save the model again")
+    return Checkpoint([path.parent / name for name in sorted(names)], path, index)
+
+
+def _is_numbered(path: Path) -> bool:
+    """Some count from 0, so only "1 of 1" is a whole model."""
+    found = _NUMBERED.search(path.name)
+    return found is not None and (int(found[1]), int(found[2])) != (1, 1)
+
+
+def _refuse_one_rank(path: Path) -> None:
+    """Its tensors have the model's names, and only some of its rows. Nothing says how many ranks
+    there were, so even all the files that are here can't be joined with certainty."""
+    for it in dict.fromkeys([path.absolute(), _target_of(path)]):
+        if _names_a_rank(it.name) or _is_among_ranks(it.parent):
+            raise BadConfig(
+                f"{path} is one rank's shard of a distributed checkpoint, by its name:"
+                f" {JOIN_ADVICE}. If it is a whole model, rename it"
+            )
+
+
+def _names_a_rank(name: str) -> bool:
+    """An adapter's rank is another thing."""
+    return "lora" not in name.lower() and _OF_A_RANK.search(name.lower()) is not None
+
+
+def _is_among_ranks(folder: Path) -> bool:
+    """As with mp_rank_00 and mp_rank_01. A run's folder may well be called llama-tp8."""
+    if not re.fullmatch(r"([tpem]p[-_]?)?rank[-_0-9]+|([tpem]p[-_]?[0-9]+[-_]?)+", folder.name):
+        return False
+    return len(_matching(folder.parent, [re.sub("[0-9]+", "[0-9]*", folder.name)])) > 1
+
+
+def _target_of(path: Path) -> Path:
+    """One step only, since a link in Hugging Face's cache leads on to a blob with no name."""
+    return (path.parent / path.readlink() if path.is_symlink() else path).absolute()
+
+
+def _safetensors_in(folder: Path) -> list[Path]:
+    return _matching(folder, ["*.safetensors"])
+
+
+def _matching(folder: Path, patterns: Iterable[str]) -> list[Path]:
+    """Hidden files are a copying tool's, such as macOS's ._model.safetensors."""
+    paths = sorted(folder.glob("[!.]*"))
+    return [path for pattern in patterns for path in paths if path.match(pattern)]
+
+
+def check_lists(checkpoint: Checkpoint, tensors: Mapping[str, object]) -> None:
+    """Shards of two saves may be cut at other tensors, and then some are in neither."""
+    listed = checkpoint.index.weight_map if checkpoint.index else {}
+    if missing := [name for name in listed if name not in tensors]:
+        raise Corrupt(
+            f"{checkpoint.index_path} lists {some_of(missing)}, which no shard has:"
+            " save or copy the model again"
+        )
