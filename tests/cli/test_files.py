@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import sys
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -120,11 +121,12 @@ def test_no_output_replaces_a_part_of_an_input_folder(files: Files, victim: str)
     (folder / "model.safetensors.index.json").write_text(json.dumps({"weight_map": shards}))
     deltafile.diff(folder, files.new, files.delta)
     before = {path: path.read_bytes() for path in folder.iterdir()}
-    for write, first, second in [
+    calls: list[tuple[Callable[[Path, Path, Path], object], Path, Path]] = [
         (deltafile.diff, folder, files.new),
         (deltafile.diff, files.base, folder),
         (deltafile.patch, folder, files.delta),
-    ]:
+    ]
+    for write, first, second in calls:
         with pytest.raises(BadConfig, match="one of the inputs"):
             write(first, second, folder / victim)
     assert {path: path.read_bytes() for path in folder.iterdir()} == before

@@ -15,6 +15,7 @@ from safetensors.numpy import save_file
 from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
 from weightrelay.files import deltafile
 from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.weights import adapter
 
 INDEX = "model.safetensors.index.json"
 A, B = (f"model-0000{n}-of-00002.safetensors" for n in (1, 2))
@@ -76,6 +77,21 @@ def test_other_formats_and_variants_are_left_out_and_named(
     assert read(folder) == names
     assert f"leaves out consolidated.safetensors, {variant}" in caplog.text
     assert read(folder / "model.safetensors.index.fp16.json") == [variant]
+
+
+def test_an_adapter_is_read_with_its_base_and_the_hash_covers_its_scale(folder: Path) -> None:
+    factor, hashes = f"{adapter.PREFIX}up.lora_A.weight", set()
+    save_file({factor: np.ones(3)}, save(folder) / adapter.ADAPTER_FILE)
+    with pytest.raises(BadConfig, match="without its base"):
+        read(folder)
+    with pytest.raises(BadConfig, match=f"no {adapter.CONFIG_FILE}"):
+        read(save(folder, A, B, index=INDEX))
+    for alpha in (8, 16):
+        config = {"peft_type": "LORA", "r": 4, "lora_alpha": alpha}
+        (folder / adapter.CONFIG_FILE).write_text(json.dumps(config))
+        assert set(read(folder)) == {A, B, factor, adapter.CONFIG_TENSOR}
+        hashes.add(deltafile.hash_files(folder))
+    assert len(hashes) == 2
 
 
 def test_the_configuration_may_name_the_weights(folder: Path) -> None:

@@ -14,13 +14,13 @@ from pathlib import Path
 import msgspec
 
 from weightrelay.errors import BadConfig, Corrupt
+from weightrelay.weights.adapter import ADAPTER_FILE, CONFIG_FILE
 from weightrelay.weights.difference import some_of
 from weightrelay.weights.layout import WEIGHTS_FILE
 
 _INDEX = f"{WEIGHTS_FILE}.index.json"
 _INDEXES = "*.safetensors.index*.json"  # A variant's is model.safetensors.index.fp16.json.
-_ADAPTER = "adapter_model.safetensors"
-_ADAPTER_FILES = (_ADAPTER, "adapter_model.bin", "adapter_config.json")
+_ADAPTER_FILES = (ADAPTER_FILE, "adapter_model.bin", CONFIG_FILE)
 _PICKLES = ("pytorch_model*.bin", "pytorch_model.bin.index*.json")
 _NUMBERED = re.compile(r"[-_.]([0-9]+)[-_]of[-_]([0-9]+)(?![0-9])")
 # How torch, verl, Megatron, vLLM, TensorRT-LLM, DeepSeek and Meta name what one rank has saved.
@@ -47,6 +47,7 @@ class Checkpoint:
     shards: list[Path]
     index_path: Path | None = None
     index: Index | None = None
+    adapter: Path | None = None  # its tensors. CONFIG_FILE is beside them.
     left_out: list[str] = field(default_factory=list)  # the folder's other safetensors files
 
 
@@ -60,11 +61,20 @@ def find_checkpoint(path: Path) -> Checkpoint:
 
 def _in_folder(folder: Path) -> Checkpoint:
     found = _preferred(folder) or _only_model(folder)
-    # transformers would load such a folder with the adapter applied.
-    if found.shards != [folder / _ADAPTER] and _matching(folder, _ADAPTER_FILES):
-        raise BadConfig(f"{folder} holds an adapter beside a model: merge it, or move it away")
-    others = [it.name for it in _safetensors_in(folder) if it not in found.shards]
-    return replace(found, left_out=others)
+    adapter = _adapter_in(folder)
+    others = [it.name for it in _safetensors_in(folder) if it not in (*found.shards, adapter)]
+    return replace(found, adapter=adapter, left_out=others)
+
+
+def _adapter_in(folder: Path) -> Path | None:
+    """transformers applies it, so the base alone would be another policy."""
+    names = [it.name for it in _matching(folder, _ADAPTER_FILES)]
+    if lacking := names and [it for it in (ADAPTER_FILE, CONFIG_FILE) if it not in names]:
+        raise BadConfig(
+            f"{folder} holds an adapter beside a model, but no {lacking[0]}: save the adapter"
+            " again as safetensors, or move it away"
+        )
+    return folder / ADAPTER_FILE if names else None
 
 
 def _preferred(folder: Path) -> Checkpoint | None:
@@ -108,7 +118,9 @@ def _only_model(folder: Path) -> Checkpoint:
     indexes = _matching(folder, [_INDEXES])
     listed = {shard for index in indexes for shard in _indexed(index).shards}
     files = [it for it in _safetensors_in(folder) if it not in listed]
-    models = [it for it in (*indexes, *files) if it.name != _ADAPTER] or files
+    models = [it for it in (*indexes, *files) if it.name != ADAPTER_FILE]
+    if not models and _matching(folder, _ADAPTER_FILES):
+        raise BadConfig(f"{folder} holds an adapter without its base: save the base there too")
     if not models:
         raise BadConfig(f"{folder} holds no .safetensors file: check the path")
     if any(map(_is_numbered, models)):

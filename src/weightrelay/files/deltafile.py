@@ -82,7 +82,7 @@ def diff(
         open(fd, "wb", closefd=False) as out,
     ):
         for files in (base_files, new_files):
-            _refuse_to_overwrite(delta_path, files.index, *files.shards)
+            _refuse_to_overwrite(delta_path, *files.paths)
         check_finished(new_files, new_hash, threads)
         base, new, layout = _Source(base_files), _Source(new_files), new_files.layout
         spans, pieces = plan_spans(layout), []
@@ -106,8 +106,8 @@ def patch(base_path: Path, delta_path: Path, new_path: Path, threads: int | None
         TensorFiles(base_path) as base_files,
         output_file(new_path) as fd,
     ):
-        shards = base_files.shards if len(base_files.shards) > 1 else []
-        _refuse_to_overwrite(new_path, delta_path, base_files.index, *shards)
+        replaceable = base_files.shards if base_files.header else []
+        _refuse_to_overwrite(new_path, delta_path, *(set(base_files.paths) - set(replaceable)))
         base = _Source(base_files)
         write_at(fd, delta.header.encoded, 0)
         apply = partial(_apply_piece, base, delta, fd)

@@ -17,9 +17,11 @@ from weightrelay.files.checkpoint import JOIN_ADVICE, Checkpoint, check_lists, f
 from weightrelay.files.finished import late_shard
 from weightrelay.runtime.host import is_open_for_writing
 from weightrelay.runtime.logging import logger
+from weightrelay.weights import adapter
 from weightrelay.weights.difference import some_of
+from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.header import LENGTH_BYTES, Header, decode_header, header_size_bytes
-from weightrelay.weights.layout import Chunk, Layout
+from weightrelay.weights.layout import MAX_FILES_BYTES, Chunk, Layout, Tensor
 
 # What may be about to replace a shard, as safetensors, rsync and downloaders name it.
 _TEMPORARY = re.compile(r"\.tmp\w{6}|.*\.safetensors\..+")
@@ -79,18 +81,24 @@ class TensorFiles:
         self._places: dict[str, tuple[InputFile, int]] = {}
         checkpoint = find_checkpoint(self.path)
         self.index, self.shards = checkpoint.index_path, checkpoint.shards
+        self.paths = [*self.shards, *filter(None, [self.index, checkpoint.adapter])]
+        self._adapter_config = b""
         # Before the shards are opened, so that one that is replaced meanwhile is the newer.
         self._index_status = self.index.stat() if self.index else None
         self.has_known_hash = False  # Set by whoever has checked it. Times then prove nothing more.
         with ExitStack() as files:
             self._shards = [files.enter_context(closing(InputFile(it))) for it in self.shards]
+            self._opened = list(self._shards)
             headers = [self._add(file) for file in self._shards]
-            self.layout = Layout(tensor for header in headers for tensor in header.layout.tensors)
+            tensors = [tensor for header in headers for tensor in header.layout.tensors]
             check_lists(checkpoint, self._places)
-            _check_whole_tensors(checkpoint, headers, self.layout)
+            _check_whole_tensors(checkpoint, headers)
+            if checkpoint.adapter:
+                tensors += self._add_adapter(checkpoint.adapter, files)
+            self.layout = Layout(tensors)
             self._files = files.pop_all()
         # With the data, this is enough to write the same file again.
-        self.header = headers[0] if len(headers) == 1 else None
+        self.header = headers[0] if len(self._opened) == 1 else None
         if checkpoint.left_out:
             taken = (self.index or self.shards[0]).name
             logger.warning(
@@ -108,6 +116,9 @@ class TensorFiles:
 
     def read(self, chunk: Chunk, out: memoryview) -> None:
         """Fills the first `chunk.size_bytes` of `out`. Many threads may call it at once."""
+        if self._adapter_config and chunk.tensor.name == adapter.CONFIG_TENSOR:
+            out[: chunk.size_bytes] = self._adapter_config[chunk.in_tensor]
+            return
         file, start_bytes = self._places[chunk.tensor.name]
         file.read_into(out[: chunk.size_bytes], start_bytes + chunk.offset_bytes)
         file.check_unchanged()
@@ -117,11 +128,11 @@ class TensorFiles:
 
         Not every reader can demand this: a worker has its buffers mapped for writing.
         """
-        for file in self._shards:
+        for file in self._opened:
             file.check_has_no_writer()
             if (record := Path(f"{file.path}.aria2")).exists():  # aria2 writes in place.
                 raise Corrupt(f"{record} shows an unfinished download: wait for its writer")
-        for path in self.shards[0].parent.glob("*") if len(self.shards) > 1 else ():
+        for path in self.shards[0].parent.glob("*") if len(self._opened) > 1 else ():
             if _TEMPORARY.fullmatch(path.name):
                 with suppress(BadConfig), closing(InputFile(path)) as file:  # It may have gone.
                     file.check_has_no_writer()
@@ -139,6 +150,20 @@ class TensorFiles:
                 " `weightrelay hash` prints for the original"
             )
 
+    def _add_adapter(self, path: Path, files: ExitStack) -> list[Tensor]:
+        """As `weights/adapter.py` lays it out, so a folder has the hash of the trainer's model."""
+        self.paths.append(config_path := path.with_name(adapter.CONFIG_FILE))
+        factors, config = (
+            files.enter_context(closing(InputFile(it))) for it in (path, config_path)
+        )
+        self._opened += [factors, config]
+        self._adapter_config = adapter.padded(config.read(0, MAX_FILES_BYTES))
+        adapter.parse_config(self._adapter_config)
+        tensors = self._add(factors).layout.tensors
+        if not tensors or not all(adapter.is_adapter(it.name) for it in tensors):
+            raise BadConfig(f"{path} is not as PEFT saves an adapter: save it again, or merge it")
+        return [*tensors, Tensor(adapter.CONFIG_TENSOR, DTYPES["U8"], (len(self._adapter_config),))]
+
     def _add(self, file: InputFile) -> Header:
         header = _read_header(file)
         for name, start_bytes in header.starts_bytes.items():
@@ -152,11 +177,11 @@ class TensorFiles:
         return header
 
 
-def _check_whole_tensors(checkpoint: Checkpoint, headers: list[Header], layout: Layout) -> None:
+def _check_whole_tensors(checkpoint: Checkpoint, headers: list[Header]) -> None:
     """torch.distributed.checkpoint marks its files, whatever they are called later. The first
     rank's looks like a whole model, so only an index that counts every rank's bytes tells."""
     facts = checkpoint.index.metadata if checkpoint.index else None
-    if (facts or {}).get("total_size") == layout.size_bytes:
+    if (facts or {}).get("total_size") == sum(it.layout.size_bytes for it in headers):
         return
     for shard, header in zip(checkpoint.shards, headers, strict=True):
         if b'"DCP_SHARDING_INFO"' in header.encoded:
