@@ -63,6 +63,22 @@ def test_a_worker_whose_shared_memory_is_emptied_gives_pins_again(
     assert rollout(local, WORKER).status == 200
 
 
+def test_a_worker_that_cannot_make_its_folder_again_at_once_keeps_trying(launch: Launch) -> None:
+    local = launch()
+    trainer, folder = Trainer(local), local.cluster.shm_dir(WORKER)
+    with trainer.publisher:
+        local.wait_for_version(trainer.publish().number)
+        local.pause(WORKER)
+        shutil.rmtree(folder)
+        folder.symlink_to("nowhere")
+        local.resume(WORKER)
+        log = local.log_path(WORKER)
+        wait_until(lambda: "can't restore deleted files" in log.read_text(), "a failed try")
+        folder.unlink()
+        trainer.assert_served(trainer.publish().number)
+        wait_until(lambda: _gives_a_whole_pin(local), "a pin")
+
+
 @pytest.mark.parametrize("engine", [FRAIL, FRAIL_MAPPING], ids=["copying", "mapping"])
 def test_an_engine_follows_the_head_after_shared_memory_is_emptied(
     tmp_path_factory: pytest.TempPathFactory, engine: str

@@ -97,12 +97,20 @@ def _keep_freed_memory() -> None:
 
 @contextlib.contextmanager
 def own_folder(path: Path) -> Iterator[None]:
+    """`lock_folder`, for a node that is starting."""
+    with contextlib.ExitStack() as lock:
+        try:
+            lock.enter_context(lock_folder(path))
+        except OSError as error:
+            raise BadConfig(f"can't use {path}: {error.strerror}; choose another folder") from None
+        yield
+
+
+@contextlib.contextmanager
+def lock_folder(path: Path) -> Iterator[None]:
     """Makes the folder, and keeps a second process from using it."""
-    try:
-        path.mkdir(0o750, parents=True, exist_ok=True)
-        fd = os.open(path, os.O_RDONLY)
-    except OSError as error:
-        raise BadConfig(f"can't use {path}: {error.strerror}; choose another folder") from None
+    path.mkdir(0o750, parents=True, exist_ok=True)
+    fd = os.open(path, os.O_RDONLY)
     try:
         try:
             fcntl.flock(fd, fcntl.LOCK_EX | fcntl.LOCK_NB)

@@ -25,7 +25,7 @@ from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.server import serving
-from weightrelay.net.service import own_folder
+from weightrelay.net.service import lock_folder, own_folder
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -95,12 +95,13 @@ class _OnHost:
 
 @contextlib.contextmanager
 def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
-    """Gives a function that makes the folder again if it has been deleted."""
+    """Gives a function that makes the folder again if it has been deleted. The cleaner may still be
+    at work then, so an OSError of that function is only a reason to try again."""
     with contextlib.ExitStack() as locks:
 
-        def own() -> os.stat_result:
+        def own(locked: contextlib.AbstractContextManager[None]) -> os.stat_result:
             with contextlib.ExitStack() as lock:
-                lock.enter_context(own_folder(folder))
+                lock.enter_context(locked)
                 # Anyone can write to /dev/shm, and whoever made this folder could swap the buffers.
                 if folder.is_symlink() or (status := folder.lstat()).st_uid != os.geteuid():
                     raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
@@ -108,17 +109,17 @@ def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
                 locks.enter_context(lock.pop_all())
                 return status
 
-        owned = own()
+        owned = own(own_folder(folder))
 
         def is_owned() -> bool:
-            with contextlib.suppress(FileNotFoundError):
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
                 return os.path.samestat(owned, folder.lstat())
             return False
 
         def restore() -> None:
             nonlocal owned
             if not is_owned():
-                owned = own()
+                owned = own(lock_folder(folder))
 
         try:
             yield restore
