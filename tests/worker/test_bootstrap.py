@@ -169,7 +169,7 @@ def test_a_snapshot_of_a_base_with_another_layout_is_no_start(tmp_path: Path) ->
 
 def test_a_small_file_that_keeps_changing_size_costs_no_span_of_the_weights(tmp_path: Path) -> None:
     region = Region(keyframe_every=100)
-    region.peers_hold = lambda _: True
+    region.peers_hold = lambda version: version == region.version
     done = Counter[int]()
 
     async def send(span: int) -> None:

@@ -1,7 +1,7 @@
 """The cheapest way from the bits at hand to a version."""
 
 from bisect import bisect_right
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from operator import attrgetter, itemgetter
 from typing import NamedTuple
@@ -11,7 +11,7 @@ from weightrelay.errors import Missing, WrongBase
 from weightrelay.protocol.announcements import lowest
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.weights.layout import ChunkKey
+from weightrelay.weights.layout import Chunk, ChunkKey
 
 
 @dataclass(frozen=True, slots=True)
@@ -92,6 +92,30 @@ class Unclaimed:
 
     def give_back(self, number: int) -> None:
         self._bits |= 1 << number
+
+
+def spans_held(
+    target: Manifest, holds: Sequence[bytes | None], versions: Iterable[Manifest]
+) -> dict[int, Manifest]:
+    """Which of the target's spans need only deltas, given the hash of each chunk at hand. Each
+    comes with the newest of `versions` whose later deltas are enough. Their layouts may be any.
+
+    A chunk that a version lacked is whole in a later delta. But a span of only such chunks is
+    better taken from a snapshot.
+    """
+    newest_first = sorted(versions, key=attrgetter("version"), reverse=True)
+
+    def start_of(chunk: Chunk) -> Manifest | None:
+        hashes = holds[chunk.index], None
+        return next((it for it in newest_first if it.hash_at(chunk.key) in hashes), None)
+
+    held = {}
+    for number, span in enumerate(target.spans):
+        if any(holds[span.start : span.stop]):
+            starts = [*filter(None, map(start_of, target.layout.chunks[span.start : span.stop]))]
+            if len(starts) == len(span):
+                held[number] = min(starts, key=attrgetter("version"))
+    return held
 
 
 def newest_keyframe(state: LogState, version: int) -> Keyframe:

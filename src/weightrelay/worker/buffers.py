@@ -19,7 +19,7 @@ import math
 import mmap
 import secrets
 import shutil
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator, Callable, Iterable
 from pathlib import Path
 
 from weightrelay.config import Settings
@@ -134,6 +134,13 @@ class Buffer:
     def view(self, chunk: Chunk) -> memoryview:
         file = self._small_files.get(chunk.tensor.name)
         return self.data[chunk.in_data] if file is None else file.view[chunk.in_tensor]
+
+    def move_bytes(self, moves: Iterable[tuple[int, int, int]]) -> None:
+        """Within the weights' file: from where, to where and how many. It forgets what it held."""
+        assert self._weights_file and self.manifest is None and not self.pins
+        self.holds = [None] * self.layout.chunk_count
+        for move in moves:
+            self._weights_file.move(*move)
 
     def write_header(self) -> None:
         self._file[: len(self.header)] = self.header
@@ -264,15 +271,20 @@ class Buffers:
         await self.changes.until(lambda: not standby.pins)
         return await self.claim_standby(active.layout) if standby.look_for_files() else None
 
-    async def claim_standby(self, layout: Layout) -> Buffer:
-        """A buffer of this layout, once it has been drained."""
+    def unseal_standby(self) -> Buffer | None:
+        """It has been drained, and may be written from now on."""
         if self._standby is not None:
             assert not self._standby.pins
             self._standby.manifest = None
-            if self._standby.layout.weights != layout.weights or not self._standby.look_for_files():
-                return await self._replace_standby(self._standby, layout)
-            if self._standby.layout == layout:
-                return self._standby
+        return self._standby
+
+    async def claim_standby(self, layout: Layout) -> Buffer:
+        """A buffer of this layout, once it has been drained."""
+        if standby := self.unseal_standby():
+            if standby.layout.weights != layout.weights or not standby.look_for_files():
+                return await self._replace_standby(standby, layout)
+            if standby.layout == layout:
+                return standby
         if self.active is None:  # Both at once, so that no later version waits for the second.
             await self._allocate_standby(layout)
             self.active, self._standby = self._standby, None

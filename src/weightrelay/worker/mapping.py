@@ -97,8 +97,8 @@ class MappedFile:
     ) -> "MappedFile":
         """Makes a file and takes all its pages now, since a page that can't be had later would
         kill the process, and no version should pay for the page faults. The caller deletes the
-        file, also after an error. `out_of` is a spare that is no larger, and `pages` may be
-        what `hand_over` gave for it."""
+        file, also after an error. `out_of` is a spare that is no larger, whose bytes stay, and
+        `pages` may be what `hand_over` gave for it."""
         flags = os.O_RDWR | os.O_CREAT | os.O_EXCL
         if out_of:
             with contextlib.suppress(FileNotFoundError):  # Someone has deleted it to make room.
@@ -106,10 +106,11 @@ class MappedFile:
                 flags = os.O_RDWR
         fd = os.open(path, flags, 0o640)
         try:
+            kept_bytes = os.fstat(fd).st_size
             os.ftruncate(fd, size_bytes)
             mapped = cls(fd, writable=True)
             try:
-                mapped._populate(mapped._take_pages(pages, fd) if pages else 0)
+                mapped._populate(mapped._take_pages(pages, fd) if pages else 0, fd, kept_bytes)
             except BaseException:
                 mapped.release()
                 raise
@@ -124,6 +125,11 @@ class MappedFile:
             if heir._take_pages(self, file.fileno()):
                 return heir
         return None
+
+    def move(self, from_bytes: int, to_bytes: int, size_bytes: int) -> None:
+        """The two places may overlap."""
+        assert max(from_bytes, to_bytes) + size_bytes <= self._size_bytes
+        ctypes.memmove(self._address + to_bytes, self._address + from_bytes, size_bytes)
 
     def release(self) -> None:
         """Unmaps the file. Any view that is left reads zeros from now on, and can't be written."""
@@ -153,14 +159,20 @@ class MappedFile:
                 return 0
         return end
 
-    def _populate(self, from_bytes: int) -> None:
+    def _populate(self, from_bytes: int, fd: int, kept_bytes: int) -> None:
+        """What is kept is written with its own bytes, and the rest with zeros."""
+
+        def write(start: int) -> None:
+            view = self.view[start : start + _SLICE_BYTES]
+            _read_into(view, fd if start < kept_bytes else zeros.fileno(), start)
+
         starts = range(from_bytes, self._size_bytes, _SLICE_BYTES)
-        slices = (self.view[start : start + _SLICE_BYTES] for start in starts)
-        if len(starts) <= 1:
-            _write_zeros(self.view[from_bytes:])
-            return
-        with ThreadPoolExecutor(min(_MAX_THREADS, core_count())) as pool:
-            list(pool.map(_write_zeros, slices))
+        with Path("/dev/zero").open("rb", buffering=0) as zeros:
+            if len(starts) <= 1:
+                write(from_bytes)
+                return
+            with ThreadPoolExecutor(min(_MAX_THREADS, core_count())) as pool:
+                list(pool.map(write, starts))
 
 
 def pins_file(path: Path) -> Path:
@@ -252,14 +264,13 @@ def _is_locked(file: BinaryIO) -> bool:
     return False
 
 
-def _write_zeros(view: memoryview) -> None:
+def _read_into(view: memoryview, fd: int, start: int) -> None:
     """The kernel does the writing, so a page that can't be had is an error and not a SIGBUS.
     (`fallocate` locks the whole file, so it gains nothing from threads.)"""
-    with Path("/dev/zero").open("rb", buffering=0) as zeros:
-        try:
-            while view:
-                view = view[zeros.readinto(view) :]
-        except OSError as error:
-            if error.errno != errno.EFAULT:
-                raise
-            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)) from None
+    try:
+        while view and (size_bytes := os.preadv(fd, [view], start)):
+            view, start = view[size_bytes:], start + size_bytes
+    except OSError as error:
+        if error.errno != errno.EFAULT:
+            raise
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC)) from None

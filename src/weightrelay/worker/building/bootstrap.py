@@ -12,6 +12,10 @@ keyframe. If not, its own NIC may be what is slow, and a keyframe and chain woul
 
 Versions cross the link in order, so a keyframe from the trainer holds up all that come after it.
 Until the head is within reach, spans are built at that keyframe's version as its pieces arrive.
+
+The head may get another layout, whose spans are cut elsewhere. Then the spans that are on their way
+are finished, and the buffer takes that layout with its chunks. Their hashes say which of the new
+spans need only deltas.
 """
 
 import asyncio
@@ -20,18 +24,20 @@ from collections.abc import Awaitable, Callable
 from functools import partial, reduce
 from operator import or_
 
-from weightrelay.codec.piece import PieceName
-from weightrelay.errors import Unavailable, WrongBase
-from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
+from weightrelay.codec.piece import Attempt, PieceName
+from weightrelay.errors import WrongBase
+from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe, spans_held
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.scheduler import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
+from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.chain import find_route, named_manifest
 from weightrelay.storage.compaction import pieces_under
 from weightrelay.worker.buffers import Buffer, Buffers
+from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm import Swarm
 
@@ -54,6 +60,11 @@ class Bootstrap:
         self._width = width
         self._spans: list[range] = []  # of the layout that is being filled
         self._built: dict[int, Manifest] = {}  # the version that each span holds, by its number
+        self._versions: dict[Attempt, Manifest] = {}  # that a chunk may hold
+        # The share of the way round at which it starts. It keeps to it, since a new layout may cost
+        # a span at each end of each run of them.
+        self._start: float | None = None
+        self._is_outdated = False  # The head has another layout than the buffer.
         # A version whose base numbers its spans otherwise, so that its snapshot is no sure start.
         self._has_new_layout: Entry | None = None
         self._target: Manifest | None = None  # that spans were last taken at
@@ -62,33 +73,66 @@ class Bootstrap:
 
     async def fill(self) -> Manifest:
         """Returns the oldest version that a span still holds. After a failure it carries on."""
-        target = self._target = await first_of(self._head(), self._keyframe_before_head())
-        standby = await self._buffers.claim_standby(target.layout)
-        self._keep_usable_spans(standby, target)
-        lacking = [number for number in range(len(target.spans)) if number not in self._built]
-        unclaimed = Unclaimed(lacking, start=secrets.randbits(32) % max(len(target.spans), 1))
-        is_full = False
 
-        async def take_all() -> None:
-            nonlocal is_full
-            await map_bounded(
-                lacking, lambda _: self._take_one(standby, unclaimed), width=self._width
-            )
-            is_full = True
+        async def gather(standby: Buffer) -> None:
+            await self._take_all(standby)
+            while len(self._built) < len(self._spans):
+                await self._take_all(await self._prepare())
+
+        await first_of(gather(await self._prepare()), self._watch_pace())
+        assert self._target is not None
+        return min(self._built.values(), key=lambda held: held.version, default=self._target)
+
+    def forget(self) -> None:
+        self._built, self._versions, self._target, self._start = {}, {}, None, None
+        self._trials, self._is_trial_due, self._prefers_keyframe = 0, False, False
+
+    async def _prepare(self) -> Buffer:
+        """Gives the standby buffer the layout that is to be filled, and finds what it has of it."""
+        target = await first_of(self._head(), self._keyframe_before_head())
+        standby = await claim_with_chunks(self._buffers, target.layout)
+        oldest = min((held.version for held in self._built.values()), default=0)
+        kept = [
+            it for it in self._versions.values() if it.version >= max(oldest, self._state.floor)
+        ]
+        self._versions = {it.attempt: it for it in kept}
+        self._built = await in_thread(None, spans_held, target, standby.holds, kept) if kept else {}
+        self._target, self._spans, self._is_outdated = target, target.spans, False
+        return standby
+
+    async def _take_all(self, standby: Buffer) -> None:
+        """Or as many spans as are begun before the head has another layout. A few are begun in
+        any case, or a head that always has one would keep the worker out."""
+        if self._start is None:
+            self._start = secrets.randbits(32) / (1 << 32)
+        lacking = [number for number in range(len(self._spans)) if number not in self._built]
+        unclaimed, is_over = Unclaimed(lacking, int(self._start * len(self._spans))), False
+
+        async def take_one(turn: int) -> None:
+            is_due = turn < self._width
+            while True:
+                target = await self._next_target()
+                if self._is_outdated and not is_due:
+                    return
+                if await self._try_to_take(standby, target, unclaimed):
+                    return
+                is_due = False
+
+        async def take() -> None:
+            nonlocal is_over
+            await map_bounded(range(len(lacking)), take_one, width=self._width)
+            is_over = True
             self._watcher.changes.announce()
 
         async def follow() -> None:
             while (
-                await self._watcher.changes.until(lambda: is_full or self._behind()) and not is_full
+                await self._watcher.changes.until(lambda: is_over or self._behind()) and not is_over
             ):
                 await self._advance(standby)
+                if self._is_outdated:
+                    return
 
-        await first_of(gather_or_cancel(take_all(), follow()), self._watch_pace())
-        return min(self._built.values(), key=lambda manifest: manifest.version, default=target)
-
-    def forget(self) -> None:
-        self._built, self._target, self._trials = {}, None, 0
-        self._is_trial_due = self._prefers_keyframe = False
+        await gather_or_cancel(take(), follow())
 
     async def _watch_pace(self) -> None:
         detour = self._swarm.detour
@@ -112,12 +156,19 @@ class Bootstrap:
         assert self._watcher.state is not None
         return self._watcher.state
 
-    async def _head(self, standby: Buffer | None = None) -> Manifest:
+    async def _head(self) -> Manifest:
         assert self._state.head is not None
-        head = await named_manifest(self._swarm, self._state.head)
-        if standby and head.layout != standby.layout:
-            raise Unavailable("the layout has changed, so the filling goes on in a new buffer")
-        return head
+        return await named_manifest(self._swarm, self._state.head)
+
+    async def _newest_that_fits(self) -> Manifest:
+        """The head, unless it has another layout than the buffer."""
+        assert self._target is not None
+        if not self._is_outdated:
+            head = await self._head()
+            if head.layout == self._target.layout:
+                return head
+            self._is_outdated = True
+        return self._target
 
     async def _keyframe_before_head(self) -> Manifest:
         await asyncio.sleep(TIMING.stall_s)
@@ -128,37 +179,15 @@ class Bootstrap:
         keyframe = self._state.keyframes[-1]
         return not keyframe.compacted and self._buffers.version < keyframe.version
 
-    async def _next_target(self, standby: Buffer) -> Manifest:
+    async def _next_target(self) -> Manifest:
         head, keyframe, target = self._state.head, self._state.keyframes[-1], self._target
         assert head and target
         is_keyframe = target.entry == keyframe.entry and self._lacks_trainers_keyframe()
         if not is_keyframe or self._swarm.is_within_reach(head.attempt):
-            target = self._target = await self._head(standby)
+            target = self._target = await self._newest_that_fits()
         return target
 
-    def _keep_usable_spans(self, standby: Buffer, target: Manifest) -> None:
-        """A small file of another size makes a new layout, whose spans may be cut elsewhere. Its
-        buffer still has the weights, and losing them at each step would keep the worker out."""
-        held = {
-            index: manifest
-            for number, manifest in self._built.items()
-            if manifest.version >= self._state.floor
-            and manifest.layout.weights == target.layout.weights
-            for index in self._spans[number]
-            if index < len(standby.holds) and standby.holds[index] == manifest.chunk_hash(index)
-        }
-        self._spans = target.spans
-        self._built = {
-            number: min((held[index] for index in span), key=lambda manifest: manifest.version)
-            for number, span in enumerate(target.spans)
-            if all(index in held for index in span)
-        }
-
     # Taking a span.
-
-    async def _take_one(self, standby: Buffer, unclaimed: Unclaimed) -> None:
-        while not await self._try_to_take(standby, await self._next_target(standby), unclaimed):
-            pass
 
     async def _try_to_take(self, standby: Buffer, target: Manifest, unclaimed: Unclaimed) -> bool:
         """It gives up if its pieces are out of reach while there is another place to start from,
@@ -243,12 +272,14 @@ class Bootstrap:
 
     async def _advance(self, standby: Buffer) -> None:
         """Now, while peers still have these deltas. Later they would have to come from a relay."""
-        numbers, target = self._behind(), await self._head(standby)
+        behind, target = self._behind(), await self._newest_that_fits()
+        if not (numbers := [it for it in behind if self._built[it].version < target.version]):
+            return
         oldest = min((self._built[number] for number in numbers), key=lambda held: held.version)
         try:
             route = await find_route(self._swarm, oldest, target)
         except WrongBase:  # A restore has gone on from another version.
-            self._built.clear()
+            self._built, self._versions = {}, {}
             raise
         await map_bounded(
             numbers, partial(self._build_span, standby, route, target), width=self._width
@@ -258,5 +289,5 @@ class Bootstrap:
         self, standby: Buffer, route: Route, target: Manifest, number: int
     ) -> None:
         await self._build(standby, route, target, target.spans[number])
-        self._built[number] = target
+        self._built[number] = self._versions[target.attempt] = target
         self._swarm.offer_span(target, number)

@@ -32,6 +32,7 @@ from weightrelay.storage.rebuild import Rebuilder, Slot, fetch_slices, make_chun
 from weightrelay.weights.layout import Chunk
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.bootstrap import Bootstrap
+from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.building.scrubber import Scrubber
 from weightrelay.worker.head_watcher import HeadWatcher
 from weightrelay.worker.swarm import Swarm
@@ -180,10 +181,11 @@ class Builder:
         began_s: float,
     ) -> None:
         target = await named_manifest(self._swarm, entry)
-        if gathered and gathered.layout == target.layout:
-            held = gathered
-        route = await self._choose_route(state, held, target)
-        standby = await self._buffers.claim_standby(target.layout)
+        route = await self._choose_route(state, gathered or held, target)
+        claim = (
+            partial(claim_with_chunks, self._buffers) if gathered else self._buffers.claim_standby
+        )
+        standby = await claim(target.layout)
         ahead = sum(standby.has(target, span) for span in target.spans)
         with self._swarm.prefetching(route.steps if len(route.steps) > 1 and not gathered else ()):
             await self._pre_apply_the_rest(route, standby)
