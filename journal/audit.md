@@ -1,6 +1,6 @@
 # The audit
 
-[The promises](../docs/promises.md) are checked from outside by [`make audit`](../tests/audit/README.md). Every run is
+[The promises](../docs/guarantees.md) are checked from outside by [`make audit`](../tests/audit/README.md). Every run is
 listed here, the failing ones too. "Unsure" is not a pass.
 
 ## Runs
@@ -178,7 +178,7 @@ For what the audit can't see, these tests were run:
 
 | Promises | Tests | Result |
 |---|---|---|
-| B4, D19, D27, D39, D40, D42, D43, D44, D49, D50 | Those that [the list](../docs/promises.md) names, without the callback's. Of `make test-deploy`, those of the operations, Prometheus, the README, the units, the manifests and the wheel. | 176 passed, and 1 failed |
+| B4, D19, D27, D39, D40, D42, D43, D44, D49, D50 | Those that [the list](../docs/guarantees.md) names, without the callback's. Of `make test-deploy`, those of the operations, Prometheus, the README, the units, the manifests and the wheel. | 176 passed, and 1 failed |
 | D30, D34 | `test_callback.py`, `tests/verl/`, and the comparison with a fresh server for vLLM's `TestTied`, SGLang and transformers | 31 passed |
 
 The failure was `test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back`, and it was not run again. Its trainer goes on with a version every 2 s, and keeps the last 8.
@@ -195,7 +195,7 @@ and what `log`, `explain`, `doctor` and the page report.
 - `replaced_trainer` has not yet hit the race in which a worker mixes a failed attempt with its retry, in four runs of 24 rounds. A clean run proves no fix of that.
 - `undone_commit` needs a window of a few seconds, and missed it in run 1.
 - `rollbacks` fills the disks, but no rollback has yet been refused there. Nothing forges a mark in the bucket, and no node here lies about pieces: `make faults` has those that do.
-- B19, D30, D34, D40, D42, D44, D49 and D50 have no check here, and D19, D27 and D43 only one of a part. [The list](../docs/promises.md) names the test of each.
+- B19, D30, D34, D40, D42, D44, D49 and D50 have no check here, and D19, D27 and D43 only one of a part. [The list](../docs/guarantees.md) names the test of each.
 - The first version crosses on a quick link, and no link is slower than 500 kbit/s. So T21 and T22 don't show here.
 
 ## Run 30, at eb9a2639

@@ -1,4 +1,4 @@
-"""Judges a record by docs/promises.md. It imports nothing of the project.
+"""Judges a record by docs/guarantees.md. It imports nothing of the project.
 
 A breach needs evidence. A worker is late only if a request that was *sent* after the deadline still found it behind,
 so a slow client can't make a breach. A slow machine can, but only of a promise that has a time in it: those carry

@@ -368,7 +368,7 @@ class History:
     def behind(self, tag, t):
         return sum(v["tag"] > tag and v["t"] <= t for v in self.versions)
 
-    # The only excuse: see docs/promises.md.
+    # The only excuse: see docs/guarantees.md.
 
     def rate(self, region, t):
         return [
