@@ -34,14 +34,16 @@ class Traffic(NamedTuple):
 
 
 class Connections:
-    """This machine's. One that closes takes with it what it carried since the last look."""
+    """This machine's, or one process's. One that closes takes with it what it carried since the
+    last look."""
 
-    def __init__(self) -> None:
+    def __init__(self, pid: int | None = None) -> None:
+        self._pid = pid
         self._counts: dict[tuple[str, str], Counter[str]] = {}
 
     def since_last_look(self) -> Traffic:
         traffic, counts = Traffic(Counter(), Counter()), {}
-        for line in subprocess.check_output(["ss", "-tinHO4"], text=True).splitlines():
+        for line in self._lines():
             own, peer = line.split()[3:5]
             found = re.findall(r"\b(bytes_sent|bytes_received|segs_in|segs_out):(\d+)", line)
             counts[own, peer] = Counter({name: int(count) for name, count in found})
@@ -51,6 +53,16 @@ class Connections:
             traffic.wire_bytes[peer] += new["bytes_received"] + new["bytes_sent"] + headers_bytes
         self._counts = counts
         return traffic
+
+    def _lines(self) -> list[str]:
+        lines = subprocess.check_output(["ss", "-tineHO4"], text=True).splitlines()
+        if self._pid is None:
+            return lines
+        inodes = set()
+        for descriptor in Path(f"/proc/{self._pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                inodes.add(f"ino:{descriptor.readlink().name.removeprefix('socket:[')[:-1]}")
+        return [line for line in lines if not inodes.isdisjoint(line.split())]
 
 
 def resolved(address: str) -> str:

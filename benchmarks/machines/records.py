@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import islice
 from pathlib import Path
+from typing import Any
 
 import msgspec
 from blake3 import blake3
@@ -108,7 +109,27 @@ class Counted(msgspec.Struct, frozen=True, tag=True):
     totals: dict[str, float]
 
 
-Record = Published | Called | Started | Answered | Spell | Long | Checked | Counted
+class Digested(msgspec.Struct, frozen=True, tag=True):
+    """What a rank gave `publish`, or what a host then served: see `large.digests`."""
+
+    node: str
+    step: int
+    version: int | None  # as a host's pin named it
+    digests: dict[str, int]
+
+
+class Marked(msgspec.Struct, frozen=True, tag=True):
+    """What one member of a large run noted in one step. Its times are by the common clock."""
+
+    node: str
+    step: int
+    mark: str
+    facts: dict[str, Any]
+
+
+Record = (
+    Published | Called | Started | Answered | Spell | Long | Checked | Counted | Digested | Marked
+)
 
 
 def append(path: Path, record: Record) -> None:

@@ -6,6 +6,7 @@ import json
 import random
 import threading
 import time
+from collections.abc import Callable
 from itertools import cycle
 from pathlib import Path
 from typing import Any
@@ -34,7 +35,7 @@ from weightrelay.worker.attachment import Attachment
 
 ROLLOUT_EVERY_S = 0.05  # and so the resolution of the times
 _LONG_TOKEN_S = 0.25
-_SPELL_S = 2.0  # at most, so that the record is never far behind
+SPELL_S = 2.0  # at most, so that the record is never far behind
 _CHECK_AFTER_S = 4.0  # Hashing takes the core, so it waits until the others have the version too.
 _SENDER_BYTES = 50_000  # Less is only questions, and notifications of commits.
 
@@ -57,19 +58,22 @@ class _Client:
             return "failed", {"error": repr(error)}
 
 
-class Watcher:
+class Load:
+    """Short rollouts one after another, and one long one at a time."""
+
     def __init__(
-        self, cluster: Cluster, name: str, address: str, pid: int, clock: str, record: Path
+        self,
+        cluster: Cluster,
+        name: str,
+        address: str,
+        record: Path,
+        on_version: Callable[[int], None],
     ) -> None:
-        self._cluster, self._name, self._address, self._pid = cluster, name, address, pid
-        self._clock, self._record = clock, record
-        self._attachment = Attachment(cluster, name)
-        self._relays = {resolved(relay.address): relay.name for relay in cluster.relays}
-        self._connections = Connections()
+        self._cluster, self._name, self._address = cluster, name, address
+        self._record, self._on_version = record, on_version
         self._spell: Spell | None = None
 
     def run(self) -> None:
-        append(self._record, Started(self._name, time.time(), resolved(self._address)))
         threading.Thread(target=self._roll_out_long, daemon=True).start()
         self._roll_out_short()
 
@@ -88,7 +92,7 @@ class Watcher:
                 append(self._record, Answered(self._name, time.time(), prompt, *said))
             if reply["version"] != version:
                 version = reply["version"]
-                threading.Timer(_CHECK_AFTER_S, self._check).start()
+                self._on_version(version)
 
     def _roll_out_long(self) -> None:
         client = _Client(self._cluster, self._address)
@@ -107,7 +111,7 @@ class Watcher:
         spell, version = self._spell, reply.get("version")
         if spell and (spell.outcome, spell.version) == (outcome, version):
             spell.last_at, spell.count = sent_at, spell.count + 1
-            if sent_at - spell.first_at < _SPELL_S:
+            if sent_at - spell.first_at < SPELL_S:
                 return
             self._spell = None
         else:
@@ -116,6 +120,24 @@ class Watcher:
             )
         if spell:
             append(self._record, spell)
+
+
+class Watcher:
+    def __init__(
+        self, cluster: Cluster, name: str, address: str, pid: int, clock: str, record: Path
+    ) -> None:
+        self._cluster, self._name, self._address, self._pid = cluster, name, address, pid
+        self._clock, self._record = clock, record
+        self._attachment = Attachment(cluster, name)
+        self._relays = {resolved(relay.address): relay.name for relay in cluster.relays}
+        self._connections = Connections()
+
+    def run(self) -> None:
+        append(self._record, Started(self._name, time.time(), resolved(self._address)))
+        Load(self._cluster, self._name, self._address, self._record, self._check_later).run()
+
+    def _check_later(self, _version: int) -> None:
+        threading.Timer(_CHECK_AFTER_S, self._check).start()
 
     def _check(self) -> None:
         name, offset = self._name, read_offset(self._clock)

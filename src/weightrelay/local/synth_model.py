@@ -75,7 +75,10 @@ def _bf16_tensors(size_bytes: int) -> list[Tensor]:
     rows = elements // hidden - layers * (2 * hidden + 2 * keys + 2) - 1
     mlp = int((rows / layers - 2 * _VOCABULARY_PER_HIDDEN_AND_LAYER * hidden) / 3)
     vocabulary = (rows - 3 * layers * mlp) // 2
+    return llama_tensors(layers, hidden, keys, mlp, vocabulary)
 
+
+def llama_tensors(layers: int, hidden: int, keys: int, mlp: int, vocabulary: int) -> list[Tensor]:
     shapes: dict[str, tuple[int, ...]] = {
         "model.embed_tokens": (vocabulary, hidden),
         "model.norm": (hidden,),

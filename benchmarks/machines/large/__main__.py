@@ -1,0 +1,99 @@
+import json
+import multiprocessing
+import secrets
+import shutil
+import signal
+import tomllib
+from pathlib import Path
+from typing import Annotated
+
+import typer
+from typer import Argument, Option
+
+from benchmarks.machines import large
+from benchmarks.machines.large.members import KINDS, Folders
+from benchmarks.machines.large.plan import PROFILES, Plan, read_machines, read_plan, write_plan
+from benchmarks.machines.large.report import Run, read_events
+from benchmarks.machines.records import read_all
+from weightrelay.config import load_cluster
+
+Folder = Annotated[Path, Option("--dir", help="Has cluster.toml, keys/ and plan.json.")]
+RecordsFolder = Annotated[Path, Option(help="For records and logs.")]
+
+app = typer.Typer(help=large.__doc__, add_completion=False)
+
+
+@app.command()
+def plan(
+    profile: Annotated[str, Argument(help=" or ".join(PROFILES))],
+    folder: Folder,
+    machines: Annotated[
+        Path, Option(help="Each line is a host and its roles: trainer, etcd, store, relay, worker.")
+    ],
+    seed: Annotated[int, Option(min=0, default_factory=lambda: secrets.randbits(32))],
+    layers: Annotated[int | None, Option(min=1, help="20 for a quarter of `full`.")] = None,
+    replicas: Annotated[int | None, Option(min=1, help="The workers are divided.")] = None,
+    narrowed: Annotated[int, Option(min=1, help="Divides every dimension, to rehearse.")] = 1,
+    changed: float = 0.03,
+    deltas: Annotated[int, Option(min=1)] = 22,
+    until_compacted: Annotated[bool, Option(help="Go on until a compaction is recorded.")] = True,
+    every_s: Annotated[float, Option(help="The least time between versions.")] = 10.0,
+    bare_rounds: Annotated[int, Option(help="Of the bare link. The first is not counted.")] = 6,
+    setting: Annotated[list[str] | None, Option(help="For [settings], as KEY=VALUE.")] = None,
+    first_port: int = 7400,
+) -> None:
+    """Writes the folder that every machine needs."""
+    made = Plan(
+        layers=layers or PROFILES[profile].layers,
+        narrowed=narrowed,
+        changed=changed,
+        seed=seed,
+        deltas=deltas,
+        until_compacted=until_compacted,
+        every_s=every_s,
+        bare_rounds=bare_rounds,
+        replicas=replicas or PROFILES[profile].replicas,
+        members=read_machines(machines.read_text(), first_port),
+    )
+    write_plan(made, tomllib.loads("\n".join(setting or [])), folder)
+
+
+@app.command()
+def run(
+    folder: Folder,
+    host: Annotated[list[str], Option(help="This machine, as the list names it.")],
+    records: RecordsFolder,
+    data: Annotated[Path, Option(help="For the nodes' data, which is deleted at the end.")],
+) -> None:
+    """Runs this machine's members, until the run is over or any member has failed."""
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    records.mkdir(parents=True, exist_ok=True)
+    folders, cluster = Folders(folder, records, data), load_cluster(folder / "cluster.toml")
+    members = [member for member in read_plan(folder).members if member.host in host]
+    fork = multiprocessing.get_context("fork")
+    processes = [fork.Process(target=KINDS[it.role](folders, it).run) for it in members]
+    for process in processes:
+        process.start()
+    try:
+        for process in processes:
+            process.join()
+    finally:
+        for member, process in zip(members, processes, strict=True):
+            process.terminate()
+            process.join()
+            for leftover in (data / member.name, cluster.shm_dir(member.name)):
+                shutil.rmtree(leftover, ignore_errors=True)
+    raise typer.Exit(any(process.exitcode for process in processes))
+
+
+@app.command()
+def report(folder: Folder, records: RecordsFolder) -> None:
+    """Prints the figures as JSON. Fails for a wrong byte or tag, or a rollout that was refused."""
+    made = read_plan(folder)
+    figures = Run(made, read_all(records), read_events(made, records)).figures()
+    print(json.dumps(figures, indent=2))
+    raise typer.Exit(any(figures["wrongs"].values()))
+
+
+if __name__ == "__main__":
+    app()

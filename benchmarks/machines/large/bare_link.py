@@ -1,0 +1,42 @@
+"""Random bytes from the stores' machines to the relays', in plain TCP on kept connections."""
+
+import os
+import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+from benchmarks.machines.large.barrier import connect_when_up
+from weightrelay.config import split_address
+
+_BLOCK_BYTES = 1 << 20
+
+
+def send_on_request(address: str) -> None:
+    block = memoryview(os.urandom(_BLOCK_BYTES))
+
+    def answer(link: socket.socket) -> None:
+        with link:
+            while request := link.recv(8, socket.MSG_WAITALL):
+                for left_bytes in range(int.from_bytes(request), 0, -_BLOCK_BYTES):
+                    link.sendall(block[:left_bytes])
+
+    with socket.create_server(split_address(address)) as server:
+        while True:
+            threading.Thread(target=answer, args=[server.accept()[0]], daemon=True).start()
+
+
+class Receiver:
+    def __init__(self, senders: list[str]) -> None:
+        self._pool = ThreadPoolExecutor(len(senders))
+        self._links = list(self._pool.map(connect_when_up, senders))
+
+    def take(self, size_bytes: int) -> None:
+        def receive(link: socket.socket) -> None:
+            left_bytes, buffer = size_bytes // len(self._links), bytearray(_BLOCK_BYTES)
+            link.sendall(left_bytes.to_bytes(8))
+            while left_bytes:
+                if not (count := link.recv_into(buffer)):
+                    raise ConnectionError("a connection over the link closed early")
+                left_bytes -= count
+
+        list(self._pool.map(receive, self._links))

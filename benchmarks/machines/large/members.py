@@ -1,0 +1,330 @@
+"""What each member of a run does. All go through the same steps, and meet at each barrier:
+
+prepare | publish, and wait until it is served | check, and prepare again | ... | the bare link
+"""
+
+import asyncio
+import os
+import subprocess
+import sys
+import threading
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import asdict, dataclass
+from itertools import count
+from pathlib import Path
+from typing import Any
+
+import weightrelay
+from benchmarks.machines.clock import read_offset, tell_time
+from benchmarks.machines.gauges import Connections, resolved
+from benchmarks.machines.large import bare_link, digests
+from benchmarks.machines.large.barrier import Barrier, connect_when_up, serve_barrier
+from benchmarks.machines.large.llama import Shard
+from benchmarks.machines.large.plan import Member, Plan, read_plan
+from benchmarks.machines.records import Digested, Marked, append
+from benchmarks.machines.watcher import SPELL_S, Load
+from benchmarks.process import loop_cpu_s, memory_status, process_cpu_s
+from weightrelay.config import load_cluster
+from weightrelay.errors import Stale
+from weightrelay.local import etcd
+from weightrelay.monitor.collector import history
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.runtime.logging import start_logging
+from weightrelay.runtime.threads import core_count
+from weightrelay.storage.stores import Stores
+
+_NOTICE_S = 0.5  # from a barrier to the start, so that the far side has heard and read its gauges
+_SERVED_WITHIN_S = 900.0
+_MOST_DELTAS_FOR_COMPACTION = 30
+_BARE_CONNECTIONS = 16  # of each relay
+
+
+@dataclass(frozen=True)
+class Folders:
+    plan: Path
+    records: Path
+    data: Path
+
+
+class Node:
+    """Runs one process of the cluster, and reads its gauges before and after each publish."""
+
+    def __init__(self, folders: Folders, member: Member) -> None:
+        self.plan: Plan = read_plan(folders.plan)
+        self.member, self.folders, self.name = member, folders, member.name
+        self.config = folders.plan / "cluster.toml"
+        self.cluster = load_cluster(self.config, folders.data)
+        self.record = folders.records / f"{self.name}.jsonl"
+        self.pid, self.offset_s = 0, 0.0
+
+    def run(self) -> None:
+        plan, conductor = self.plan, self.plan.conductor
+        if self.member == conductor:
+            _in_background(serve_barrier, conductor.listen(1), len(plan.members))
+            _in_background(tell_time, conductor.listen(1))
+        barrier = Barrier(conductor.address(1))
+        barrier.meet()
+        with self.running():
+            start_at, sizes_bytes = 0.0, []
+            for step in count():
+                self.prepare(step)
+                offset = read_offset(conductor.address(1))
+                self.offset_s = offset.seconds
+                facts = barrier.meet(**self.judge(step))
+                if facts["is_over"]:
+                    break
+                start_at = max(facts["now"] + _NOTICE_S, start_at + plan.every_s)
+                self._sleep_until(start_at - _NOTICE_S)
+                self.mark(step, "before", offset=offset, **self.gauges())
+                self._sleep_until(start_at)
+                facts = barrier.meet(**self.take_part(step))
+                self.mark(step, "after", **self.gauges(), disk_bytes=self._disk_bytes())
+                self.check(step, facts["version"])
+                sizes_bytes.append(facts["size_bytes"])
+            self.mark(step, "before", offset=offset, **self.gauges())
+            for turn in range(plan.bare_rounds):
+                self._sleep_until(start_at := barrier.meet()["now"] + plan.every_s / 3)
+                self.cross(turn, start_at, sizes_bytes[-1])
+            self.finish()
+            barrier.meet()
+            time.sleep(_NOTICE_S)  # so that the barrier outlives its last replies
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        environment = {"WEIGHTRELAY_LOG": "debug", **os.environ}  # which times each piece
+        with self.record.with_suffix(".log").open("ab") as log:
+            process = subprocess.Popen(self.command(), stdout=log, stderr=log, env=environment)
+        try:
+            self.pid = process.pid
+            connect_when_up(self.member.address()).close()
+            yield
+        finally:
+            process.kill()
+            process.wait()
+
+    def command(self) -> list[str]:
+        options = (f"--config={self.config}", f"--name={self.name}")
+        root = f"--data-root={self.folders.data}"
+        return [sys.executable, "-m", "weightrelay", self.member.role, *options, root]
+
+    def prepare(self, step: int) -> None:
+        pass
+
+    def take_part(self, step: int) -> dict[str, Any]:
+        """Returns when this member has seen the version through, with facts for the others."""
+        return {}
+
+    def check(self, step: int, version: int) -> None:
+        pass
+
+    def judge(self, step: int) -> dict[str, Any]:
+        """Says whether the run is over before this step."""
+        return {}
+
+    def cross(self, turn: int, start_at: float, size_bytes: int) -> None:
+        pass
+
+    def finish(self) -> None:
+        pass
+
+    def now(self) -> float:
+        return time.time() + self.offset_s
+
+    def mark(self, step: int, mark: str, **facts: object) -> None:
+        append(self.record, Marked(self.name, step, mark, {"at": self.now(), **facts}))
+
+    def gauges(self) -> dict[str, float]:
+        user, nice, system, _, _, *interrupts = Path("/proc/stat").read_text().split()[1:8]
+        ticks = sum(map(int, (user, nice, system, *interrupts)))
+        return {
+            "cpu_s": process_cpu_s(self.pid),
+            "first_thread_cpu_s": loop_cpu_s(self.pid),
+            "machine_cpu_s": ticks / os.sysconf("SC_CLK_TCK"),
+            "memory_bytes": memory_status(self.pid)["VmHWM"],
+        }
+
+    def _disk_bytes(self) -> int:
+        command = ["du", "-sB1", str(self.folders.data / self.name)]
+        said = subprocess.run(command, capture_output=True, text=True).stdout  # Files come and go.
+        return int(said.split()[0]) if said else 0
+
+    def _sleep_until(self, at: float) -> None:
+        time.sleep(max(0.0, at - self.now()))
+
+
+class Etcd(Node):
+    def command(self) -> list[str]:
+        members = [
+            etcd.Member(
+                it.name,
+                it.address(),
+                it.address(1),
+                self.folders.data / it.name,
+                self.cluster.keys_dir,
+            )
+            for it in self.plan.having("etcd")
+        ]
+        own = members[self.member.number]
+        listen = {"client": self.member.listen(), "peer": self.member.listen(1)}
+        return [
+            *(it for it in etcd.command(own, members, "large", False) if "--listen-" not in it),
+            *(f"--listen-{kind}-urls={own.url(address)}" for kind, address in listen.items()),
+        ]
+
+
+class Store(Node):
+    def run(self) -> None:
+        _in_background(bare_link.send_on_request, self.member.listen(1))
+        super().run()
+
+
+class InRegion(Node):
+    """The kernel counts what passes between its process and the trainer's region."""
+
+    def __init__(self, folders: Folders, member: Member) -> None:
+        super().__init__(folders, member)
+        self._stores = [resolved(store.address) for store in self.cluster.stores]
+        self._counts = {"link_bytes": 0, "received_bytes": 0}
+        self._counting = threading.Lock()
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        def count_often() -> None:
+            with suppress(FileNotFoundError):  # The process has ended.
+                while True:
+                    time.sleep(1)
+                    self._count()
+
+        with super().running():
+            self._connections = Connections(self.pid)
+            _in_background(count_often)
+            yield
+
+    def gauges(self) -> dict[str, float]:
+        return super().gauges() | self._count()
+
+    def _count(self) -> dict[str, int]:
+        with self._counting:
+            traffic = self._connections.since_last_look()
+            self._counts["link_bytes"] += sum(traffic.wire_bytes[it] for it in self._stores)
+            self._counts["received_bytes"] += traffic.received_bytes.total()
+            return dict(self._counts)
+
+
+class Relay(InRegion):
+    def cross(self, turn: int, start_at: float, size_bytes: int) -> None:
+        """The first turn has to open its connections, and is not to be counted."""
+        if not turn:
+            stores, first = self.plan.having("store"), self.member.number * _BARE_CONNECTIONS
+            senders = (stores[n % len(stores)] for n in range(first, first + _BARE_CONNECTIONS))
+            self._receiver = bare_link.Receiver([store.address(1) for store in senders])
+        self._receiver.take(size_bytes // len(self.cluster.relays))
+        self.mark(turn, "bare", took_s=self.now() - start_at)
+
+
+class Worker(InRegion):
+    """A replica's first host takes its rollouts."""
+
+    def __init__(self, folders: Folders, member: Member) -> None:
+        super().__init__(folders, member)
+        self._is_first = self.plan.replica_of(member)[0] == member
+        self._served, self._answered = 0, threading.Condition()
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        with super().running():
+            if self._is_first:
+                address = self.member.address()
+                _in_background(Load(self.cluster, self.name, address, self.record, self._hear).run)
+            yield
+
+    def take_part(self, step: int) -> dict[str, Any]:
+        if self._is_first:
+            with self._answered:
+                if not self._answered.wait_for(lambda: self._served > step, _SERVED_WITHIN_S):
+                    raise TimeoutError(f"step {step} was not served in {_SERVED_WITHIN_S} s")
+        return {}
+
+    def check(self, step: int, version: int) -> None:
+        """The report counts a check that is missing."""
+        attachment = weightrelay.attach(self.config, self.name)
+        give_up_s = time.monotonic() + self.cluster.settings.lease_s
+        while time.monotonic() < give_up_s:
+            with suppress(Stale), attachment.pin() as weights:
+                if weights.version == version:
+                    found = digests.of_file(weights.path, len(self.plan.having("trainer")))
+                    append(self.record, Digested(self.name, step, version, found))
+                    return
+            time.sleep(0.1)
+
+    def finish(self) -> None:
+        time.sleep(SPELL_S)  # for the last rollouts to be recorded
+
+    def _hear(self, version: int) -> None:
+        with self._answered:
+            self._served = version
+            self._answered.notify()
+
+
+class Trainer(Node):
+    """One rank, in this process. Its memory includes its shard."""
+
+    @contextmanager
+    def running(self) -> Iterator[None]:
+        plan, rank, ranks = self.plan, self.member.number, self.plan.having("trainer")
+        self.pid = os.getpid()
+        start_logging(self.name)
+        threads = max(1, core_count() // sum(it.host == self.member.host for it in ranks))
+        self._shard = Shard(plan.shapes, plan.changed, plan.seed, rank, len(ranks), threads)
+        place = weightrelay.Ranks(rank, len(ranks), ranks[0].address())
+        with weightrelay.Publisher(self.config, ranks=place, threads=threads) as self._publisher:
+            time.sleep(self.cluster.settings.min_publish_interval_s)  # since it took the fence
+            yield
+
+    def prepare(self, step: int) -> None:
+        began_at, changes = self.now(), self._shard.step() if step else 0
+        shards = {
+            name: rows.array.reshape(-1).view("u1").data
+            for name, rows in self._shard.tensors.items()
+        }
+        found = digests.of_shards(shards, self.member.number)
+        append(self.record, Digested(self.name, step, None, found))
+        self.mark(step, "made", changes=changes, took_s=self.now() - began_at)
+
+    def take_part(self, step: int) -> dict[str, Any]:
+        called_at = self.now()
+        future = self._publisher.submit(self._shard.tensors, step=step)
+        coded_at, version = self.now(), future.result()
+        self.mark(step, "published", called_at=called_at, coded_at=coded_at, **asdict(version))
+        return {"version": version.number, "size_bytes": version.size_bytes}
+
+    def judge(self, step: int) -> dict[str, Any]:
+        """It goes on publishing until the log has recorded a compacted keyframe."""
+        if self.member.number:
+            return {}
+        keyframes = asyncio.run(self._keyframes())
+        self.mark(step, "log", keyframes=keyframes)
+        is_waiting = self.plan.until_compacted and keyframes in ([], [1])
+        return {"is_over": step > self.plan.deltas + is_waiting * _MOST_DELTAS_FOR_COMPACTION}
+
+    def finish(self) -> None:
+        if not self.member.number:
+            for record in asyncio.run(history(self.cluster, 1000)):
+                self.mark(record.version - 1, "history", stages=record.stages)
+
+    async def _keyframes(self) -> list[int]:
+        async with Client(self.cluster, Keyring(self.cluster, Role.TRAINER)) as client:
+            stores = Stores(self.cluster, client)
+            state = await stores.quorum_read(self.cluster.settings.publish_timeout_s)
+            await stores.close()
+        return [keyframe.version for keyframe in state.keyframes]
+
+
+KINDS = {"trainer": Trainer, "etcd": Etcd, "store": Store, "relay": Relay, "worker": Worker}
+
+
+def _in_background(work: Callable[..., None], *arguments: object) -> None:
+    threading.Thread(target=work, args=arguments, daemon=True).start()

@@ -1,0 +1,133 @@
+"""The profiles, and who runs where."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from itertools import count
+from pathlib import Path
+from typing import Any, Literal, get_args
+
+import msgspec
+import tomli_w
+
+from benchmarks.machines.large.llama import LAYERS, Shapes, llama_shapes
+from weightrelay.config import is_loopback, parse_cluster
+from weightrelay.errors import BadConfig
+from weightrelay.net.authority import Authority
+
+Role = Literal["trainer", "etcd", "store", "relay", "worker"]
+
+REGION = "far"
+_PORTS_EACH = 2
+
+
+@dataclass(frozen=True)
+class Profile:
+    layers: int
+    replicas: int  # among which the workers are divided
+
+
+# The link's round trip is 150 ms. It has 10 Gbit/s for `full`, and 856 Mbit/s for `host`.
+PROFILES = {"host": Profile(7, 3), "full": Profile(LAYERS, 1)}
+
+
+class Member(msgspec.Struct, frozen=True):
+    role: Role
+    number: int  # within its role, from 0
+    host: str
+    port: int  # The next is its own too: for etcd's peers, a store's bare link, or the barrier.
+
+    @property
+    def name(self) -> str:
+        return f"{self.role}-{self.number + 1}"
+
+    def address(self, offset: int = 0) -> str:
+        return f"{self.host}:{self.port + offset}"
+
+    def listen(self, offset: int = 0) -> str:
+        return f"{self.host if is_loopback(self.host) else '0.0.0.0'}:{self.port + offset}"
+
+
+class Plan(msgspec.Struct, frozen=True, kw_only=True):
+    layers: int
+    narrowed: int
+    changed: float
+    seed: int
+    deltas: int  # at least
+    until_compacted: bool
+    every_s: float  # at least, from one call of `publish` to the next
+    bare_rounds: int
+    replicas: int
+    members: list[Member]
+
+    @property
+    def shapes(self) -> Shapes:
+        return llama_shapes(self.layers, self.narrowed)
+
+    @property
+    def conductor(self) -> Member:
+        """It keeps the barrier and the clock."""
+        return self.having("relay")[0]
+
+    @property
+    def hosts_per_replica(self) -> int:
+        return len(self.having("worker")) // self.replicas
+
+    def having(self, role: Role) -> list[Member]:
+        return [member for member in self.members if member.role == role]
+
+    def replica_of(self, worker: Member) -> list[Member]:
+        first = worker.number - worker.number % self.hosts_per_replica
+        return self.having("worker")[first : first + self.hosts_per_replica]
+
+
+def read_machines(text: str, first_port: int) -> list[Member]:
+    """Each line is a host and its roles, as `box-7 store etcd`. A role may come more than once."""
+    members: list[Member] = []
+    numbers = defaultdict[str, Iterator[int]](count)
+    ports = count(first_port, _PORTS_EACH)
+    for host, *roles in filter(None, map(str.split, text.splitlines())):
+        for role in roles:
+            fields = {
+                "role": role,
+                "number": next(numbers[role]),
+                "host": host,
+                "port": next(ports),
+            }
+            members.append(msgspec.convert(fields, Member))
+    if lacking := set(get_args(Role)) - set(numbers):
+        raise BadConfig(f"give some machine each of these roles: {', '.join(sorted(lacking))}")
+    return members
+
+
+def write_plan(plan: Plan, settings: dict[str, Any], folder: Path) -> None:
+    stores, workers = plan.having("store"), plan.having("worker")
+    if len(workers) % plan.replicas:
+        raise BadConfig(f"list workers for {plan.replicas} equal replicas")
+
+    def node(member: Member) -> dict[str, Any]:
+        return {"name": member.name, "address": member.address(), "listen": member.listen()}
+
+    def part(worker: Member) -> dict[str, str]:
+        replica, index = divmod(worker.number, hosts := plan.hosts_per_replica)
+        spans = {"replica": f"replica-{replica + 1}", "part": f"{index + 1}/{hosts}"}
+        return spans if hosts > 1 else {}
+
+    text = tomli_w.dumps(
+        {
+            "cluster": f"large-{plan.seed}",
+            "etcd": [member.address() for member in plan.having("etcd")],
+            "settings": settings,
+            "security": {"keys_dir": "keys"},
+            "stores": [node(it) | {"machine": it.host} for it in stores],
+            "relays": [node(it) | {"region": REGION} for it in plan.having("relay")],
+            "workers": [node(it) | {"region": REGION} | part(it) for it in workers],
+        }
+    )
+    Authority(parse_cluster(text, folder / "cluster.toml")).create()
+    (folder / "cluster.toml").write_text(text)
+    (folder / "plan.json").write_bytes(msgspec.json.format(msgspec.json.encode(plan)))
+
+
+def read_plan(folder: Path) -> Plan:
+    return msgspec.json.decode((folder / "plan.json").read_bytes(), type=Plan)

@@ -1,0 +1,204 @@
+"""Whether a large run was right, how long it took, and where each second went."""
+
+import math
+import re
+import statistics
+from collections import Counter, defaultdict
+from collections.abc import Iterable
+from datetime import datetime
+from pathlib import Path
+from typing import Any, get_args
+
+from benchmarks.machines.audit import Records
+from benchmarks.machines.large import digests
+from benchmarks.machines.large.plan import Member, Plan, Role
+from benchmarks.machines.records import Answered, Digested, Long, Marked, Record
+
+Figures = dict[str, Any]
+Events = dict[tuple[str, int], list[tuple[str, float]]]  # by kind and version: who, and when
+
+_LINE = re.compile(r'time=(\S+) .*?node=(\S+) .*?msg="(.*)')
+_RECEIVED = re.compile(r"received (\d+)-\d+-\w+(/p\d+)? from (\S+): ")
+_SERVING = re.compile(r"serving version (\d+)")
+
+
+def read_events(plan: Plan, folder: Path) -> Events:
+    """From the nodes' own logs, and by their own clocks."""
+    stores, events = {it.address() for it in plan.having("store")}, defaultdict(list)
+    for path in (*folder.rglob("relay-*.log"), *folder.rglob("worker-*.log")):
+        for time, node, text in _LINE.findall(path.read_text(errors="replace")):
+            if found := _RECEIVED.match(text):
+                hop = "link" if found[3] in stores else node.partition("-")[0]
+                kind = f"{hop} {'piece' if found[2] else 'manifest'}"
+            elif found := _SERVING.match(text):
+                kind = "swap"
+            else:
+                continue
+            events[kind, int(found[1])].append((node, datetime.fromisoformat(time).timestamp()))
+    return events
+
+
+class Run:
+    """Step 0 is version 1, the keyframe."""
+
+    def __init__(self, plan: Plan, records: Iterable[Record], events: Events) -> None:
+        self._plan, self._events = plan, events
+        self._marks = defaultdict[tuple[str, int], dict[str, Figures]](dict)  # then by node
+        self._digests: dict[tuple[str, int], Digested] = {}
+        for record in (records := list(records)):
+            if isinstance(record, Marked):
+                self._marks[record.mark, record.step][record.node] = record.facts
+            elif isinstance(record, Digested):
+                self._digests[record.node, record.step] = record
+        self._rollouts = Records(records)
+        self._steps = sorted(step for mark, step in self._marks if mark == "published")
+        self._first_hosts = plan.having("worker")[:: plan.hosts_per_replica]
+
+    def figures(self) -> Figures:
+        keyframe, *deltas = map(self._version, self._steps)
+        keyframes = [(s, it) for s in self._steps for it in self._marks["log", s + 1].values()]
+        bare_s = [
+            max(relay["took_s"] for relay in self._marks["bare", turn].values())
+            for turn in range(1, self._plan.bare_rounds)
+            if self._marks["bare", turn]
+        ]
+        keys = ("time_to_fleet_s", "publish_s", "size_bytes", "changed", "link_copies", "made_in_s")
+        names = dict.fromkeys(name for delta in deltas for name in delta["ended_s"])
+        ended_s = {
+            name: statistics.median(it["ended_s"][name] for it in deltas if name in it["ended_s"])
+            for name in names
+        }
+        return {
+            "seed": self._plan.seed,
+            "model_bytes": 2 * self._elements(),
+            "members": Counter(member.role for member in self._plan.members),
+            "wrongs": self.wrongs(),
+            "buffers": sum(node.startswith("worker") for node, _ in self._digests),
+            "rollouts": self._outcomes(),
+            "keyframe": keyframe,
+            "deltas": {key: _spread(delta[key] for delta in deltas) for key in keys},
+            "bare_link_s": bare_s,
+            "compacted_by_version": next(
+                (step + 1 for step, log in keyframes if log["keyframes"] != [1]), None
+            ),
+            "ended_s": dict(sorted(ended_s.items(), key=lambda pair: pair[1])),
+            "roles": {role: self._role(role) for role in get_args(Role)},
+            "versions": deltas,
+        }
+
+    def wrongs(self) -> Counter[str]:
+        """A replica's hosts must hold every tensor between them, each with the trainer's bytes."""
+        wrongs = Counter(missing_versions=max(0, 1 + self._plan.deltas - len(self._steps)))
+        for step in self._steps:
+            truth = digests.summed(self._held(it, step) for it in self._plan.having("trainer"))
+            for first in self._first_hosts:
+                held = [self._held(host, step) for host in self._plan.replica_of(first)]
+                wrongs["unchecked_tensors"] += len(set(self._plan.shapes).difference(*held))
+                wrongs["wrong_tensors"] += sum(
+                    truth.get(name) != digest for part in held for name, digest in part.items()
+                )
+        hashes = {
+            (call["number"], call["hash"])
+            for step in self._steps
+            for call in self._marks["published", step].values()
+        }
+        wrongs["wrong_calls"] = len(hashes) - len(self._steps)
+        for first in self._first_hosts:
+            answers = self._rollouts.answers[first.name]
+            replies: list[Answered | Long] = [*answers, *self._rollouts.longs[first.name]]
+            wrongs["wrong_tags"] += sum((it.version, it.hash) not in hashes for it in replies)
+            versions = [answer.version for answer in answers]
+            wrongs["went_back"] += versions != sorted(versions)
+        outcomes = self._outcomes()
+        wrongs["refused"] = outcomes["refused"] + outcomes["failed"]
+        return wrongs
+
+    def _held(self, member: Member, step: int) -> digests.Digests:
+        record = self._digests.get((member.name, step))
+        return record.digests if record else {}
+
+    def _outcomes(self) -> Counter[str]:
+        """From each replica's first answer until the end of the last step."""
+        outcomes = Counter[str]()
+        for name in (first.name for first in self._first_hosts):
+            since = min((it.at for it in self._rollouts.answers[name]), default=-math.inf)
+            end = self._marks["before", len(self._steps)].get(name, {"at": math.inf})
+            outcomes += self._rollouts.rollouts([name], since, end["at"] - self._offset_s(name))
+        return outcomes
+
+    def _elements(self) -> int:
+        return sum(map(math.prod, self._plan.shapes.values()))
+
+    def _offset_s(self, node: str, step: int = 0) -> float:
+        """From the best of the readings nearest to that step."""
+        near = (self._marks["before", it].get(node) for it in (step - 1, step, step + 1))
+        offsets = [(it["offset"]["error_s"], it["offset"]["seconds"]) for it in near if it]
+        return float(min(offsets, default=(0.0, 0.0))[1])
+
+    def _version(self, step: int) -> Figures:
+        calls, made = (list(self._marks[it, step].values()) for it in ("published", "made"))
+        version, size_bytes = calls[0]["number"], calls[0]["size_bytes"]
+        called_at = min(call["called_at"] for call in calls)
+        ends = {
+            "first rank has coded": min(call["coded_at"] for call in calls),
+            "last rank has coded": max(call["coded_at"] for call in calls),
+            "publish returns": max(call["at"] for call in calls),
+            "rollouts get it": max(self._served_at(it.name, step) for it in self._first_hosts),
+        }
+        for history in self._marks["history", step].values():
+            stages = (it for it in history["stages"] if it["node"] == "publisher")
+            ends |= {f"rank 0: {it['name']}": called_at + it["ended_s"] for it in stages}
+        for (kind, its_version), events in self._events.items():
+            if its_version == version:
+                times = sorted(at + self._offset_s(node, step) for node, at in events)
+                picks = {"first": 0, "middle": len(times) // 2, "last": -1}
+                ends |= {f"{word} {kind}": times[index] for word, index in picks.items()}
+        link_bytes = sum(self._spent("link_bytes", step, "before", step + 1).values())
+        received = self._spent("received_bytes", step, "before", step + 1)
+        return {
+            "version": version,
+            "size_bytes": size_bytes,
+            "changed": sum(rank["changes"] for rank in made) / self._elements(),
+            "made_in_s": max(rank["took_s"] for rank in made),
+            "publish_s": ends["publish returns"] - called_at,
+            "time_to_fleet_s": ends["rollouts get it"] - called_at,
+            "link_copies": link_bytes / size_bytes,  # with idle traffic, until the next version
+            "busiest_host_copies": max(
+                (size / size_bytes for node, size in received.items() if "worker" in node),
+                default=0,
+            ),
+            "ended_s": {name: at - called_at for name, at in ends.items()},
+        }
+
+    def _served_at(self, host: str, step: int) -> float:
+        times = (it.at for it in self._rollouts.answers[host] if it.version > step)
+        return next(times, math.inf) + self._offset_s(host, step)
+
+    def _spent(self, key: str, step: int, until: str, until_step: int) -> dict[str, float]:
+        before, after = self._marks["before", step], self._marks[until, until_step]
+        return {node: it[key] - before[node][key] for node, it in after.items() if key in it}
+
+    def _role(self, role: Role) -> Figures:
+        """CPU is for one delta, from just before the call until it is served."""
+        names = {member.name for member in self._plan.having(role)}
+        figures = {
+            key: _spread(
+                spent
+                for step in self._steps[1:]
+                for node, spent in self._spent(key, step, "after", step).items()
+                if node in names
+            )
+            for key in ("cpu_s", "first_thread_cpu_s", "machine_cpu_s")
+        }
+        after = [self._marks["after", step] for step in self._steps]
+        return figures | {
+            f"peak_{key}": _spread(
+                max((it[name][key] for it in after if name in it), default=0) for name in names
+            )
+            for key in ("memory_bytes", "disk_bytes")
+        }
+
+
+def _spread(values: Iterable[float]) -> Figures:
+    ordered = sorted(values) or [math.nan]
+    return {"least": ordered[0], "median": statistics.median(ordered), "most": ordered[-1]}
