@@ -7,7 +7,9 @@ Both ranks have the same list of them, and so agree on what each message holds.
 import asyncio
 from collections import defaultdict
 from collections.abc import Awaitable, Sequence
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
 
 from weightrelay.publisher.ranks.group import Group
 from weightrelay.publisher.ranks.ownership import Edge
