@@ -85,9 +85,9 @@ def _start(config: Path, rank: int, count: int, cores: list[int], synth: Synth, 
             tensors[name] = weightrelay.Rows(rows, start=start, total=len(like))
         ranks = weightrelay.Ranks(rank, count, "127.0.0.1:29631")
         with weightrelay.Publisher(config, ranks=ranks) as publisher:
-            while pipe.recv():
+            for step, _ in enumerate(iter(pipe.recv, False)):
                 began_s = time.monotonic()
-                future = publisher.submit(tensors)
+                future = publisher.submit(tensors, step=step)
                 blocked_s = time.monotonic() - began_s
                 pipe.send((future.result().hash, blocked_s, time.monotonic() - began_s))
         memory = memory_status(os.getpid())

@@ -40,7 +40,9 @@ def main(
         weightrelay.Publisher(cluster.config_path) as publisher,
         Rollouts({region: client_of(cluster, region) for region in cluster.regions}) as rollouts,
     ):
-        version = publisher.publish(model, step=0, dtype=torch.bfloat16, files=files)
+        version = publisher.publish(
+            model, step=0, dtype=torch.bfloat16, files=files, begins_run=True
+        )
         report = Report(version, 2 * model.num_parameters(), max_lag, outage)
         for step in range(1, steps + 1):
             fresh, dropped = rollouts.take(groups, oldest=version.number - max_lag)

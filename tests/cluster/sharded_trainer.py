@@ -124,11 +124,12 @@ def _whole(weights: Any) -> dict[str, Any]:
 def _main(config: str, folder: Path) -> None:
     torch.distributed.init_process_group("gloo")
     ranks = weightrelay.Ranks.from_env()
+    options: dict[str, Any] = {"dtype": torch.bfloat16, "new_layout": True}
     with weightrelay.Publisher(config, ranks=ranks) as publisher:
-        for case, weights in _cases():
+        for step, (case, weights) in enumerate(_cases()):
             try:
                 with torch.inference_mode(case.startswith("inference")):
-                    outcome = publisher.publish(weights, dtype=torch.bfloat16, new_layout=True).hash
+                    outcome = publisher.publish(weights, step=step, **options).hash
             except BadWeights as error:
                 outcome = str(error)
             (folder / f"{case}.{ranks.rank}").write_text(outcome)

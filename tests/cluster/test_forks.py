@@ -42,12 +42,12 @@ def look_at_the_base():
 
 pool, weights = ThreadPoolExecutor(2), {"w": numpy.ones(4 << 20, numpy.uint8)}
 ranks = open_both()
-list(pool.map(lambda it: it.publish(weights), ranks))
+list(pool.map(lambda it: it.publish(weights, step=1), ranks))
 children = [in_child(work) for work in (call, look_at_the_base)]
 try:
     list(pool.map(weightrelay.Publisher.close, ranks))
     ranks = open_both()
-    print(*pool.map(lambda it: it.publish(weights).number, ranks))
+    print(*pool.map(lambda it: it.publish(weights, step=2).number, ranks))
 finally:
     for pid in children:
         os.kill(pid, signal.SIGKILL)

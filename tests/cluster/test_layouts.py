@@ -112,9 +112,9 @@ def test_every_rank_hears_the_refusal_and_files_are_kept(launch: Launch) -> None
         own = dict(list(weights(1).items())[rank::2])
         with weightrelay.Publisher(local.config_path, ranks=ranks) as publisher:
             with pytest.raises(BadWeights, match=r"drops more\."):
-                publisher.publish(own)
-            publisher.publish(own, new_layout=True, keep_files=True)
-            return publisher.publish(own).number
+                publisher.publish(own, step=1)
+            publisher.publish(own, step=1, new_layout=True, keep_files=True)
+            return publisher.publish(own, step=2).number
 
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(train, range(2))) == [3, 3]

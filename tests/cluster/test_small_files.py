@@ -101,8 +101,8 @@ def test_of_many_ranks_the_first_gives_the_files(launch: Launch) -> None:
     def train(rank: int) -> int:
         ranks, files = weightrelay.Ranks(rank, 2, leader), {"other": b"!"} if rank else FILES
         with weightrelay.Publisher(local.config_path, ranks=ranks) as publisher:
-            publisher.publish(weights(1), files=files)
-            return publisher.publish(weights(2), files=files).size_bytes
+            publisher.publish(weights(1), step=1, files=files)
+            return publisher.publish(weights(2), step=2, files=files).size_bytes
 
     with ThreadPoolExecutor(2) as pool:
         assert max(pool.map(train, range(2))) < 2000

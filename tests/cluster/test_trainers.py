@@ -23,6 +23,7 @@ from tests.waiting import wait_until
 from weightrelay.config import Settings
 from weightrelay.errors import BadWeights, WeightRelayError
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher.tensors import Box, Lazy
 from weightrelay.weights.dtypes import DType
 
@@ -123,8 +124,10 @@ def test_a_rank_may_not_round_the_scale_of_another_ranks_weight(launch: Launch) 
     def train(rank: int) -> int:
         with weightrelay.Publisher(config, ranks=weightrelay.Ranks(rank, 2, leader)) as publisher:
             with pytest.raises(BadWeights, match=r"a\.factor"):
-                publisher.publish(held[rank], dtype="bfloat16")
-            return publisher.publish(held[rank], dtype={"a.factor": None, "*": "bfloat16"}).number
+                publisher.publish(held[rank], dtype="bfloat16", step=1)
+            return publisher.publish(
+                held[rank], dtype={"a.factor": None, "*": "bfloat16"}, step=1
+            ).number
 
     with ThreadPoolExecutor(2) as pool:
         assert list(pool.map(train, range(2))) == [1, 1]
@@ -146,12 +149,12 @@ def test_replicas_that_differ_in_one_element_are_refused(launch: Launch) -> None
     def train(publisher: weightrelay.Publisher, rank: int) -> list[int]:
         same, own = np.ones((900, 1000), np.float32), np.ones((900, 1000), np.float32)
         own[-1, -1] += rank
-        numbers = [publisher.publish({"same": same, "w": same}, dtype="bfloat16").number]
+        numbers = [publisher.publish({"same": same, "w": same}, dtype="bfloat16", step=1).number]
         for odd in own, own.T.copy().T, weightrelay.Rows(own, start=0, total=900):
             with pytest.raises(BadWeights, match="ranks 0 and 1 have different bits in 'w'"):
-                publisher.publish({"same": same, "w": odd}, dtype="bfloat16")
+                publisher.publish({"same": same, "w": odd}, dtype="bfloat16", step=1)
         alike = {"same": same.copy("F" if rank else "C"), "w": same}
-        return [*numbers, publisher.publish(alike, dtype="bfloat16").number]
+        return [*numbers, publisher.publish(alike, dtype="bfloat16", step=1).number]
 
     assert on_two_ranks(launch(settings=QUICK), train) == [[1, 2]] * 2
 
@@ -169,10 +172,10 @@ def test_a_rank_whose_read_hangs_does_not_hang_the_other(launch: Launch) -> None
     def train(publisher: weightrelay.Publisher, rank: int) -> int:
         weights = {"b": OnHungDevice()} if rank else {"a": np.ones(9)}
         with pytest.raises(weightrelay.Unavailable, match="a read of its tensors hangs"):
-            publisher.publish(weights)
+            publisher.publish(weights, step=1)
         device_works.set()
         both_have_raised.wait(60)
-        return publisher.publish(weights).number
+        return publisher.publish(weights, step=1).number
 
     both_have_raised = threading.Barrier(2)
     local = launch(regions=0, settings=IMPATIENT)
@@ -195,7 +198,7 @@ def test_no_rank_enters_a_collective_that_another_stays_away_from(
     def train(publisher: weightrelay.Publisher, rank: int) -> None:
         norm = torch.ones(8, device="meta" if rank else "cpu")
         with pytest.raises(BadWeights, match="'norm' is on the meta device"):
-            publisher.publish({"w": torch.ones(8, 8), "norm": norm})
+            publisher.publish({"w": torch.ones(8, 8), "norm": norm}, step=1)
 
     monkeypatch.setattr(state, "_own", as_if_by_a_collective)
     on_two_ranks(launch(regions=0, settings=QUICK), train)
@@ -220,11 +223,11 @@ def test_a_rank_that_fails_among_the_collectives_does_not_hold_the_other(
         weights = {f"of rank {rank}": torch.ones(8)}
         if rank == 1:
             with pytest.raises(RuntimeError, match="out of memory"):
-                publisher.submit(weights)
+                publisher.submit(weights, step=1)
         else:
             for _ in range(2):
                 with pytest.raises(weightrelay.BadConfig, match="restart the trainer"):
-                    publisher.submit(weights)
+                    publisher.submit(weights, step=1)
             has_raised.set()
         wait_until(has_raised.is_set, "rank 0 to raise")
 
@@ -249,7 +252,7 @@ def test_a_rank_that_hangs_before_it_has_its_tensors_does_not_hold_the_other(
 
     def train(publisher: weightrelay.Publisher, rank: int) -> None:
         with pytest.raises(WeightRelayError if rank else weightrelay.Unavailable):
-            publisher.publish({f"of rank {rank}": torch.ones(8)})
+            publisher.publish({f"of rank {rank}": torch.ones(8)}, step=1)
         if rank == 0:
             has_raised.set()
 
@@ -280,7 +283,7 @@ def test_an_interrupt_as_the_collectives_begin_waits_for_them(
 
     def train(publisher: weightrelay.Publisher, rank: int) -> None:
         with pytest.raises(KeyboardInterrupt):
-            publisher.publish({f"of rank {rank}": torch.ones(8)})
+            publisher.publish({f"of rank {rank}": torch.ones(8)}, step=1)
         if rank == 0:
             has_raised.set()
 
@@ -300,9 +303,9 @@ def test_no_rank_gathers_under_fsdp1_if_rank_0_has_bad_files(launch: Launch) -> 
         model.load_state_dict({n: torch.ones_like(it) for n, it in model.state_dict().items()})
         model.register_state_dict_pre_hook(lambda *_: gathered.append(rank))  # as FSDP1 does
         with pytest.raises(BadWeights, match="no-such-folder"):
-            publisher.publish(model, files="no-such-folder")
+            publisher.publish(model, files="no-such-folder", step=1)
         assert rank not in gathered
-        return publisher.publish(model).number
+        return publisher.publish(model, step=1).number
 
     assert on_two_ranks(launch(settings=QUICK), train) == [1, 1]
 
@@ -311,9 +314,79 @@ def test_running_statistics_are_all_the_first_ranks(launch: Launch) -> None:
     torch = pytest.importorskip("torch")
     local, models = launch(settings=QUICK), [torch.nn.BatchNorm1d(600_000) for _ in range(2)]
     models[0](torch.randn(2, 600_000))
-    [sharded, _] = on_two_ranks(local, lambda publisher, rank: publisher.publish(models[rank]))
+    [sharded, _] = on_two_ranks(local, lambda it, rank: it.publish(models[rank], step=1))
     with weightrelay.Publisher(local.config_path) as publisher:
         assert publisher.publish(models[0]).hash == sharded.hash
+
+
+def test_any_other_buffer_that_differs_between_ranks_is_refused(launch: Launch) -> None:
+    torch = pytest.importorskip("torch")
+
+    def train(publisher: weightrelay.Publisher, rank: int) -> None:
+        for scale in torch.full((8,), rank), torch.tensor(rank):
+            (model := torch.nn.Module()).register_buffer("scale", scale)
+            with pytest.raises(BadWeights, match="different bits in 'scale'"):
+                publisher.publish(model, step=1)
+
+    on_two_ranks(launch(regions=0, settings=QUICK), train)
+
+
+def test_ranks_must_give_a_new_step_for_new_weights(launch: Launch) -> None:
+    def train(publisher: weightrelay.Publisher, rank: int) -> list[int]:
+        def publish(value: int, **options: Any) -> int:
+            rows = weightrelay.Rows(np.full((4, 4), value), start=4 * rank, total=8)
+            return publisher.publish({"w": rows}, **options).number
+
+        with pytest.raises(BadWeights, match="needs step="):
+            publish(1)
+        numbers = [publish(1, step=1), publish(1, step=1)]  # as after Uncertain
+        with pytest.raises(BadWeights, match="version 2 is of step 1 too"):
+            publish(2 + rank, step=1)  # Rank 1 has skipped a call.
+        with pytest.raises(BadWeights, match="rank 1 update 3"):
+            publish(2 + rank, labels={"update": 2 + rank})
+        return [*numbers, publish(4, step=0), publish(5, labels={"update": 5})]
+
+    assert on_two_ranks(launch(regions=0, settings=QUICK), train) == [[1, 2, 3, 4]] * 2
+
+
+def test_a_worker_that_lags_serves_nothing_that_a_new_run_has_abandoned(launch: Launch) -> None:
+    local = launch(settings=QUICK)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for step in 1, 2:
+            abandoned = publisher.publish({"w": np.full(4, step)}, step=step)
+    local.wait_for_version(abandoned.number)
+    attachment = weightrelay.attach(local.config_path, "us-worker-1")
+
+    def resume(publisher: weightrelay.Publisher, rank: int) -> weightrelay.Version:
+        return publisher.publish({"w": np.full(4, 1)}, step=1, begins_run=True)
+
+    local.pause("us-worker-1")
+    first, same = on_two_ranks(local, resume)
+    local.resume("us-worker-1")
+    with suppress(weightrelay.Stale), attachment.pin() as weights:
+        assert weights.hash == first.hash
+    assert first == same
+    assert (first.number, first.step) == (abandoned.number + MAX_BEHIND + 1, 1)
+    assert first.run > abandoned.run
+    # With nothing abandoned, it is an ordinary publish.
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for number, step in enumerate([1, 2], first.number + 1):
+            version = publisher.publish({"w": np.full(4, step)}, step=step, begins_run=True)
+            assert version.number == number
+
+
+@pytest.mark.parametrize("call", ["publish", "submit"])
+def test_a_close_within_a_call_raises_a_documented_error(launch: Launch, call: str) -> None:
+    """A signal's handler runs on the caller's thread, at any point of the call."""
+    publisher = weightrelay.Publisher(launch(regions=0, settings=QUICK).config_path)
+
+    class Closing(dict[str, Any]):
+        def items(self) -> Any:
+            publisher.close()
+            return super().items()
+
+    with pytest.raises(weightrelay.BadConfig, match="closed"):
+        getattr(publisher, call)(Closing(w=np.ones(4)))
 
 
 def test_an_interrupted_publish_reads_nothing_once_it_has_raised(launch: Launch) -> None:

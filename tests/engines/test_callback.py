@@ -5,7 +5,7 @@ import json
 import subprocess
 import sys
 import warnings
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import ExitStack
 from pathlib import Path
 from typing import Any
@@ -28,11 +28,15 @@ from weightrelay.config import Settings
 from weightrelay.errors import BadWeights
 from weightrelay.integrations.callback import PublishCallback
 from weightrelay.local.launcher import LocalCluster
+from weightrelay.protocol.freshness import MAX_BEHIND
 
 
 class AtSteps(transformers.TrainerCallback):  # type: ignore[misc]
-    def __init__(self, actions: dict[int, Callable[[], object]]) -> None:
+    def __init__(self, actions: Mapping[int, Callable[[], object]]) -> None:
         self._actions = actions
+
+    def on_train_begin(self, args: Any, state: Any, control: Any, **_: Any) -> None:
+        self.on_step_end(args, state, control)
 
     def on_step_end(self, args: Any, state: Any, control: Any, **_: Any) -> None:
         self._actions.get(state.global_step, lambda: None)()
@@ -54,7 +58,9 @@ def served(local: LocalCluster, callback: PublishCallback) -> tuple[int, str, Bi
 def test_a_worker_alone_has_all_of_the_trained_model(launch: Launch, tmp_path: Path) -> None:
     local, model = launch(), tiny_model()
     callback = PublishCallback(local.config_path, every=2)
-    make_trainer(model, tmp_path, [callback], max_steps=5, gradient_checkpointing=True).train()
+    make_trainer(
+        model, tmp_path, [callback], max_steps=5, gradient_checkpointing=True, bf16=True
+    ).train()
     assert served(local, callback) == (4, "5", saved(model, tmp_path))  # steps 0, 2, 4 and 5
     with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
         config = json.loads(weights.files["config.json"])
@@ -68,7 +74,7 @@ def test_a_worker_alone_has_all_of_the_trained_model(launch: Launch, tmp_path: P
 def test_grpo_publishes_every_step(launch: Launch, tmp_path: Path, lora: bool) -> None:
     local, model = launch(), with_lora(tiny_model()) if lora else tiny_model()
     callback, before = PublishCallback(local.config_path), published(model, "bfloat16")
-    options = {"num_generations": 4, "max_completion_length": 6, "bf16": False}
+    options = {"num_generations": 4, "max_completion_length": 6, "bf16": True}
     trl.GRPOTrainer(
         model,
         reward_funcs=lambda completions, **_: [float(it.count("7")) for it in completions],
@@ -84,26 +90,103 @@ def test_grpo_publishes_every_step(launch: Launch, tmp_path: Path, lora: bool) -
 
 def test_training_goes_on_while_a_version_is_stored(launch: Launch, tmp_path: Path) -> None:
     local, model, stuck = launch(), tiny_model(), ExitStack()
-    callback = PublishCallback(local.config_path, skip_if_busy=True)
+    callback = PublishCallback(local.config_path, skip_if_busy=True, dtype="bfloat16")
 
     def free_the_stores() -> None:
-        assert callback.version is None
+        assert callback.version is not None and callback.version.step == 0
         stuck.close()
 
-    stuck.enter_context(pieces_stuck(local))
-    make_trainer(model, tmp_path, [callback, AtSteps({3: free_the_stores})]).train()
-    assert served(local, callback) == (2, "3", saved(model, tmp_path))
+    actions = {0: lambda: stuck.enter_context(pieces_stuck(local)), 3: free_the_stores}
+    make_trainer(model, tmp_path, [callback, AtSteps(actions)]).train()
+    assert served(local, callback) == (3, "3", saved(model, tmp_path))  # steps 0, 1 and 3
 
 
 def test_a_failure_stops_training_unless_it_is_allowed(launch: Launch, tmp_path: Path) -> None:
     local, model = launch(settings=Settings(cutoff_s=3.0, publish_timeout_s=4.0)), tiny_model()
-    with pieces_stuck(local):
-        for allowed, last_step in [(0, 1), (1, 2), (9, 3)]:  # The last version must not fail.
-            callback = PublishCallback(local.config_path, max_failures=allowed)
-            trainer = make_trainer(model, tmp_path, [callback])
-            with pytest.raises(weightrelay.Unavailable):
-                trainer.train()
-            assert trainer.state.global_step == last_step
+    stuck = ExitStack()
+    for allowed, last_step in [(0, 2), (1, 3), (9, 4)]:  # The last version must not fail.
+        callback = PublishCallback(local.config_path, max_failures=allowed)
+        sticking = AtSteps({0: lambda: stuck.enter_context(pieces_stuck(local))})
+        trainer = make_trainer(model, tmp_path, [callback, sticking], max_steps=4)
+        with stuck, pytest.raises(weightrelay.Unavailable):
+            trainer.train()
+        assert trainer.state.global_step == last_step
+
+
+def test_training_does_not_begin_without_its_first_version(launch: Launch, tmp_path: Path) -> None:
+    local = launch(regions=0, settings=Settings(cutoff_s=3.0, publish_timeout_s=4.0))
+    callback = PublishCallback(local.config_path, max_failures=1)
+    trainer = make_trainer(tiny_model(), tmp_path, [callback])
+    with pieces_stuck(local), pytest.raises(weightrelay.Unavailable):
+        trainer.train()
+    assert (trainer.state.global_step, callback.version) == (0, None)
+
+
+def test_wait_gives_the_version_of_the_step_that_has_just_ended(
+    launch: Launch, tmp_path: Path
+) -> None:
+    callback, steps = PublishCallback(launch(regions=0, settings=QUICK).config_path), []
+    with pytest.raises(weightrelay.BadConfig, match="nothing has been published"):
+        callback.wait()
+    waiting = AtSteps(dict.fromkeys(range(3), lambda: steps.append(callback.wait().step)))
+    make_trainer(tiny_model(), tmp_path, [callback, waiting], max_steps=2).train()
+    assert steps == [0, 1, 2]
+
+
+def test_a_resumed_trainer_begins_once_no_worker_serves_what_it_abandoned(
+    launch: Launch, tmp_path: Path
+) -> None:
+    config, firsts = launch(regions=0, settings=QUICK).config_path, []
+    dead, resumed = PublishCallback(config), PublishCallback(config)
+    options = {"save_strategy": "steps", "save_steps": 1, "max_steps": 2}
+    make_trainer(tiny_model(), tmp_path, [dead], **options).train()
+    noting = AtSteps({1: lambda: firsts.append(resumed.version)})
+    trainer = make_trainer(tiny_model(), tmp_path, [resumed, noting], **options)
+    trainer.train(resume_from_checkpoint=str(tmp_path / "checkpoint-1"))
+    [first], last = firsts, dead.wait()
+    assert first is not None
+    assert (first.step, first.number) == (1, last.number + MAX_BEHIND + 1)
+    assert first.run > last.run
+
+
+def test_fp32_weights_go_out_as_the_trainer_computes_with_them(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local = launch(settings=QUICK)
+    dtypes = {"no": "float32", "bf16": "bfloat16", "fp16": "float16"}
+    for step, (precision, dtype) in enumerate(dtypes.items()):
+        model, callback = tiny_model(), PublishCallback(local.config_path, new_layout=True)
+        trainer = make_trainer(model, tmp_path, [])
+        trainer.args.mixed_precision = precision  # A CPU can't train in FP16.
+        trainer.state.global_step = step
+        callback.on_train_begin(trainer.args, trainer.state, None, model=model)
+        callback.close()
+        assert served(local, callback)[2] == published(model.to(getattr(torch, dtype)))
+        with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+            assert json.loads(weights.files["config.json"])["dtype"] == dtype
+
+
+def test_a_wrapped_policy_goes_out_with_its_own_configuration(
+    launch: Launch, tmp_path: Path
+) -> None:
+    local, policy, other = launch(settings=QUICK), tiny_model(), tiny_experts()
+    trainer = make_trainer(policy, tmp_path, [])
+
+    def begin(parts: dict[str, Any], **options: Any) -> PublishCallback:
+        callback = PublishCallback(local.config_path, **options)
+        callback.on_train_begin(trainer.args, trainer.state, None, model=torch.nn.ModuleDict(parts))
+        callback.close()
+        return callback
+
+    with pytest.raises(BadWeights, match="policy="):
+        begin({"one": other, "two": policy})
+    for callback in (
+        begin({"ref_model": other, "actor": policy}),
+        begin({"one": other, "two": policy}, policy=policy),
+    ):
+        assert served(local, callback)[2] == published(policy)
+        with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
+            assert json.loads(weights.files["config.json"])["model_type"] == "llama"
 
 
 def test_a_second_trainer_stops_the_first_whatever_is_allowed(
@@ -120,7 +203,7 @@ def test_a_second_trainer_stops_the_first_whatever_is_allowed(
 
 def test_the_best_model_is_published_last_if_it_is_loaded(launch: Launch, tmp_path: Path) -> None:
     local, model = launch(), tiny_model()
-    callback = PublishCallback(local.config_path, every=3)
+    callback = PublishCallback(local.config_path, every=3, dtype="bfloat16")
     options = {"eval_strategy": "steps", "eval_steps": 1, "save_strategy": "steps", "save_steps": 1}
     # The highest loss counts as best, which is that of the first step.
     options |= {"load_best_model_at_end": True, "greater_is_better": True}
@@ -130,7 +213,7 @@ def test_the_best_model_is_published_last_if_it_is_loaded(launch: Launch, tmp_pa
 
 def test_a_best_step_that_was_never_saved_labels_nothing(launch: Launch, tmp_path: Path) -> None:
     local, model = launch(), tiny_model()
-    callback = PublishCallback(local.config_path, every=9)
+    callback = PublishCallback(local.config_path, every=9, dtype="bfloat16")
     options = {"eval_strategy": "steps", "eval_steps": 1, "save_strategy": "steps", "save_steps": 2}
     options |= {"load_best_model_at_end": True, "greater_is_better": True}
     (trainer := make_trainer(model, tmp_path, [callback], **options)).train()

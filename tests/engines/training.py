@@ -112,7 +112,7 @@ def _only_rank_0_knowing() -> AbstractContextManager[object]:
 
 
 def _main(config: str, folder: Path) -> None:
-    callback = PublishCallback(config, skip_if_busy=True)
+    callback = PublishCallback(config, skip_if_busy=True, dtype="bfloat16")
     trainer = make_trainer(tiny_model(), folder, [callback], ddp_backend="gloo", max_steps=20)
     with _only_rank_0_knowing():
         trainer.train()
@@ -122,9 +122,10 @@ def _main(config: str, folder: Path) -> None:
 
     mesh = torch.distributed.device_mesh.init_device_mesh("cpu", (trainer.args.world_size,))
     with weightrelay.Publisher(config, ranks=weightrelay.Ranks.from_env()) as publisher:
-        for model in to_shard():
+        for step, model in enumerate(to_shard()):
             fully_shard(model, mesh=mesh)
-            hashes.append(publisher.publish(model, dtype="bfloat16", new_layout=True).hash)
+            version = publisher.publish(model, step=step, dtype="bfloat16", new_layout=True)
+            hashes.append(version.hash)
     (folder / f"hashes.{trainer.args.process_index}").write_text(" ".join(hashes))
     torch.distributed.destroy_process_group()
 

@@ -16,12 +16,12 @@ class Alternating:
         self._publisher = publisher
         self._submits = True
 
-    def publish(self, weights: Mapping[str, Any]) -> weightrelay.Version:
+    def publish(self, weights: Mapping[str, Any], step: int | None = None) -> weightrelay.Version:
         self._submits = not self._submits
         if not self._submits:
-            return self._publisher.publish(weights)
+            return self._publisher.publish(weights, step=step)
         lent = copy.deepcopy(weights)
-        future = self._publisher.submit(lent)
+        future = self._publisher.submit(lent, step=step)
         for value in lent.values():
             np.asarray(value.array if isinstance(value, weightrelay.Rows) else value)[...] = 0
         return future.result()

@@ -1,6 +1,7 @@
 """Shards the recording trainer. It stays rank 0, and hands each other rank its rows by a pipe."""
 
 import contextlib
+import itertools
 import multiprocessing
 from collections.abc import Iterator
 from multiprocessing.connection import Connection
@@ -18,14 +19,14 @@ STARTED = "started a rank as process"
 class Sharded:
     def __init__(self, publisher: weightrelay.Publisher, pipes: list[Connection]) -> None:
         self._publisher = Alternating(publisher)
-        self._pipes = pipes
+        self._pipes, self._steps = pipes, itertools.count()
 
     def publish(self, arrays: dict[str, Any]) -> weightrelay.Version:
-        count = 1 + len(self._pipes)
+        count, step = 1 + len(self._pipes), next(self._steps)
         for rank, pipe in enumerate(self._pipes, 1):
             with contextlib.suppress(OSError):  # That a rank is dead is for the publisher to find.
-                pipe.send(_shard(arrays, rank, count))
-        return self._publisher.publish(_shard(arrays, 0, count))
+                pipe.send((_shard(arrays, rank, count), step))
+        return self._publisher.publish(_shard(arrays, 0, count), step)
 
 
 @contextlib.contextmanager
@@ -66,6 +67,6 @@ def _follow(config: Path, ranks: weightrelay.Ranks, pipe: Connection) -> None:
     ):
         alternating = Alternating(publisher)
         while True:
-            shard = pipe.recv()
+            shard, step = pipe.recv()
             with contextlib.suppress(weightrelay.WeightRelayError):
-                alternating.publish(shard)
+                alternating.publish(shard, step)

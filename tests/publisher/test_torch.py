@@ -1,5 +1,6 @@
 import itertools
 import tracemalloc
+from pathlib import Path
 from typing import Any, Self
 
 import pytest
@@ -12,6 +13,8 @@ from weightrelay.weights.layout import CHUNK_BYTES
 
 pytest.importorskip("torch")
 import torch
+from safetensors import safe_open
+from safetensors.torch import save_file
 from torch.distributed.algorithms._checkpoint.checkpoint_wrapper import checkpoint_wrapper
 
 FLOATS = torch.float64, torch.float32, torch.float16, torch.bfloat16
@@ -178,3 +181,50 @@ def test_the_scales_of_an_fp8_module_are_not_rounded() -> None:
     layer.weight_scale_inv = torch.nn.Parameter(torch.rand(2, 2))
     for weights in (layer, layer.state_dict()):
         assert published(weights, torch.bfloat16) == bits_of(layer.state_dict())
+
+
+def test_pairs_of_fp4_are_published_as_safetensors_saves_them(tmp_path: Path) -> None:
+    packed = torch.randint(256, (1500, 1001), dtype=torch.uint8)
+    pairs = packed.view(torch.float4_e2m1fn_x2)
+    save_file({"w": pairs}, tmp_path / "w.safetensors")
+    with safe_open(tmp_path / "w.safetensors", "pt") as file:
+        saved = file.get_slice("w").get_dtype(), tuple(file.get_slice("w").get_shape())
+    [holding] = tensors_of({"w": pairs}, torch.bfloat16).holdings
+    assert (holding.dtype, holding.shape) == saved == ("F4", (1500, 2002))
+    assert published({"w": pairs})["w"][2] == packed.numpy().tobytes()
+    assert published({"w": pairs[::2, 5:]})["w"][2] == packed[::2, 5:].numpy().tobytes()
+
+    shard = tensors_of({"w": Rows(pairs[700:], start=700, total=1500)}, None)
+    [part] = shard.holdings[0].parts()
+    shard.read(part, out := memoryview(bytearray(part.size_bytes)))
+    assert out == packed[700:].numpy().tobytes()
+    for odd in pairs[0, 0], Rows(pairs[0], start=0, total=1001):
+        with pytest.raises(BadWeights, match="along a last dimension"):
+            published({"w": odd})
+
+
+@pytest.mark.parametrize("as_numpy", [False, True])
+def test_a_copy_that_a_device_has_yet_to_make_is_waited_for(
+    monkeypatch: pytest.MonkeyPatch, as_numpy: bool
+) -> None:
+    """With a fake of four devices. The copy is queued on one that is not the current one."""
+    host, waited_for = torch.zeros(8), set[int]()
+
+    def synchronize(index: int) -> None:
+        waited_for.add(index)
+        if index == 2:
+            host.fill_(1)
+
+    fake = {
+        "current_accelerator": lambda: torch.device("cpu"),
+        "device_count": lambda: 4,
+        "current_device_index": lambda: 0,
+        "max_memory_reserved": lambda index: index == 2,
+        "synchronize": synchronize,
+        "current_stream": lambda: None,
+    }
+    for name, function in fake.items():
+        monkeypatch.setattr(torch.accelerator, name, function)
+    weights = {"w": host.numpy() if as_numpy else host}
+    assert published(weights) == bits_of({"w": torch.ones(8)})
+    assert waited_for == {0, 2}

@@ -2,26 +2,28 @@
 
 import copy
 import tempfile
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from concurrent.futures import Future
 from pathlib import Path
 from typing import Any
 
 import torch
-from transformers import PreTrainedModel, TrainerCallback
+from transformers import TrainerCallback
 
 from weightrelay.errors import BadConfig, Unavailable, Uncertain, WeightRelayError
 from weightrelay.publisher import Publisher, Ranks, Version
 from weightrelay.publisher.files import SmallFiles, read_files
 from weightrelay.publisher.ranks.place import ALONE
+from weightrelay.publisher.torch.policy import find_policy
 from weightrelay.runtime.logging import logger
 
 
 class PublishCallback(TrainerCallback):  # type: ignore[misc]
     """Publishes the weights that training starts from, those of every step, and the last ones.
 
-    Training waits while the weights are coded, and not while they are stored and committed. A
-    failure is raised from `train` a step later, unless it may pass and `max_failures` allows it.
+    Training begins once the first version is published, and no worker serves a run that this one
+    abandons. After that it waits while the weights are coded, and not while they are stored and
+    committed. A failure is raised from `train` a step later, unless `max_failures` allows it.
     """
 
     def __init__(
@@ -38,6 +40,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         # restart costs more than a few unpublished steps. See journal/trainers.md.
         max_failures: int = 0,
         dtype: Any = "auto",
+        policy: Any = None,
         files: SmallFiles | None = None,
         # publisher/previous.py explains these two, from journal/mistakes.md.
         new_layout: bool = False,
@@ -46,7 +49,8 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
     ) -> None:
         if every < 1:
             raise BadConfig(f"can't publish every {every} steps: give 1 or more")
-        self.version: Version | None = None  # the last that is known to be published
+        self._version: Version | None = None
+        self._policy = policy
         self._config, self._threads = config, threads
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
         self._dtype, self._given_files = dtype, files
@@ -58,21 +62,42 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._failures = 0  # in a row
         self._device: Any = None  # for collectives, if there are other ranks
 
+    @property
+    def version(self) -> Version | None:
+        """The last that is known to be published."""
+        pending = self._pending
+        is_published = pending is not None and pending.done() and not pending.exception()
+        return pending.result() if pending and is_published else self._version
+
+    def wait(self) -> Version:
+        """The newest version, once it is published. Any rank may call it, with or without others.
+
+        It raises the failure of that publish. If `max_failures` allows that, it returns the last.
+        """
+        error = self._pending.exception() if self._pending else None
+        if error and not _may_pass(error, self._failures + 1, self._max_failures):
+            raise error
+        if (version := self.version) is None:
+            raise BadConfig("nothing has been published yet: call wait once train has begun")
+        return version
+
     def on_train_begin(self, args: Any, state: Any, control: Any, *, model: Any, **of: Any) -> None:
         self.close()  # An earlier `train` may have raised.
-        plain = next((it for it in model.modules() if isinstance(it, PreTrainedModel)), None)
-        files = self._given_files
-        dtype = _default_dtype(model) if self._dtype == "auto" else self._dtype
+        policy, files = find_policy(self._chosen(model)), self._given_files
+        dtype = _default_dtype(policy.module, args) if self._dtype == "auto" else self._dtype
         needs_files = files is None and not self._keep_files
-        if needs_files and plain is not None and state.is_world_process_zero:
-            files = _files_of(plain, of.get("processing_class"), dtype)
+        if needs_files and policy.model is not None and state.is_world_process_zero:
+            files = _files_of(policy.model, of.get("processing_class"), dtype)
         self._options = {"files": files, "dtype": dtype}
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         has_group = args.world_size > 1 and torch.distributed.is_initialized()
         self._device = args.device if has_group else None
         self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
-        self._submit(model, state.global_step)
+        self._version = None  # It was of an earlier run.
+        while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
+            self._submit(model, state.global_step, _publish_first)
+            self._settle(self._max_failures)
 
     def on_step_end(self, args: Any, state: Any, control: Any, *, model: Any, **_: Any) -> None:
         is_due = state.global_step % self._every == 0
@@ -96,22 +121,30 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         """Waits for the version on its way. Needed only if `train` raised for another reason."""
         if self._publisher:
             self._publisher.close()
+        self._version = self.version
         self._publisher, self._pending, self._failures = None, None, 0
 
-    def _submit(self, model: Any, step: int) -> None:
-        assert self._publisher is not None
-        self._pending, self._step = self._publisher.submit(model, step=step, **self._options), step
+    def _chosen(self, model: Any) -> Any:
+        return model if self._policy is None else self._policy
+
+    def _submit(
+        self, model: Any, step: int, submit: Callable[..., Future[Version]] = Publisher.submit
+    ) -> None:
+        if (publisher := self._publisher) is None:  # as after a signal's handler
+            raise BadConfig("this callback has been closed: call train again")
+        self._pending = submit(publisher, self._chosen(model), step=step, **self._options)
+        self._step = step
 
     def _settle(self, max_failures: int) -> None:
         if (pending := self._pending) is None:
             return
         outcome, self._pending = self._as_on_rank_0(pending.exception() or pending.result()), None
         if isinstance(outcome, Version):
-            self.version, self._failures = outcome, 0
-            logger.info("step %d is version %d", self._step, self.version.number)
+            self._version, self._failures = outcome, 0
+            logger.info("step %d is version %d", self._step, outcome.number)
             return
         self._step, self._failures = None, self._failures + 1
-        if self._failures > max_failures or not isinstance(outcome, Unavailable | Uncertain):
+        if not _may_pass(outcome, self._failures, max_failures):
             self.close()
             raise outcome
 
@@ -138,14 +171,32 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         return shared[0] if torch.distributed.get_rank() else own
 
 
-def _default_dtype(model: Any) -> Any:
-    """FP32 masters are served as BF16. That would cost an FP16 model three bits of each weight."""
-    dtypes = {parameter.dtype for parameter in model.parameters()}
-    if torch.float16 in dtypes:
+def _publish_first(publisher: Publisher, model: Any, **options: Any) -> Future[Version]:
+    outcome = Future[Version]()
+    try:
+        outcome.set_result(publisher.publish(model, begins_run=True, **options))
+    except WeightRelayError as error:  # Ranks may differ in this, and go by rank 0's.
+        logger.error("a publish failed: %s", error)
+        if isinstance(error, BadConfig):  # The ranks may be unable to meet again.
+            raise
+        outcome.set_exception(error)
+    return outcome
+
+
+def _may_pass(error: BaseException, failures: int, max_failures: int) -> bool:
+    return failures <= max_failures and isinstance(error, Unavailable | Uncertain)
+
+
+def _default_dtype(policy: Any, args: Any) -> Any:
+    """Under mixed precision, what FP32 masters are cast to for computing. Otherwise none."""
+    if not any(parameter.dtype == torch.float32 for parameter in policy.parameters()):
         return None
-    if dtypes & {torch.float32, torch.float64}:
-        logger.warning("publishing FP32 weights as BF16: give PublishCallback a dtype to choose")
-    return torch.bfloat16
+    # `mixed_precision` also has what `accelerate launch` was told.
+    precision = getattr(args, "mixed_precision", None)
+    for name, dtype in ("bf16", torch.bfloat16), ("fp16", torch.float16):
+        if precision == name or getattr(args, name, False):
+            return dtype
+    return None
 
 
 def _has_own_head(model: Any) -> bool:

@@ -1,7 +1,8 @@
 """A checkpoint engine for verl, which registers itself as "weightrelay". See docs/publishing.md.
 
 The actors publish, and each rollout process reads from the weightrelay worker on its host. A
-random label ties the two together, since a step's number comes again after a restart.
+random label ties the two together, since a step's number comes again after a restart. It also
+shows that all actors publish the same update, where verl gives no step.
 """
 
 import asyncio
@@ -11,18 +12,19 @@ import socket
 from collections.abc import AsyncIterator, Iterable
 from typing import Any
 
-import numpy as np
 import torch
+from safetensors import safe_open
 from verl.checkpoint_engine import CheckpointEngine, CheckpointEngineRegistry
 
 from weightrelay.errors import PinRevoked, Stale, Unavailable
 from weightrelay.publisher import Publisher, Ranks, Rows
 from weightrelay.publisher.files import SmallFiles
+from weightrelay.publisher.previous import UPDATE_LABEL
+from weightrelay.publisher.torch.devices import wait_for_devices
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.attachment import Attachment, Weights, attach
 
-_LABEL = "verl_update"
 _POLL_S = 0.05
 
 Arguments = dict[str, list[Any]]  # of `init_process_group`, with a value for each process
@@ -79,7 +81,7 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
             self._publisher.publish,
             _own_share(weights, ranks),
             step=global_steps,
-            labels={_LABEL: self._update},
+            labels={UPDATE_LABEL: self._update},
             dtype=self._dtype,
             files=self._files,
             new_layout=self._new_layout,
@@ -95,10 +97,10 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         )
         with contextlib.ExitStack() as pin:
             weights = await self._await_update(self._update, pin)
-            for name, array in weights.tensors.items():
-                # A copy, as verl may keep it for longer than we keep the pin.
-                bits = torch.from_numpy(np.array(array.view(f"i{array.itemsize}")))
-                yield name, bits.view(getattr(torch, array.dtype.name)).to(device)
+            with safe_open(weights.path, "pt") as file:
+                for name in weights.tensors:
+                    # A copy, as verl may keep it for longer than we keep the pin.
+                    yield name, file.get_tensor(name).to(device or "cpu", copy=True)
 
     async def _await_update(self, update: str, pin: contextlib.ExitStack) -> Weights:
         self._attachment = self._attachment or attach(self._config, self._worker)
@@ -106,7 +108,7 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         while True:
             try:
                 weights: Weights = await in_thread(None, pin.enter_context, self._attachment.pin())
-                if weights.labels.get(_LABEL) == update:
+                if weights.labels.get(UPDATE_LABEL) == update:
                     return weights
                 reason = f"{self._worker} is still at version {weights.version}"
             except Stale as refusal:
@@ -126,6 +128,7 @@ def _own_share(weights: Iterable[tuple[str, Any]], ranks: Ranks) -> dict[str, An
         keeper = loads_bytes.index(min(loads_bytes))
         loads_bytes[keeper] += tensor.nbytes
         if keeper == ranks.rank or not tensor.dim():
+            wait_for_devices([tensor])
             share[name] = tensor.detach().to("cpu", copy=True)
         else:  # So that it is an error if its keeper never had it.
             no_rows = torch.empty((0, *tensor.shape[1:]), dtype=tensor.dtype, device="cpu")

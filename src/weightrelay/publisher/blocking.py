@@ -21,6 +21,7 @@ from weightrelay.errors import BadConfig, BadWeights, WeightRelayError
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
+from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.publisher.casting import casts_to_fp16
 from weightrelay.publisher.files import SmallFiles, contents_of
 from weightrelay.publisher.follower import Follower
@@ -67,7 +68,10 @@ class _Job(Generic[T]):
             for callback in (*on_end, self._end):
                 self._task.add_done_callback(callback)
 
-        self._loop.call_soon_threadsafe(begin)
+        try:
+            self._loop.call_soon_threadsafe(begin)
+        except RuntimeError:  # A signal's handler has called `close`, at any point of this call.
+            raise _closed() from None
 
     def cancel(self) -> None:
         """On the loop."""
@@ -126,7 +130,7 @@ class Publisher:
             self.close()
             raise
 
-    # `Options` explains why `keyframe`, `new_layout` and `keep_files` are off, and when not.
+    # `Options` explains why `keyframe`, `new_layout`, `keep_files` and `begins_run` are off.
     def publish(
         self,
         weights: Model,
@@ -138,12 +142,14 @@ class Publisher:
         dtype: object = None,
         new_layout: bool = False,
         keep_files: bool = False,
+        begins_run: bool = False,
     ) -> Version:
         """Returns once the version is safe on two machines and committed.
 
         If it raises, nothing was published, unless the error is Uncertain. Either way the next call
         carries on, except after Fenced. `step` and `labels` are only recorded: the log numbers
-        the versions. Ranks must agree on `step`, and otherwise rank 0's options count.
+        the versions. Several ranks must give the same `step`, and a new one whenever the weights
+        have changed. Otherwise rank 0's options count.
 
         `files` are the model's configuration, tokenizer and so on, as bytes by name or as a Hugging
         Face folder. By default a version keeps the last one's, and with `files={}` it has none.
@@ -154,9 +160,20 @@ class Publisher:
         `dtype` is what floating weights are published as: one for all, or by patterns of names,
         like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers, the layers that it
         keeps in FP32, and a quantised model's scales keep their own, unless a pattern names them.
+
+        `begins_run` is for the weights that a trainer starts or resumes from. Workers serve up to
+        3 versions behind, and those may be of steps that this trainer has abandoned. The weights
+        are then published up to 3 more times, so that after the call no worker serves such a one.
+        If it raises, they may have been published some of those times.
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
-        return self._submit(weights, dtype, files, options, lambda _: None).result()
+        options = replace(options, begins_run=begins_run)
+        for _ in range(1 + MAX_BEHIND):
+            version = self._submit(weights, dtype, files, options, lambda _: None).result()
+            if not version.follows_abandoned:
+                return version
+            options = replace(options, keyframe=False)
+        return replace(version, follows_abandoned=False)
 
     def submit(
         self,
@@ -194,10 +211,8 @@ class Publisher:
                     self._job(self._resources.aclose).run()
                     self._is_closed = True
                 self._loop.call_soon_threadsafe(self._stop.set)
-            except RuntimeError:
-                if (
-                    not self._is_closed
-                ):  # Else an earlier call, or a handler's, has closed the loop.
+            except (RuntimeError, BadConfig):
+                if not self._is_closed:  # Else an earlier call, or a handler's, closed the loop.
                     raise
             self._stopped.wait()
 
@@ -219,7 +234,7 @@ class Publisher:
             raise BadConfig("this publisher was opened before a fork: call it from that process")
         with self._calling:
             if self._is_closing:
-                raise BadConfig("this publisher is closed: open another")
+                raise _closed()
             self._check_left_collectives()
             return self._hand_over(weights, dtype, files, options, on_end)
 
@@ -239,7 +254,7 @@ class Publisher:
             if self._group.rank == LEADER:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
-                options = replace(options, files=contents_of(files))
+                options = replace(options, files=_files_for(weights, files))
             exchange = _plan_tensors(weights, dtype)
             if self._group.followers:
                 due = exchanging
@@ -390,6 +405,18 @@ def _plan_tensors(weights: Any, dtype: object) -> Callable[[], Tensors]:
             return exchange
     tensors = Arrays(weights, dtype)
     return lambda: tensors
+
+
+def _files_for(weights: Any, files: SmallFiles | None) -> dict[str, bytes] | None:
+    if not (contents := contents_of(files)) or "torch" not in sys.modules:
+        return contents
+    from weightrelay.publisher.torch.state import files_for
+
+    return files_for(weights, contents)
+
+
+def _closed() -> BadConfig:
+    return BadConfig("this publisher is closed: open another")
 
 
 async def _fail(error: WeightRelayError) -> NoReturn:

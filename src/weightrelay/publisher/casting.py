@@ -15,10 +15,12 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
+from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Tensor
 
-_BY_ARRAY_NAME = {dtype.array_name: dtype for dtype in DTYPES.values()}
+FP4_PAIRS = "float4_e2m1fn_x2"  # Torch counts two of safetensors' elements as one.
+_BY_ARRAY_NAME = {dtype.array_name: dtype for dtype in DTYPES.values()} | {FP4_PAIRS: DTYPES["F4"]}
 # Narrower floats mean something only with their scales, so they are neither cast nor cast to.
 _CASTABLE = {it.array_name: it for it in DTYPES.values() if it.exponent_bits and it.bits >= 16}
 
@@ -109,6 +111,11 @@ def dtype_of(name: str, array_name: str) -> DType:
     if array_name not in _BY_ARRAY_NAME:
         raise BadWeights(f"safetensors has no dtype {array_name}: convert tensor {name!r}")
     return _BY_ARRAY_NAME[array_name]
+
+
+def carrier_of(dtype: DType) -> np.dtype[Any]:
+    """What its elements are read as. Those that are packed come as bytes."""
+    return numpy_dtype(dtype) if dtype.array_name else np.dtype(np.uint8)
 
 
 def _rules(wanted: object) -> list[tuple[str, DType | None]]:

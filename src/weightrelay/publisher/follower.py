@@ -43,9 +43,7 @@ class Follower:
 
     async def publish(self, tensors: Tensors, options: Options) -> Version:
         self._has_uploaded = False
-        offer = Offer(
-            options.labels.get("step"), tensors.holdings, self._client.cluster.members_tag
-        )
+        offer = Offer(options.moment, tensors.holdings, self._client.cluster.members_tag)
         try:
             return await first_of(self._group.ending(), self._obey(offer, tensors))
         except Uncertain as error:

@@ -5,6 +5,7 @@ compare replicas -> check against the last version -> plan who codes what -> rec
 """
 
 from collections.abc import Awaitable, Callable, Sequence
+from dataclasses import replace
 from typing import NoReturn, TypeVar
 
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
@@ -56,6 +57,7 @@ class Leader:
         self._shared: list[list[Holding]] = []  # those that another rank has too
         self._holdings: list[list[Holding]] = []  # the same, and rank 0's files
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
+        self._last: tuple[str | None, Entry] | None = None  # this one's last commit, and its step
 
     async def open(self) -> None:
         await self._session.open()
@@ -67,7 +69,7 @@ class Leader:
     async def publish(self, weights: Tensors, options: Options) -> Version:
         self._session.restart_clock()
         await self._collect_offers(
-            Offer(options.labels.get("step"), weights.holdings, self._client.cluster.members_tag)
+            Offer(options.moment, weights.holdings, self._client.cluster.members_tag)
         )
         await self._compare_replicas(weights)
         state = await self._session.begin()
@@ -79,12 +81,12 @@ class Leader:
             self._holdings, self._plans = holdings, {}
         if not options.keyframe:
             try:
-                return await self._attempt(state, tensors, options.labels, keyframe=False)
+                return await self._attempt(state, tensors, options, keyframe=False)
             except Missing as error:
                 state = await self._session.begin()
                 await self._check_is_lost(state.head, error)
                 logger.warning("sending a keyframe, as the chain can't be had: %s", error)
-        return await self._attempt(state, tensors, options.labels, keyframe=True)
+        return await self._attempt(state, tensors, options, keyframe=True)
 
     async def _check_is_lost(self, head: Entry | None, error: Missing) -> None:
         """A keyframe releases every version before it. So one that nobody asked for is sent only
@@ -93,31 +95,54 @@ class Leader:
             raise Unavailable(f"{error}; version {head.version} is still held, so publish again")
 
     async def _attempt(
-        self, state: LogState, tensors: WithFiles, labels: dict[str, str], keyframe: bool
+        self, state: LogState, tensors: WithFiles, options: Options, keyframe: bool
     ) -> Version:
         base = None if keyframe else state.head
         await self._recall(base)
         self._session.mark("prepare")
         async with self._session.attempting(state) as attempt:
-            manifest, changed = await self._upload(attempt, tensors, base, labels)
+            manifest, changed = await self._upload(attempt, tensors, base, options.labels)
+            self._check_is_a_new_step(options.moment, manifest)
         version = Version.of(manifest, changed)
         await self._session.finish(state, manifest, version.changed)
         self._previous.remember(manifest, tensors.contents)
+        self._last = options.moment, manifest.entry
+        if options.begins_run:  # The weights may well be the head's, or far from them.
+            follows_abandoned = await self._previous.follows_abandoned(manifest)
+            return replace(version, follows_abandoned=follows_abandoned)
         if base and (advice := _surprise(base, manifest, changed, self._share.has_head_layout)):
             logger.warning(
                 "version %d %s", version.number, advice, extra={"version": version.number}
             )
         return version
 
+    def _check_is_a_new_step(self, moment: str | None, new: Manifest) -> None:
+        """Under a step that doesn't change, a rank that has skipped a call would go unnoticed.
+
+        The same weights can be no mixture, so ranks may repeat a call whose outcome they missed.
+        """
+        if self._group.followers and self._last:
+            last_moment, last = self._last
+            if moment == last_moment and new.hash != last.hash:
+                raise BadWeights(
+                    f"version {last.version} is of {moment} too, with other weights: with several"
+                    " ranks, give a new step each time that they change"
+                )
+
     async def _collect_offers(self, own: Offer) -> None:
         """Raises BadWeights unless the ranks agree on the step and on each tensor's shape."""
         offers = [own, *await self._unless_one_fails(self._replies(Offer))]
         for rank, offer in enumerate(offers):
-            if offer.step != own.step:
+            if offer.moment != own.moment:
                 raise BadWeights(
-                    f"rank 0 is publishing step {own.step}, and rank {rank} step {offer.step}:"
-                    " have every rank call publish each time"
+                    f"rank 0 is publishing {own.moment or 'no step'}, and rank {rank}"
+                    f" {offer.moment or 'none'}: have every rank call publish each time"
                 )
+        if self._group.followers and own.moment is None:
+            raise BadWeights(
+                "with several ranks, publish needs step=: nothing else shows that a rank has"
+                " skipped a call, and would add another step's weights"
+            )
         self._session.ranks_tags = {offer.members_tag for offer in offers}
         holdings = replicas.with_statistics_once([offer.holdings for offer in offers])
         if holdings != self._offered:

@@ -14,11 +14,10 @@ import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
 from weightrelay.files.tensorfile import TensorFiles
-from weightrelay.publisher.casting import Cast, convert, dtype_of
+from weightrelay.publisher.casting import Cast, carrier_of, convert, dtype_of
 from weightrelay.publisher.ranks.ownership import Holding
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.threads import Latch
-from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
 from weightrelay.weights.layout import FILE_PREFIX, Chunk, Tensor
 
@@ -146,7 +145,7 @@ class Arrays(Tensors):
 
     def read(self, chunk: Chunk, out: memoryview) -> None:
         source, dtype, _, start_bytes = self._arrays[chunk.tensor.name]
-        into = np.frombuffer(out, numpy_dtype(dtype))
+        into = np.frombuffer(out, carrier_of(dtype))
         start = (chunk.offset_bytes - start_bytes) // into.itemsize
         for box in _boxes(source.shape, start, start + len(into)):
             part = source.fetch(box, dtype) if isinstance(source, Lazy) else source[box]
@@ -171,7 +170,11 @@ class Arrays(Tensors):
                     f" {total}: check its Rows"
                 )
             shape, rows = (total, *shape[1:]), (start, start + shape[0])
-            start_bytes = start * math.prod(shape[1:]) * dtype.bits // 8
+            start_bytes = start * math.prod(shape[1:]) * carrier_of(dtype).itemsize
+        if (per_byte := 8 // dtype.bits) > 1:
+            if len(shape) < (2 if rows else 1):
+                raise BadWeights(f"{name!r} packs its elements along a last dimension: add one")
+            shape = (*shape[:-1], shape[-1] * per_byte)
         if isinstance(source, np.ndarray) and source.flags.c_contiguous:
             source = source.reshape(-1)
             run = source.view(np.uint8).data if dtype == own else None

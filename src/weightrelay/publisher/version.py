@@ -1,5 +1,7 @@
 """What a publish returns."""
 
+import re
+from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import Self
 
@@ -14,6 +16,10 @@ class Version:
     raw_bytes: int  # of the weights and files themselves
     keyframe: bool
     changed: float | None = None  # the share of the weights, from a sample; None for a keyframe
+    # As in a reply's tag. The run is higher for each new publisher, and after a failed publish.
+    step: int | None = None
+    run: int = 0
+    follows_abandoned: bool = False  # Only within a call that `begins_run`, which then goes on.
 
     @classmethod
     def of(cls, manifest: Manifest, changed: float) -> Self:
@@ -24,4 +30,11 @@ class Version:
             manifest.layout.size_bytes,
             keyframe=manifest.base is None,
             changed=changed if manifest.base else None,
+            step=step_in(manifest.labels),
+            run=manifest.attempt.fence,
         )
+
+
+def step_in(labels: Mapping[str, str]) -> int | None:
+    step = labels.get("step", "")
+    return int(step) if re.fullmatch(r"-?[0-9]{1,18}", step) else None

@@ -18,7 +18,7 @@ from weightrelay.publisher.version import Version
 class Offer(msgspec.Struct, frozen=True, array_like=True):
     """What a rank was given to publish."""
 
-    step: str | None
+    moment: str | None  # its step
     holdings: list[Holding]
     members_tag: int  # of the cluster.toml that it goes by
 

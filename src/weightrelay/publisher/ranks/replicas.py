@@ -15,7 +15,7 @@ _Part = tuple[str, tuple[int, int]]  # a tensor's name, and some of its rows
 
 
 def with_statistics_once(holdings: Sequence[Sequence[Holding]]) -> list[list[Holding]]:
-    """Statistics differ between true replicas too. The first rank's count, as in DDP."""
+    """A batch norm's differ between true replicas too. The first rank's count, as in DDP."""
     firsts: dict[_Part, int] = {}
     return [
         [it for it in held if firsts.setdefault(_part(it), rank) == rank or not it.is_statistic]

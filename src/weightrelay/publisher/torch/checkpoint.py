@@ -1,23 +1,29 @@
 """A transformers model's tensors under the names of its checkpoint, which are what engines load.
 
 In memory, transformers renames some and fuses others, such as the experts of a layer. We let it
-undo that on tensors without values, and take the same views of the real ones.
+undo that on tensors without values, and take the same views of the real ones. It would also undo
+how the model was loaded, as by a quantizer, so it is given only the architecture's own conversions.
 """
 
 import math
+import re
 from collections import Counter
 from typing import Any
 
 import torch
+from transformers.conversion_mapping import get_model_conversion_mapping
 from transformers.core_model_loading import revert_weight_conversion
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
 from weightrelay.publisher.torch.devices import reach_of
+from weightrelay.publisher.torch.quantization import is_quantised
 from weightrelay.publisher.torch.shards import is_sharded, own_part
+from weightrelay.weights.difference import some_of
 
 # The dtype of a blank that is not to be cast. As the widest, it passes to whatever is made from it.
 _MARK = torch.float64
+_PATTERN = re.compile(r"[$^*\\(|]")  # left in a name by a conversion that can't be reversed
 
 
 class _NoCopies(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
@@ -30,12 +36,17 @@ class _NoCopies(torch.overrides.TorchFunctionMode):  # type: ignore[misc]
 def as_saved(
     model: Any, state: dict[str, Any], uncast: set[str]
 ) -> tuple[dict[str, Any], set[str]]:
-    """Takes and returns the model's tensors, and the names of those that keep their dtype."""
+    """Takes and returns the model's tensors, and the names of those that keep their dtype.
+
+    `model` must be a copy, as its list of conversions is replaced.
+    """
+    model._weight_conversions = _own_conversions(model)
     blanks = {name: _blank(it, _MARK if name in uncast else None) for name, it in state.items()}
     names = {blank.untyped_storage(): name for name, blank in blanks.items()}
     with _NoCopies():
-        views = revert_weight_conversion(model, dict(blanks))
+        views = _reverted(model, dict(blanks))
     origins = {name: names.get(view.untyped_storage()) for name, view in views.items()}
+    _check_each_goes_once(blanks, views, origins)
     saved, viewed = {}, Counter[str]()
     for name, origin in origins.items():
         if origin is not None:
@@ -44,9 +55,83 @@ def as_saved(
             viewed[origin] += view.numel()
     if len(saved) < len(views):  # It computes the others, from whatever no view has used up.
         rest = {n: _whole(n, it) for n, it in state.items() if viewed[n] < blanks[n].numel()}
-        computed = revert_weight_conversion(model, blanks | rest)
+        computed = _reverted(model, blanks | rest)
         saved = {name: saved.get(name, computed[name]) for name in views}
     return saved, {name for name, view in views.items() if view.dtype == _MARK}
+
+
+def _own_conversions(model: Any) -> list[Any] | None:
+    """Of those that loaded the model, if it was loaded. None leaves the choice to transformers."""
+    if not (used := getattr(model, "_weight_conversions", None)):
+        return used
+    known, own = get_model_conversion_mapping(model, add_legacy=False), []
+    is_still_quantised = is_quantised(model)
+    for conversion in used:
+        original = next((it for it in known if _was_made_from(conversion, it)), None)
+        by_quantizer = [type(it).__name__ for it in _steps(conversion) if _is_a_quantizers(it)]
+        if not is_still_quantised:
+            own += [original] if original else []
+        elif not by_quantizer:  # Scales are renamed and fused along with their weights.
+            own.append(conversion)
+        elif not all(it.startswith("Bnb") for it in by_quantizer):  # Its state dict undoes these.
+            raise BadWeights(
+                f"this quantised model is not laid out as its checkpoint, after {by_quantizer[0]}:"
+                " load it dequantised, or publish the folder that save_pretrained writes"
+            )
+    return own
+
+
+def _steps(conversion: Any) -> list[Any]:
+    return list(getattr(conversion, "operations", ()))
+
+
+def _is_a_quantizers(step: Any) -> bool:
+    return type(step).__module__.startswith("transformers.integrations.")
+
+
+def _was_made_from(used: Any, known: Any) -> bool:
+    """A quantizer adds its scales to a conversion's sources, and may lengthen the others."""
+    sources = (it.removesuffix("$") for it in known.source_patterns)
+    return (
+        (used.target_patterns, used.scope_prefix) == (known.target_patterns, known.scope_prefix)
+        and bool(_steps(used)) == bool(_steps(known))
+        and all(any(it.startswith(source) for it in used.source_patterns) for source in sources)
+    )
+
+
+def _reverted(model: Any, state: dict[str, Any]) -> dict[str, Any]:
+    try:
+        return dict(revert_weight_conversion(model, state))
+    except (ValueError, KeyError, AttributeError, NotImplementedError) as error:
+        raise _irreversible(f"fails with {error!r}") from error
+
+
+def _check_each_goes_once(
+    blanks: dict[str, Any], views: dict[str, Any], origins: dict[str, str | None]
+) -> None:
+    """Conversions are written for loading. Reversed, they may drop, repeat or overwrite tensors."""
+    if unnamed := list(filter(_PATTERN.search, views.keys() - blanks.keys())):
+        raise _irreversible(f"gives the names {some_of(sorted(unnamed))}")
+    if changed := [name for name, blank in blanks.items() if blank._version]:
+        raise _irreversible(f"changes {some_of(changed)} in place")
+    left, starts = {name: blank.numel() for name, blank in blanks.items()}, set()
+    for name, origin in origins.items():
+        if origin is not None and (view := views[name]).numel():
+            left[origin] -= view.numel()
+            if left[origin] < 0 or (origin, view.storage_offset()) in starts:
+                raise _irreversible(f"repeats elements of {origin!r}")
+            starts.add((origin, view.storage_offset()))
+    computed = sum(views[name].numel() for name, origin in origins.items() if origin is None)
+    if computed != sum(left.values()):
+        rest = [name for name, count in left.items() if count]
+        raise _irreversible(f"makes {computed} elements of {sum(left.values())} in {some_of(rest)}")
+
+
+def _irreversible(what: str) -> BadWeights:
+    return BadWeights(
+        f"can't give this model the names of its checkpoint, as transformers' conversion {what}:"
+        " publish a state dict under the names that your engine loads"
+    )
 
 
 def _whole(name: str, value: Any) -> Any:

@@ -9,7 +9,7 @@ import numpy.typing as npt
 import torch
 
 from weightrelay.errors import BadWeights
-from weightrelay.publisher.casting import dtype_of
+from weightrelay.publisher.casting import FP4_PAIRS, carrier_of, dtype_of
 from weightrelay.publisher.tensors import Box, Lazy
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DType
@@ -22,7 +22,9 @@ class Computed(Lazy):
 
     def __init__(self, name: str, tensor: Any) -> None:
         self.shape, self.array_name = tuple(tensor.shape), _array_name(tensor)
-        self._name, self._tensor = name, tensor
+        self._name = name
+        # Torch can do next to nothing with pairs of FP4.
+        self._tensor = tensor.view(torch.uint8) if self.array_name == FP4_PAIRS else tensor
 
     def part(self, box: Box) -> Any:
         return self._tensor[box]
@@ -30,7 +32,7 @@ class Computed(Lazy):
     def fetch(self, box: Box, dtype: DType) -> npt.NDArray[Any]:
         try:
             # Cast where it is, so that half as much crosses the bus.
-            part = self.part(box).to(getattr(torch, str(dtype.array_name)))
+            part = self.part(box).to(getattr(torch, carrier_of(dtype).name))
             host = torch.empty(part.shape, dtype=part.dtype, device="cpu")
             host.copy_(part)
         except RuntimeError as error:  # such as a device that is out of memory
@@ -49,7 +51,7 @@ def readable(name: str, tensor: Any) -> npt.NDArray[Any] | Lazy:
     check_has_values(name, tensor)
     tensor = tensor.detach()
     is_in_memory = tensor.device.type == "cpu" and not tensor._is_zerotensor()
-    if type(tensor) is torch.Tensor and is_in_memory:
+    if type(tensor) is torch.Tensor and is_in_memory and _array_name(tensor) != FP4_PAIRS:
         return _as_array(name, tensor.resolve_conj().resolve_neg())
     return Computed(name, tensor)
 
@@ -73,11 +75,25 @@ def reach_of(tensor: Any) -> int:
 
 
 def wait_for_devices(tensors: Iterable[Any]) -> None:
-    """The coding threads copy on the default stream, which may not wait for the trainer's."""
-    accelerator = torch.accelerator.current_accelerator()
-    for device in {tensor.device for tensor in tensors}:
-        if accelerator and device.type == accelerator.type:
-            torch.accelerator.synchronize(device)
+    """The coding threads copy on the default stream, which may not wait for the trainer's.
+
+    A tensor in host memory may be the target of a copy that a device has yet to make, and nothing
+    in it says so. So this waits for every device on which the process has held memory. It leaves
+    the others alone, since waiting for one would make a context there.
+    """
+    if (accelerator := _accelerator_in_use()) is None:
+        return
+    used = {it.device.index or 0 for it in tensors if it.device.type == accelerator.type}
+    used.add(torch.accelerator.current_device_index())
+    for index in range(torch.accelerator.device_count()):
+        if index in used or torch.accelerator.max_memory_reserved(index):
+            torch.accelerator.synchronize(index)
+
+
+def _accelerator_in_use() -> Any:
+    device = torch.accelerator.current_accelerator()
+    module = torch.get_device_module(device) if device else None
+    return device if module and getattr(module, "is_initialized", lambda: True)() else None
 
 
 @contextlib.contextmanager
@@ -99,6 +115,7 @@ def as_on_this_thread(work: Callable[[], T]) -> Callable[[], T]:
         if stream is not None:
             torch.accelerator.set_device_index(stream.device_index)
             torch.accelerator.set_stream(stream)
+        wait_for_devices([])  # `work` may already read tensors, to convert them.
         with outside_autograd():
             return work()
 

@@ -19,18 +19,30 @@ from weightrelay.publisher.torch.devices import (
     readable,
     wait_for_devices,
 )
+from weightrelay.publisher.torch.policy import (
+    PARALLEL,
+    WRAPPED,
+    Policy,
+    find_policy,
+    is_from_transformers,
+    is_trainers_own,
+)
+from weightrelay.publisher.torch.quantization import (
+    check_computes_with_its_state,
+    is_quantised,
+    unused_scales,
+    without_quantization,
+)
 from weightrelay.publisher.torch.shards import check_cut, is_sharded, own_part
 
-# What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
-_WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
 _ADAPTED = re.compile(r"\.(lora_|modules_to_save\.)")
-_PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
+_OF_A_BATCH_NORM = {"running_mean", "running_var", "num_batches_tracked"}
 
 
 class State(NamedTuple):
     tensors: Mapping[str, object]  # which can be read without torch
     uncast: set[str]
-    statistics: set[str]  # buffers such as a running mean, which differ from rank to rank
+    statistics: set[str]  # those of batch norms, which differ from rank to rank
 
 
 @outside_autograd()
@@ -49,20 +61,22 @@ def plan_state(weights: Any, to_fp16: bool) -> Callable[[], State] | None:
         is_parallel = all(_plain(name).startswith("module.") for name in weights)
         state = _untied(_renamed(weights, {""} if is_parallel else set()))
         return as_on_this_thread(partial(_own_state, state, set()))
+    wait_for_devices([])  # Numpy arrays may be views of tensors that a device is still filling.
     return None
+
+
+def files_for(weights: Any, files: dict[str, bytes]) -> dict[str, bytes]:
+    """A dequantised model's files must not claim the quantization of the release that it was."""
+    model = find_policy(weights).model if isinstance(weights, torch.nn.Module) else None
+    return files if model is None or is_quantised(model) else without_quantization(files)
 
 
 def _own_state(state: dict[str, Any], uncast: set[str]) -> State:
     parts = {name: _own(name, value) for name, value in state.items()}
     tensors = {name: _readable(name, value) for name, value in parts.items()}
     wait_for_devices(_torch_tensors(state))
-    statistics = {name for name in uncast if _is_statistic(state.get(name))}
+    statistics = {name for name in uncast if name.rpartition(".")[2] in _OF_A_BATCH_NORM}
     return State({name: it for name, it in tensors.items() if it is not None}, uncast, statistics)
-
-
-def _is_statistic(value: Any) -> bool:
-    """A buffer of more dimensions may well be a quantised weight."""
-    return torch.is_tensor(value) and not isinstance(value, torch.nn.Parameter) and value.dim() < 2
 
 
 def _is_torch_state(weights: Mapping[Any, Any]) -> bool:
@@ -93,27 +107,55 @@ def _check_memory(state: Mapping[str, Any]) -> None:
             check_cut(name, value)
 
 
-def _plan_module(module: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any], set[str]]]:
+def _plan_module(root: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any], set[str]]]:
     """What it returns gives the tensors, and the names of those that keep their dtype."""
+    policy = find_policy(root)
+    module = policy.module
     if any(hasattr(parameter, "ds_id") for parameter in module.parameters()):
         raise BadWeights("ZeRO-3 has emptied this module's parameters: pass a gathered state dict")
     modules = dict(module.named_modules(remove_duplicate=False))
     _refuse_plain_shards(modules)
-    parallel = {_plain(path) for path, it in modules.items() if isinstance(it, _PARALLEL)}
+    if policy.model is not None:
+        check_computes_with_its_state(policy.model)
+    parallel = {_plain(path) for path, it in modules.items() if isinstance(it, PARALLEL)}
     layers = {_plain(path, parallel): it for path, it in modules.items()}  # the innermost of each
     buffers = {_plain(name, parallel) for name, _ in module.named_buffers(remove_duplicate=False)}
 
     def checked_state() -> dict[str, Any]:
-        state = _renamed(module.state_dict(keep_vars=True), parallel)
+        state = _renamed(_state_dict(root, policy), parallel)
         state = {name: it for name, it in state.items() if not name.endswith("_extra_state")}
         _check_memory(state)
         return state
 
-    if any("_fsdp_wrapped_module" in path for path in modules):
+    _refuse_a_part_of_fsdp1(root)
+    if any("_fsdp_wrapped_module" in path for path in (policy.path, *modules)):
         # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
         _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules))
         return lambda: _as_published(_tied_again(checked_state(), layers), buffers, layers, to_fp16)
     return partial(_as_published, checked_state(), buffers, layers, to_fp16)
+
+
+def _state_dict(root: Any, policy: Policy) -> dict[str, Any]:
+    """The policy's own, since a wrapper may rename what it holds. But if FSDP has sharded a module
+    around the policy, only that one knows the state of its parameters."""
+    holder, below = root, policy.path.split(".") if policy.path else []
+    while below and not _is_fsdp(holder):
+        holder = holder.get_submodule(below.pop(0))
+    prefix = _plain(".".join([*below, ""]))
+    state = _renamed(holder.state_dict(keep_vars=True), set())
+    return {name.removeprefix(prefix): it for name, it in state.items() if name.startswith(prefix)}
+
+
+def _is_fsdp(module: Any) -> bool:
+    return any(it.__module__.startswith("torch.distributed.fsdp") for it in type(module).__mro__)
+
+
+def _refuse_a_part_of_fsdp1(root: Any) -> None:
+    for name, parameter in root.named_parameters():
+        if getattr(parameter, "_fsdp_flattened", False) and "_fsdp_wrapped_module" not in name:
+            raise BadWeights(
+                f"{name!r} is a shard of an FSDP1 module around this: publish that, or use FSDP2"
+            )
 
 
 def _persistent_buffers(modules: dict[str, Any]) -> dict[str, Any]:
@@ -137,11 +179,23 @@ def _as_published(
         model = layers[base_model_path(layers)]
     uncast |= _kept_in_fp32(state, layers, to_fp16)
     state = _untied(state, getattr(layers[""], "all_tied_weights_keys", None))
-    if _is_from_transformers(model):
-        from weightrelay.publisher.torch.checkpoint import as_saved
+    if not is_from_transformers(model):
+        return state, uncast
+    unused = _not_of_the_policy(plain := _unwrapped(model), state)
+    state = {name: it for name, it in state.items() if name not in unused}
+    if "transformers.core_model_loading" not in sys.modules:  # Before 5.0, it converted nothing.
+        return state, uncast
+    from weightrelay.publisher.torch.checkpoint import as_saved
 
-        return as_saved(_unwrapped(model), state, uncast)
-    return state, uncast
+    return as_saved(plain, state, uncast)
+
+
+def _not_of_the_policy(model: Any, state: dict[str, Any]) -> set[str]:
+    """A value head that was added to the model itself, and scales that no longer scale anything."""
+    unused = set() if is_quantised(model) else unused_scales(dict(model.named_modules()))
+    heads = filter(is_trainers_own, dict(model.named_children()) if model.can_generate() else ())
+    prefixes = tuple(f"{name}." for name in heads)
+    return unused | {name for name in state if name.startswith(prefixes)}
 
 
 def _tied_again(state: dict[str, Any], layers: dict[str, Any]) -> dict[str, Any]:
@@ -160,7 +214,7 @@ def _tied_again(state: dict[str, Any], layers: dict[str, Any]) -> dict[str, Any]
 def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) -> set[str]:
     """As transformers loads them. Its patterns are for names in memory, not the checkpoint's."""
     lists = ["_keep_in_fp32_modules_strict", *["_keep_in_fp32_modules"] * to_fp16]
-    models = filter(_is_from_transformers, layers.values())
+    models = filter(is_from_transformers, layers.values())
     kept = {it for model in models for each in lists for it in getattr(model, each, None) or ()}
     return {name for it in kept for name in state if re.search(it.replace("*", ".*"), name)}
 
@@ -168,7 +222,7 @@ def _kept_in_fp32(state: dict[str, Any], layers: dict[str, Any], to_fp16: bool) 
 def _refuse_plain_shards(modules: dict[str, Any]) -> None:
     """Up to transformers 5.15, nothing in a tensor-parallel parameter says that it is a shard."""
     for path, layer in modules.items():
-        if (getattr(layer, "_tp_size", None) or 1) > 1 and _is_from_transformers(layer):
+        if (getattr(layer, "_tp_size", None) or 1) > 1 and is_from_transformers(layer):
             parameters = dict(layer.named_parameters(path))
             if parameters and not any(map(is_sharded, parameters.values())):
                 raise BadWeights(
@@ -177,17 +231,11 @@ def _refuse_plain_shards(modules: dict[str, Any]) -> None:
                 )
 
 
-def _is_from_transformers(model: Any) -> bool:
-    if "transformers.core_model_loading" not in sys.modules:  # Before 5.0, it converted nothing.
-        return False
-    return isinstance(model, sys.modules["transformers"].PreTrainedModel)
-
-
 def _unwrapped(module: Any) -> Any:
     """A shallow copy, as it was before it was wrapped or sharded. transformers finds the names of
     a checkpoint by its modules' classes and paths, and FSDP2 gives a module a class of its own."""
     children = dict(module.named_children())
-    if wrapped := _WRAPPED & children.keys():
+    if wrapped := WRAPPED & children.keys():
         return _unwrapped(children[wrapped.pop()])
     kinds = (it for it in type(module).__mro__ if not it.__module__.startswith("torch.distributed"))
     copy: Any = object.__new__(next(it for it in kinds if issubclass(it, torch.nn.Module)))
@@ -206,7 +254,7 @@ def _renamed(state: Mapping[str, Any], parallel: set[str]) -> dict[str, Any]:
 
 def _plain(name: str, parallel: set[str] | None = None) -> str:
     """`parallel` says where the DDP wrappers are, since a layer too may be called "module"."""
-    parts = [part for part in name.split(".") if part not in _WRAPPED]
+    parts = [part for part in name.split(".") if part not in WRAPPED]
     return ".".join(
         part
         for depth, part in enumerate(parts)

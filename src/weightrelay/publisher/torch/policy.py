@@ -1,0 +1,102 @@
+"""Which module is the policy. A version's tensors and its configuration both go by this rule.
+
+A module with no transformers model in it is the policy itself. Otherwise the policy is that model,
+and all else must be a wrapper with no tensors of its own, or have a name that says that rollouts
+don't need it. Any other tensor may take part in the logits, so the trainer has to choose.
+See journal/policy.md.
+"""
+
+import re
+import sys
+from typing import Any, NamedTuple
+
+import torch
+
+from weightrelay.errors import BadWeights
+from weightrelay.weights.difference import some_of
+
+# What torch.compile, activation checkpointing and FSDP1 call the module that they wrap.
+WRAPPED = {"_orig_mod", "_checkpoint_wrapped_module", "_fsdp_wrapped_module"}
+PARALLEL = (torch.nn.parallel.DistributedDataParallel, torch.nn.DataParallel)
+# A value head, a critic, a reward model, a reference model or a teacher.
+_TRAINERS_OWN = re.compile(
+    r"(^|[._])(v_?head|vf|values?(head)?|critic|rewards?|ref|reference|teacher)([._\d]|$)"
+)
+
+
+class Policy(NamedTuple):
+    module: Any  # with the wrappers that hold nothing else, and PEFT's
+    path: str  # of that, within what was given
+    model: Any  # the transformers model in it, or None
+
+
+def find_policy(root: Any) -> Policy:
+    """Raises BadWeights if it is unclear."""
+    modules = dict(root.named_modules(remove_duplicate=False))
+    if not (models := _outermost_models(modules)):
+        return Policy(root, "", None)
+    candidates = {path: it for path, it in models.items() if not is_trainers_own(path)}
+    if len(set(candidates.values())) != 1:
+        raise _unclear(root, f"it holds the models {some_of(list(models))}")
+    path, model = next(iter(candidates.items()))
+    while path and _only_wraps(modules, path):
+        path = path.rpartition(".")[0]
+    others = _tensors_outside(root, modules[path]) if path else []
+    # Without a head of its own, the model would not give the policy's logits.
+    if unknown := [it for it in others if not (is_trainers_own(it) and model.can_generate())]:
+        raise _unclear(root, f"beside {path!r} it has {some_of(unknown)}")
+    return Policy(modules[path], path, model)
+
+
+def is_trainers_own(path: str) -> bool:
+    return bool(_TRAINERS_OWN.search(path.lower()))
+
+
+def is_from_transformers(model: Any) -> bool:
+    if "transformers.modeling_utils" not in sys.modules:
+        return False
+    return isinstance(model, sys.modules["transformers.modeling_utils"].PreTrainedModel)
+
+
+def _outermost_models(modules: dict[str, Any]) -> dict[str, Any]:
+    """A multimodal model's towers are parts of it, under whatever other names they are held."""
+    models = {
+        path: it for path, it in modules.items() if is_from_transformers(it) and not _is_holder(it)
+    }
+    inner = {part for it in set(models.values()) for part in it.modules() if part is not it}
+    return {path: it for path, it in models.items() if it not in inner}
+
+
+def _is_holder(model: Any) -> bool:
+    """A trainer's wrapper may itself be a PreTrainedModel, made with its policy's configuration."""
+    if type(model.config).__module__.rpartition(".")[0] in map(_package_of, type(model).__mro__):
+        return False
+    inner = (it for it in model.modules() if it is not model and is_from_transformers(it))
+    return any(it.can_generate() and type(it.config) is type(model.config) for it in inner)
+
+
+def _package_of(kind: type) -> str:
+    return kind.__module__.rpartition(".")[0] or kind.__module__
+
+
+def _only_wraps(modules: dict[str, Any], path: str) -> bool:
+    """Whether the parent of this module stands for it."""
+    parent_path, _, name = path.rpartition(".")
+    parent = modules[parent_path]
+    is_pefts = any(it.__module__.startswith("peft.") for it in type(parent).__mro__)
+    return name in WRAPPED or isinstance(parent, PARALLEL) or is_pefts
+
+
+def _tensors_outside(root: Any, policy: Any) -> list[str]:
+    inside = set(map(id, [*policy.parameters(), *policy.buffers()]))
+    named = [*root.named_parameters(), *root.named_buffers()]
+    # FSDP1's flat parameter is only the storage of others.
+    return [name for name, it in named if id(it) not in inside and "_flat_param" not in name]
+
+
+def _unclear(root: Any, why: str) -> BadWeights:
+    return BadWeights(
+        f"can't tell which part of this {type(root).__name__} is the policy, as {why}: publish the"
+        " model that rollouts should come from (PublishCallback takes it as policy=), or the"
+        " state_dict() to send every tensor as it is"
+    )

@@ -1,0 +1,250 @@
+"""What goes out of a transformers model is what it computes with, however it is held or loaded."""
+
+import json
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import pytest
+import torch
+import transformers
+from compressed_tensors.quantization import disable_quantization
+from safetensors.torch import load_file, save_file
+from torch.nn.utils import parametrizations, prune
+from transformers.core_model_loading import Chunk, Concatenate, WeightConverter, WeightRenaming
+
+from tests.engines import models
+from tests.engines.training import tiny_experts, tiny_model, with_lora
+from tests.publisher.reading import Bits, bits_of, published
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.blocking import _files_for
+from weightrelay.publisher.files import read_files
+from weightrelay.publisher.torch import checkpoint
+
+Json = dict[str, Any]
+EXPERTS = {"num_experts": 2, "num_experts_per_tok": 1, "moe_intermediate_size": 128}
+FP8 = {"num_bits": 8, "type": "float", "symmetric": True}
+
+
+def holding(**parts: Any) -> Any:
+    return torch.nn.ModuleDict(parts)
+
+
+class WithValueHead(torch.nn.Module):  # type: ignore[misc]
+    """As TRL's, whose state dict hides the name of its model."""
+
+    def __init__(self, model: Any) -> None:
+        super().__init__()
+        self.pretrained_model, self.v_head = model, torch.nn.Linear(64, 1)
+
+    def state_dict(self, **options: Any) -> Any:
+        return self.pretrained_model.state_dict() | self.v_head.state_dict(prefix="v_head.")
+
+
+class ActorCritic(transformers.PreTrainedModel):  # type: ignore[misc]
+    def __init__(self, model: Any) -> None:
+        super().__init__(model.config)
+        self.actor, self.critic = model, torch.nn.Linear(64, 1)
+
+    _supports_sdpa = True
+
+    def _check_and_adjust_experts_implementation(self, wanted: Any) -> Any:
+        return wanted
+
+
+def with_a_head_added(model: Any) -> Any:
+    model.value_head = torch.nn.Linear(64, 1)
+    return model
+
+
+WRAPPERS: dict[str, Callable[[Any], Any]] = {
+    "alone": lambda it: holding(net=it),
+    "value head": WithValueHead,
+    "added head": with_a_head_added,
+    "a model itself": ActorCritic,
+    "critic": lambda it: holding(value_model=tiny_model().model, policy=it),
+    "reference": lambda it: holding(ref_model=tiny_model(), model=it),
+    "second names": lambda it: holding(trunk=it.get_decoder(), lm=it, head=it.lm_head),
+    "nested": lambda it: torch.compile(
+        torch.nn.DataParallel(holding(a=WithValueHead(torch.compile(it, backend="eager")))),
+        backend="eager",
+    ),
+}
+
+
+@pytest.mark.parametrize("wrap", WRAPPERS.values(), ids=WRAPPERS)
+def test_a_wrapper_leaves_no_trace(wrap: Callable[[Any], Any]) -> None:
+    assert published(wrap(tiny_experts())) == published(tiny_experts())
+
+
+def test_lora_in_a_wrapper_is_published_as_without_one() -> None:
+    assert published(WithValueHead(model := with_lora(tiny_model()))) == published(model)
+
+
+def test_a_multimodal_model_is_one_policy(tmp_path: Path) -> None:
+    folder = models.save_seeing_model(tmp_path)
+    model = transformers.AutoModelForImageTextToText.from_pretrained(folder)
+    assert published(WithValueHead(model)) == bits_of(load_file(folder / "model.safetensors"))
+
+
+def test_a_policy_that_is_unclear_is_refused() -> None:
+    head = torch.nn.Linear(64, 101)
+    for wrapper, words in [
+        (holding(a=tiny_model(), b=tiny_model()), "holds the models a, b"),
+        (holding(reward_model=tiny_model()), "holds the models reward_model"),
+        (holding(lm=tiny_model(), projector=head), "it has projector.weight"),
+        (holding(trunk=tiny_model().model, v_head=head), "it has v_head.weight"),
+    ]:
+        with pytest.raises(BadWeights, match=words):
+            published(wrapper)
+        assert published(wrapper.state_dict())
+
+
+def released(folder: Path, tensors: Json, quantization: Json) -> Path:
+    save_file(tensors, folder / "model.safetensors", {"format": "pt"})
+    config = json.loads((folder / "config.json").read_text())
+    (folder / "config.json").write_text(json.dumps(config | {"quantization_config": quantization}))
+    return folder
+
+
+def in_fp8(folder: Path, kind: str, scale: str, quantization: Json) -> Bits:
+    """Makes a release in FP8, and returns the BF16 checkpoint that it stands for."""
+    model = models.tiny_model(1, kind, **EXPERTS if "moe" in kind else {})
+    plain = load_file(models.save(model, folder) / "model.safetensors")
+    tensors = dict(plain)
+    for name in (it for it in plain if it.endswith("_proj.weight")):
+        tensors[name] = (4 * plain[name]).to(torch.float8_e4m3fn)
+        plain[name], (rows, columns) = tensors[name].bfloat16() / 4, plain[name].shape
+        shape = (rows // 128, columns // 128) if scale == "_scale_inv" else (rows, 1)
+        tensors[name + scale] = torch.full(shape, 0.25)
+    released(folder, tensors, quantization)
+    return bits_of(plain)
+
+
+def compressed(activations: Json | None = None) -> Json:
+    weights = FP8 | {"strategy": "channel"}
+    group = {"targets": ["Linear"], "weights": weights, "input_activations": activations}
+    config = {"quant_method": "compressed-tensors", "format": "float-quantized"}
+    status = {"quantization_status": "compressed", "ignore": ["lm_head"]}
+    return config | status | {"config_groups": {"all": group}}
+
+
+def loaded(folder: Path, **options: Any) -> Any:
+    return transformers.AutoModelForCausalLM.from_pretrained(folder, **options)
+
+
+def claims_quantization(model: Any, folder: Path) -> bool:
+    files = _files_for(model, read_files(folder))
+    assert files is not None
+    return "quantization_config" in json.loads(files["config.json"])
+
+
+def test_a_dequantised_gpt_oss_has_its_experts(tmp_path: Path) -> None:
+    folder = models.save(models.tiny_model(1, "gpt_oss", num_local_experts=2), tmp_path)
+    tensors = load_file(folder / "model.safetensors")
+    for name in [it for it in tensors if it.endswith(("gate_up_proj", "down_proj"))]:
+        experts, inputs, outputs = tensors.pop(name).shape
+        shape = experts, outputs, inputs // 32
+        tensors[f"{name}_blocks"] = torch.randint(256, (*shape, 16), dtype=torch.uint8)
+        tensors[f"{name}_scales"] = torch.randint(120, 123, shape, dtype=torch.uint8)
+    released(folder, tensors, {"quant_method": "mxfp4"})
+    model = loaded(folder, quantization_config=transformers.Mxfp4Config(dequantize=True))
+    assert published(model) == bits_of(model.state_dict())
+    assert not claims_quantization(model, folder)
+
+
+@pytest.mark.parametrize("kind", ["llama", "qwen3_moe"])
+def test_dequantised_fp8_is_the_plain_checkpoint(tmp_path: Path, kind: str) -> None:
+    blocks = {"quant_method": "fp8", "weight_block_size": [128, 128]}
+    expected = in_fp8(tmp_path, kind, "_scale_inv", blocks)
+    model = loaded(tmp_path, quantization_config=transformers.FineGrainedFP8Config(dequantize=True))
+    assert published(model) == expected
+    assert not claims_quantization(model, tmp_path)
+
+
+@pytest.mark.parametrize("kind", ["llama", "qwen3_moe"])
+def test_compressed_tensors_that_have_been_unpacked_leave_no_scales(
+    tmp_path: Path, kind: str
+) -> None:
+    expected, model = in_fp8(tmp_path, kind, "_scale", compressed()), loaded(tmp_path)
+    assert claims_quantization(model, tmp_path)
+    if kind == "llama":
+        assert published(model).keys() == load_file(tmp_path / "model.safetensors").keys()
+    else:  # Only its experts are unpacked yet.
+        with pytest.raises(BadWeights, match="not laid out as its checkpoint"):
+            published(model)
+    model(torch.tensor([[1]]))
+    assert published(model, "bfloat16") == expected
+    assert not claims_quantization(model, tmp_path)
+    layer, given = model.model.layers[0].self_attn.q_proj, torch.randn(2, 256).bfloat16()
+    layer.weight.data.normal_()  # It doesn't round what training makes of its weight.
+    assert torch.equal(layer(given), torch.nn.functional.linear(given, layer.weight))
+
+
+def test_a_model_that_computes_with_other_numbers_than_it_holds_is_refused(tmp_path: Path) -> None:
+    activations = FP8 | {"strategy": "token", "dynamic": True}
+    expected = in_fp8(tmp_path, "llama", "_scale", compressed(activations))
+    (rounding := loaded(tmp_path))(torch.tensor([[1]]))
+    pruned, derived, faked = (tiny_model() for _ in range(3))
+    prune.l1_unstructured(pruned.model.norm, "weight", 0.5)
+    parametrizations.spectral_norm(derived.model.layers[0].mlp.up_proj)
+    faked.model.layers[0].mlp.up_proj.weight_fake_quant = torch.nn.Identity()
+    for model, words in [
+        (rounding, "disable_quantization"),
+        (pruned, "pruning"),
+        (derived, "parametrization"),
+        (faked, "fake-quantised"),
+    ]:
+        with pytest.raises(BadWeights, match=words):
+            published(model)
+    assert published(rounding.apply(disable_quantization), "bfloat16") == expected
+
+
+def test_names_that_the_trainer_mapped_as_it_loaded_are_not_brought_back(tmp_path: Path) -> None:
+    (model := tiny_experts()).save_pretrained(tmp_path)
+    tensors = load_file(tmp_path / "model.safetensors")
+    odd = {name.replace("self_attn", "attention"): it for name, it in tensors.items()}
+    save_file(odd, tmp_path / "model.safetensors", {"format": "pt"})
+    mapped = loaded(tmp_path, key_mapping={r"\.attention\.": ".self_attn."})
+    assert published(mapped) == published(model) == bits_of(tensors)
+
+
+class Halving(Concatenate):  # type: ignore[misc]
+    """Its reverse cuts a tensor in two, and spoils that."""
+
+    def __init__(self, spoil: Callable[[Any, Any], tuple[Any, Any]]) -> None:
+        super().__init__()
+        self._spoil = spoil
+
+    @property
+    def reverse_op(self) -> Any:
+        spoil = self._spoil
+
+        class Spoiling(Chunk):  # type: ignore[misc]
+            def convert(self, *arguments: Any, **options: Any) -> Json:
+                halves = super().convert(*arguments, **options)
+                return dict(zip(halves, spoil(*halves.values()), strict=True))
+
+        return Spoiling()
+
+
+def halving(spoil: Callable[[Any, Any], tuple[Any, Any]]) -> Any:
+    return WeightConverter(["a.weight", "b.weight"], "up_proj.weight", [Halving(spoil)])
+
+
+@pytest.mark.parametrize(
+    ("conversion", "words"),
+    [
+        (WeightRenaming("gate_proj", "up_proj"), "elements of"),  # Two tensors get one name.
+        (halving(lambda a, b: (a, a)), "repeats elements"),
+        (halving(lambda a, b: (a, b[1:])), "elements of"),
+        (halving(lambda a, b: (a, torch.cat([a, b]))), "elements of"),
+        (halving(lambda a, b: (a, b.neg_())), "in place"),
+    ],
+)
+def test_a_conversion_that_loses_or_repeats_elements_is_refused(
+    monkeypatch: pytest.MonkeyPatch, conversion: Any, words: str
+) -> None:
+    monkeypatch.setattr(checkpoint, "_own_conversions", lambda _: [conversion])
+    with pytest.raises(BadWeights, match=words):
+        published(tiny_model())
