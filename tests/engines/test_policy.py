@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 import torch
 import transformers
-from compressed_tensors.quantization import disable_quantization
+from compressed_tensors import quantization  # type: ignore[import-not-found]
 from safetensors.torch import load_file, save_file
 from torch.nn.utils import parametrizations, prune
 from transformers.core_model_loading import Chunk, Concatenate, WeightConverter, WeightRenaming
@@ -100,14 +100,14 @@ def test_a_policy_that_is_unclear_is_refused() -> None:
         assert published(wrapper.state_dict())
 
 
-def released(folder: Path, tensors: Json, quantization: Json) -> Path:
+def released(folder: Path, tensors: Json, how: Json) -> Path:
     save_file(tensors, folder / "model.safetensors", {"format": "pt"})
     config = json.loads((folder / "config.json").read_text())
-    (folder / "config.json").write_text(json.dumps(config | {"quantization_config": quantization}))
+    (folder / "config.json").write_text(json.dumps(config | {"quantization_config": how}))
     return folder
 
 
-def in_fp8(folder: Path, kind: str, scale: str, quantization: Json) -> Bits:
+def in_fp8(folder: Path, kind: str, scale: str, how: Json) -> Bits:
     """Makes a release in FP8, and returns the BF16 checkpoint that it stands for."""
     model = models.tiny_model(1, kind, **EXPERTS if "moe" in kind else {})
     plain = load_file(models.save(model, folder) / "model.safetensors")
@@ -117,7 +117,7 @@ def in_fp8(folder: Path, kind: str, scale: str, quantization: Json) -> Bits:
         plain[name], (rows, columns) = tensors[name].bfloat16() / 4, plain[name].shape
         shape = (rows // 128, columns // 128) if scale == "_scale_inv" else (rows, 1)
         tensors[name + scale] = torch.full(shape, 0.25)
-    released(folder, tensors, quantization)
+    released(folder, tensors, how)
     return bits_of(plain)
 
 
@@ -197,7 +197,7 @@ def test_a_model_that_computes_with_other_numbers_than_it_holds_is_refused(tmp_p
     ]:
         with pytest.raises(BadWeights, match=words):
             published(model)
-    assert published(rounding.apply(disable_quantization), "bfloat16") == expected
+    assert published(rounding.apply(quantization.disable_quantization), "bfloat16") == expected
 
 
 def test_names_that_the_trainer_mapped_as_it_loaded_are_not_brought_back(tmp_path: Path) -> None:
