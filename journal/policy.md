@@ -1,0 +1,67 @@
+# The version is the policy that the trainer computes with
+
+A hash shows that a worker has what was published. It can't show that the right thing was published. Tiny
+models gave five ways to publish something else with no error, all under default settings. Everything here ran on a CPU, with transformers 5.19.
+
+## Which module
+
+A module with a policy and a value head went out under the names `policy.model...`, beside the inner model's `config.json`.
+The tensors and the configuration each had a rule of their own. Now `publisher/torch/policy.py` has the only one.
+
+| Option | Verdict |
+|---|---|
+| The first transformers model inside | It takes a reference model that happens to be declared first. |
+| The one that has trainable parameters | A frozen model beside it may still be added to the logits. |
+| Leave out any head with one output | A learned temperature has that shape too. |
+| **One model, and every other tensor named as a critic's or the like, or else refuse** | It refuses some sound wrappers, which then name their policy. |
+
+The first three were rejected by those examples, and not built. No rule can see a wrapper that changes logits without
+a tensor of its own. The state dict is asked of the policy and not of its wrapper, since TRL's old value-head class overrides `state_dict` to
+hide a prefix. Under FSDP it is asked of the sharded module around it.
+
+## Which conversions
+
+transformers reverses every conversion that loaded a model. For a dequantised gpt-oss that gave two tensors named
+`gate_up_proj$` and `down_proj$` for all layers. `save_pretrained` does the same, so it is no reference.
+
+Dropping each conversion that has a quantizer's step is not enough. FP8 and compressed-tensors put their step *into* the
+conversion that fuses experts, which must still be reversed. So each conversion that was used is traced to the architecture's
+own, and that one is reversed. This also stops undoing a trainer's `key_mapping`.
+
+The result is checked on tensors without values: no element twice, none missing, no change in place, and no pattern left in a name. Of the 266
+causal and image-text entries of the auto classes, 234 could be built from their defaults on the meta device, and the rule and the check refused none.
+
+**A wrong guess:** that a dequantised model is a plain one. compressed-tensors leaves its scales on the layers, and goes on rounding
+activations. Without `dequantize` it unpacks itself at the first forward pass, and keeps its quantizer and its `quantization_config`.
+
+## Which dtype
+
+The callback rounded FP32 to BF16 whatever the trainer did. It now casts as the trainer's mixed precision does, and
+otherwise not at all. Refusing to choose was the other option, but the exact weights are a right answer. They cost dense deltas, which the publish warns of.
+
+## A new step
+
+If a rank skips a call, only `step` shows it. Refusing the last committed step outright would refuse a retry after
+`Uncertain`, where rank 0 has committed and another rank doesn't know. So a step may come again if the hash is the same, since a mixture's would differ.
+That is known only after coding, so a refusal costs an upload. A step that changes only now and then, such as an epoch, is refused at its second call.
+
+## A resumed trainer
+
+A trainer that was killed at step 6 and resumed from step 3 got its next rollouts from step 6. Waiting for the first commit is
+enough only for clients that ask for a minimum version, since a worker may serve 3 behind.
+
+| Option | Verdict |
+|---|---|
+| The trainer waits until each worker reports the version | One slow worker holds training, and a frozen one wakes and serves the old run. |
+| A floor in the log, under which workers refuse | Sound, if the trainer then waits out a lease. But it changes the log's format, and breaks the promise that a worker 3 behind serves. |
+| **Publish the same weights until the abandoned ones are more than 3 behind** | It rests on the freshness rule alone, which holds under every fault that is tested. |
+
+Only the last was built. It costs up to 3 empty deltas, each a pass over the weights, and 3 of the versions that are kept. The commits take 15 s at the default lease, as the floor's
+wait would. It looks back over 3 manifests and not only at the head, so that a trainer that dies between its repeats finishes them at its next start.
+`begins_run` is off in `publish`, where a call is expected to make one version, and a step may be any label.
+
+## Copies from a device
+
+A host tensor may be the target of a copy that a device has not made yet, and nothing in the tensor says so. So a publish waits for
+the current device and each one on which the process has held memory. Waiting for all would make a context on every GPU of the machine.
+This is tested with a fake of `torch.accelerator`, and has not run on a GPU.
