@@ -24,6 +24,11 @@ stage() {
     } 9>>"$records/times"
 }
 
+# For a stage that was started in the background.
+wait_for() {
+    until grep -q "^$1 " "$records/times"; do sleep 1; done
+}
+
 all_have_passed() {
     ! grep -q FAILED "$records/times"
 }

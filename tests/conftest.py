@@ -27,7 +27,7 @@ hypothesis_settings.load_profile("untimed")
 @pytest.hookimpl(optionalhook=True)
 def pytest_xdist_auto_num_workers() -> int:
     """One test may run a dozen processes, so there are fewer tests at once than cores."""
-    return min(max(len(os.sched_getaffinity(0)) // 3, 2), 8)
+    return min(max(len(os.sched_getaffinity(0)) * 2 // 3, 2), 8)
 
 
 @pytest.fixture(autouse=True, scope="session")
