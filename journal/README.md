@@ -24,6 +24,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [trainers](trainers.md): taking weights as trainers have them
 - [files](files.md): carrying the configuration and tokenizer
 - [disks](disks.md): sharing a small disk between publishing and compaction
+- [groups](groups.md): why there are three stores, at any size
 - [bucket](bucket.md): a bucket behind the stores
 - [security](security.md): what a relay or worker in the wrong hands can do
 
@@ -69,6 +70,8 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [slice](slice.md): the whole path at full speed, and what it says of 140 GB
 - [fleet900](fleet900.md): 900 workers on one machine
 - [separate-machines](separate-machines.md): real machines, and real power cuts
+- [full-size](full-size.md): 141 GB on 89 machines, with groups of stores
+- [lent-disks](lent-disks.md): a store's disk, striped over small machines
 - [trees-measured](trees-measured.md): every figure of the fan-out that the mesh replaced
 - [cost-of-correctness](cost-of-correctness.md): what the fixes of the bugs below cost in time
 - [soak](soak.md): whether anything grows over 500 versions

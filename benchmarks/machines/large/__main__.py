@@ -16,6 +16,7 @@ from benchmarks.machines.large.plan import PROFILES, Plan, read_machines, read_p
 from benchmarks.machines.large.report import Run, read_events
 from benchmarks.machines.records import read_all
 from weightrelay.config import load_cluster
+from weightrelay.local.units import parse_size
 
 Folder = Annotated[Path, Option("--dir", help="Has cluster.toml, keys/ and plan.json.")]
 RecordsFolder = Annotated[Path, Option(help="For records and logs.")]
@@ -28,7 +29,8 @@ def plan(
     profile: Annotated[str, Argument(help=" or ".join(PROFILES))],
     folder: Folder,
     machines: Annotated[
-        Path, Option(help="Each line is a host and its roles: trainer, etcd, store, relay, worker.")
+        Path,
+        Option(help="Lines of a host and its roles: trainer, etcd, store, relay, worker, disk."),
     ],
     seed: Annotated[int, Option(min=0, default_factory=lambda: secrets.randbits(32))],
     layers: Annotated[int | None, Option(min=1, help="20 for a quarter of `full`.")] = None,
@@ -40,6 +42,7 @@ def plan(
     every_s: Annotated[float, Option(help="The least time between versions.")] = 10.0,
     bare_rounds: Annotated[int, Option(help="Of the bare link. The first is not counted.")] = 6,
     setting: Annotated[list[str] | None, Option(help="For [settings], as KEY=VALUE.")] = None,
+    lent: Annotated[str, Option(help="What each disk lends a store or a relay.")] = "24GB",
     first_port: int = 7400,
 ) -> None:
     """Writes the folder that every machine needs."""
@@ -53,6 +56,7 @@ def plan(
         every_s=every_s,
         bare_rounds=bare_rounds,
         replicas=replicas or PROFILES[profile].replicas,
+        lent_bytes=parse_size(lent),
         members=read_machines(machines.read_text(), first_port),
     )
     write_plan(made, tomllib.loads("\n".join(setting or [])), folder)
@@ -67,7 +71,8 @@ def run(
 ) -> None:
     """Runs this machine's members, until the run is over or any member has failed."""
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    records.mkdir(parents=True, exist_ok=True)
+    for made in (records, data):
+        made.mkdir(parents=True, exist_ok=True)
     folders, cluster = Folders(folder, records, data), load_cluster(folder / "cluster.toml")
     members = [member for member in read_plan(folder).members if member.host in host]
     fork = multiprocessing.get_context("fork")

@@ -10,7 +10,7 @@ import sys
 import threading
 import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager, suppress
+from contextlib import AbstractContextManager, contextmanager, nullcontext, suppress
 from dataclasses import asdict, dataclass
 from itertools import count
 from pathlib import Path
@@ -19,7 +19,7 @@ from typing import Any
 import weightrelay
 from benchmarks.machines.clock import read_offset, tell_time
 from benchmarks.machines.gauges import Connections, resolved
-from benchmarks.machines.large import bare_link, digests
+from benchmarks.machines.large import bare_link, digests, disks
 from benchmarks.machines.large.barrier import Barrier, connect_when_up, serve_barrier
 from benchmarks.machines.large.llama import Shard
 from benchmarks.machines.large.plan import Member, Plan, read_plan
@@ -67,33 +67,45 @@ class Node:
             _in_background(tell_time, conductor.listen(1))
         barrier = Barrier(conductor.address(1))
         barrier.meet()
-        with self.running():
-            start_at, sizes_bytes = 0.0, []
-            for step in count():
-                self.prepare(step)
-                offset = read_offset(conductor.address(1))
-                self.offset_s = offset.seconds
-                facts = barrier.meet(**self.judge(step))
-                if facts["is_over"]:
-                    break
-                start_at = max(facts["now"] + _NOTICE_S, start_at + plan.every_s)
-                self._sleep_until(start_at - _NOTICE_S)
-                self.mark(step, "before", offset=offset, **self.gauges())
-                self._sleep_until(start_at)
-                facts = barrier.meet(**self.take_part(step))
-                self.mark(step, "after", **self.gauges(), disk_bytes=self._disk_bytes())
-                self.check(step, facts["version"])
-                sizes_bytes.append(facts["size_bytes"])
+        with self.lending():
+            with self._borrowing(), self.running():
+                self._go_through_steps(barrier)
+            barrier.meet()  # A lender stays until its borrower has unmounted.
+        time.sleep(_NOTICE_S)  # so that the barrier outlives its last replies
+
+    def _go_through_steps(self, barrier: Barrier) -> None:
+        plan, conductor = self.plan, self.plan.conductor
+        start_at, sizes_bytes = 0.0, []
+        for step in count():
+            self.prepare(step)
+            offset = read_offset(conductor.address(1))
+            self.offset_s = offset.seconds
+            facts = barrier.meet(**self.judge(step))
+            if facts["is_over"]:
+                break
+            start_at = max(facts["now"] + _NOTICE_S, start_at + plan.every_s)
+            self._sleep_until(start_at - _NOTICE_S)
             self.mark(step, "before", offset=offset, **self.gauges())
-            for turn in range(plan.bare_rounds):
-                self._sleep_until(start_at := barrier.meet()["now"] + plan.every_s / 3)
-                self.cross(turn, start_at, sizes_bytes[-1])
-            self.finish()
-            barrier.meet()
-            time.sleep(_NOTICE_S)  # so that the barrier outlives its last replies
+            self._sleep_until(start_at)
+            facts = barrier.meet(**self.take_part(step))
+            self.mark(step, "after", **self.gauges(), disk_bytes=self._disk_bytes())
+            self.check(step, facts["version"])
+            sizes_bytes.append(facts["size_bytes"])
+        self.mark(step, "before", offset=offset, **self.gauges())
+        for turn in range(plan.bare_rounds):
+            self._sleep_until(start_at := barrier.meet()["now"] + plan.every_s / 3)
+            self.cross(turn, start_at, sizes_bytes[-1])
+        self.finish()
+        barrier.meet()
+
+    def lending(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    def running(self) -> AbstractContextManager[None]:
+        return self._process()
 
     @contextmanager
-    def running(self) -> Iterator[None]:
+    def _process(self) -> Iterator[None]:
         environment = {"WEIGHTRELAY_LOG": "debug", **os.environ}  # which times each piece
         with self.record.with_suffix(".log").open("ab") as log:
             process = subprocess.Popen(self.command(), stdout=log, stderr=log, env=environment)
@@ -146,6 +158,10 @@ class Node:
             "memory_bytes": memory_status(self.pid)["VmHWM"],
         }
 
+    def _borrowing(self) -> AbstractContextManager[None]:
+        lenders = [it.address() for it in self.plan.lenders_of(self.member)]
+        return disks.borrowed(self.folders.data / self.name, lenders) if lenders else nullcontext()
+
     def _disk_bytes(self) -> int:
         command = ["du", "-sB1", str(self.folders.data / self.name)]
         said = subprocess.run(command, capture_output=True, text=True).stdout  # Files come and go.
@@ -173,6 +189,18 @@ class Etcd(Node):
             *(it for it in etcd.command(own, members, "large", False) if "--listen-" not in it),
             *(f"--listen-{kind}-urls={own.url(address)}" for kind, address in listen.items()),
         ]
+
+
+class Disk(Node):
+    def running(self) -> AbstractContextManager[None]:
+        return nullcontext()
+
+    @contextmanager
+    def lending(self) -> Iterator[None]:
+        file = self.folders.data / self.name
+        with disks.lent(file, self.plan.lent_bytes, self.member.listen()) as server:
+            self.pid = server.pid
+            yield
 
 
 class Store(Node):
@@ -323,7 +351,14 @@ class Trainer(Node):
         return [keyframe.version for keyframe in state.keyframes]
 
 
-KINDS = {"trainer": Trainer, "etcd": Etcd, "store": Store, "relay": Relay, "worker": Worker}
+KINDS = {
+    "trainer": Trainer,
+    "etcd": Etcd,
+    "store": Store,
+    "relay": Relay,
+    "worker": Worker,
+    "disk": Disk,
+}
 
 
 def _in_background(work: Callable[..., None], *arguments: object) -> None:

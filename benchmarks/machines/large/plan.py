@@ -15,7 +15,7 @@ from weightrelay.config import is_loopback, parse_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.net.authority import Authority
 
-Role = Literal["trainer", "etcd", "store", "relay", "worker"]
+Role = Literal["trainer", "etcd", "store", "relay", "worker", "disk"]
 
 REGION = "far"
 _PORTS_EACH = 2
@@ -58,6 +58,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     every_s: float  # at least, from one call of `publish` to the next
     bare_rounds: int
     replicas: int
+    lent_bytes: int  # by each member whose role is `disk`
     members: list[Member]
 
     @property
@@ -75,6 +76,13 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 
     def having(self, role: Role) -> list[Member]:
         return [member for member in self.members if member.role == role]
+
+    def lenders_of(self, member: Member) -> list[Member]:
+        """The disks are dealt in turn to the stores and the relays."""
+        borrowers = self.having("store") + self.having("relay")
+        if member not in borrowers:
+            return []
+        return self.having("disk")[borrowers.index(member) :: len(borrowers)]
 
     def replica_of(self, worker: Member) -> list[Member]:
         first = worker.number - worker.number % self.hosts_per_replica
@@ -95,7 +103,7 @@ def read_machines(text: str, first_port: int) -> list[Member]:
                 "port": next(ports),
             }
             members.append(msgspec.convert(fields, Member))
-    if lacking := set(get_args(Role)) - set(numbers):
+    if lacking := set(get_args(Role)) - {"disk", *numbers}:
         raise BadConfig(f"give some machine each of these roles: {', '.join(sorted(lacking))}")
     return members
 
