@@ -1,7 +1,7 @@
 # At full size
 
 The user's model is 140 GB, and nothing larger than 12 GB had run. Each doubling had found something that broke, so we
-worked up to the real size on separate machines. [The benchmarks](../docs/benchmarks.md#at-full-size-141-gb) have the latest figures.
+worked up to the real size on separate machines. These runs are of commit 8faebc0 and its ancestors, which had [groups of stores](groups.md).
 
 ## The harness
 
@@ -110,8 +110,8 @@ The worst version was held up by one connection, which delivered a piece every h
 
 ## The third run
 
-At b8337c5, with seed 2875304026, **the median was 3.87 s, which is slower than the second run's, and the worst was 5.02 s**. [The benchmarks](../docs/benchmarks.md#at-full-size-141-gb) say where each second went.
-The code had gained [a faster kernel](kernel-speed.md) and [manifests as differences](many-tensors.md), and stores no longer announced a compaction to relays before it was recorded. The layout was the second run's, and again
+At b8337c5, with seed 2875304026, **the median was 3.87 s, which is slower than the second run's, and the worst was 5.02 s**. [The figures below](#the-third-run-in-figures) say where each second went.
+The code had gained [a faster kernel](kernel-speed.md) and manifests as differences, and stores no longer announced a compaction to relays before it was recorded. The layout was the second run's, and again
 **we chose 89 machines of 103**, by the same test. We asked for 31 deltas, so as to see what follows a compaction. The first 27 have the same median. Every digest and tag was right, and no rollout was refused once the first version was served.
 
 | Medians | Second run | Third |
@@ -130,6 +130,55 @@ and the three machines that lost the most time were among the four slowest. One 
 
 **A compaction now costs the link 1.8% of one delta, where it cost 7.1%.** That is the sum, over versions 21 to 28, of each one's bytes beyond the median of the deltas before them. It was recorded by version 27, and versions 29 to 32 cost nothing extra.
 So the announcements were most of it. We have not found what the rest is.
+
+## The third run in figures
+
+`python -m benchmarks.machines.large`, profile `full`, at b8337c5: Llama 70B's real shapes in BF16, on 89 shared EPYC virtual machines. The trainer has 16 machines of 8 cores, cut as FSDP2 cuts it. There are
+42 stores in 14 groups, and then 10 Gbit/s and 150 ms to **one** region, with 16 relays and one replica of 12 hosts of 8 cores. So no worker has a peer. This run shows the size, and others the number of workers;
+900 whole copies remain a projection. Versions came every 10 s, and all had their changes spread over every tensor.
+
+| | Third run | Second, at 999d81d | First, at 4b6d96b |
+|---|---|---|---|
+| Deltas; the size of each | 31; 1.59 GB | 27; 1.57 GB | 27; 1.57 GB |
+| Time-to-fleet: median, where the aim is 5 s; worst | 3.87; 5.02 s | 3.70; 6.56 s | **5.92**; 7.00 s |
+| The same bytes over the bare link, in plain TCP | 1.69 s | 1.73 s | 1.72 s |
+| The six or seven deltas beside a compaction: median | 3.65 s | 4.19 s | 5.83 s |
+| The first keyframe, of 94 GB, where the link needs 75 s | 106 s | 109 s | 114 s |
+| Bytes over the link for a delta, in copies: median; worst | 1.009; 1.013 | 1.009; 1.026 | 1.008; 1.025 |
+| What a compaction adds to the link, as a share of one delta | 1.8% | 7.1% | 7.4% |
+| Hosts' buffers checked by SHA-256; wrong | 384; 0 | 336; 0 | 336; 0 |
+| Rollouts; refused after the first version | 3,636; 0 | 3,569; 0 | 2,490; 0 |
+
+**For the second and third runs we chose the 89 least disturbed machines of 103.** The first was before two fixes, and one of its trainer machines ran at under half speed.
+The third has a faster codec than the second, and yet a slower median: its trainer machines lost about twice as much time to other tenants, and every version waits for the slowest of them.
+Packets were up to 60 kB, so headers count for little. The journal has the method, all three runs, and what is still slow.
+
+| Where the time goes, in the third run | Ends at (medians) |
+|---|---|
+| The ranks have offered their tensors, and have their orders | 0.04 s |
+| The first piece has crossed the link | 0.42 s |
+| The first rank has coded; the last | 1.00; 2.84 s |
+| Every piece, and then the manifest, is on two stores | 3.03 s |
+| Every group has confirmed the chain | 3.27 s |
+| The commit; `publish` returns | 3.29; 3.32 s |
+| The last piece has crossed the link; has reached its host | 3.52; 3.58 s |
+| The manifest has crossed the link; has reached the last host | 3.31; 3.67 s |
+| All 12 hosts have built, verified and swapped | 3.87 s |
+| A rollout is answered from the version | 3.87 s |
+
+| Each | Cores | CPU for a delta, median | Peak memory | Peak disk |
+|---|---|---|---|---|
+| Rank, with its shard of 8.8 GB | 8 | 5.1 s | 19.5 GB | |
+| Store | 2, or 4 in group 0 | 1.1 s | 1.0 GB | 17.2 GB |
+| Relay | 4 | 2.6 s | 0.6 GB | 21.4 GB |
+| Host, with a part of up to 12.4 GB | 8 | 5.1 s | 25.4 GB | |
+
+| Smaller runs | Time-to-fleet: median; worst | Bare link | `publish` |
+|---|---|---|---|
+| `host`, at f9c0a20: 12.3 GB, 856 Mbit/s, three whole workers | 2.77; 5.69 s | 1.53 s | 1.95 s |
+| `full --layers 5`, at b8337c5: 8.8 GB from one machine, three runs | 1.64 to 1.96; 4.08 s | | 1.15, 1.19, 1.26 s |
+
+So 16 machines publish 16 times the weights in **2.8 times** the time of one, where the aim is 1.5. In the second run it was **2.1 times**. The slowest rank accounts for most of that.
 
 ## Where to look next
 
