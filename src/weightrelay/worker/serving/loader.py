@@ -31,7 +31,8 @@ from weightrelay.worker.serving.preflight import Preflight, load_of
 
 _ASK_EVERY_S = 1.0
 _ANSWER_S = 15.0  # for `holds`: a busy engine is slow, and a false alarm cuts every rollout
-_STOP_S = 5.0  # for requests that were cut to let go of the engine
+LONGEST_CUT_S = 8.0  # for the engine to answer all the requests that were cut
+_STOP_S = LONGEST_CUT_S + 2.0  # for those to let go of it
 _RETRY_S, _LONGEST_RETRY_S = 0.25, 10.0
 _LEAST_CATCH_UP_S = 1.0
 _DUE_S = 30.0
@@ -292,9 +293,14 @@ class Loader:
             maps_deleted = self._engine.maps_buffer and held.pin.buffer.is_deleted
             return self._preflight.approved or self._trouble or blocks_repair or maps_deleted
 
-        await first_of(self._changes.until(is_over), self._watch(held.load))
-        self._closed_at_s = began_s = self._closed_at_s or now_s()
-        await self._changes.until(lambda: not held.turns or self._trouble, self._drain_limit_s())
+        async def serve_and_drain() -> None:
+            await self._changes.until(is_over)
+            self._closed_at_s = self._closed_at_s or now_s()
+            limit_s = self._drain_limit_s()
+            await self._changes.until(lambda: not held.turns or self._trouble, limit_s)
+
+        await first_of(serve_and_drain(), self._watch(held.load))
+        began_s = self._closed_at_s or now_s()
         _cut(held)
         if not await self._changes.until(lambda: not held.turns, _STOP_S):
             logger.warning("the engine has not let go of %d requests", len(held.turns))
@@ -318,7 +324,7 @@ class Loader:
         spares_s = (_DUE_S - age_s - self._load_s for age_s in ages_s)
         return min((it for it in spares_s if it > 0), default=math.inf)
 
-    async def _watch(self, load: Load) -> bool:
+    async def _watch(self, load: Load) -> None:
         """Ends once the engine has lost it."""
         while True:
             await self._changes.until(lambda: self._is_suspect, _ASK_EVERY_S)
@@ -333,7 +339,7 @@ class Loader:
             except Exception as error:
                 why = describe(error)
             self._fail(f"the engine has lost version {load.version}, and is loading again: {why}")
-            return True
+            return
 
     def _note_rot(self, buffer: Buffer) -> None:
         """Nothing tells whether an engine took its copy before the damage or after."""
