@@ -1,210 +1,208 @@
 """What is asked next. tests/cluster/test_gateway.py has it on a real cluster."""
 
 import asyncio
+import itertools
+import re
+from collections.abc import Iterable
 from typing import Any
-from unittest.mock import AsyncMock
 
 import pytest
 
 from weightrelay import segments
+from weightrelay.worker.engine import Json
 
 ASKED = [{"role": "user", "content": "hi"}]
+PROMPT, END = [1, 2], 256
+TOOLS = [{"type": "function", "function": {"name": "f"}}]
 
 
-class Scripted:
-    def __init__(self, *choices: dict[str, Any]) -> None:
-        self._choices = choices
-        self.asked: list[tuple[str, dict[str, Any]]] = []
+class RefusalError(Exception):
+    status_code = 400
 
-    async def post(self, route: str, body: dict[str, Any], cast_to: object) -> dict[str, Any]:
-        self.asked.append((route, body))
-        choice: dict[str, Any] = {"finish_reason": "abort"} | self._choices[len(self.asked) - 1]
-        tag = {"weights_version": len(self.asked), "weights_hash": ""}
-        return {**tag, **choice.pop("beside", {}), "choices": [choice]}
+
+class Worker:
+    """Its model says `script`, a byte to a token, and then ends. A swap comes after each number of
+    tokens in `cuts`. As vLLM does, it refuses to look for a stop string after half a character."""
+
+    def __init__(self, script: bytes, cuts: Iterable[int] = (), refuses: str = "nothing") -> None:
+        self._script, self._cuts, self._refuses = [*script, END], list(cuts), refuses
+        self._version = 1
+        self.asked: list[tuple[str, Json]] = []
 
     def chat(self: Any, **options: Any) -> segments.Rollout:
-        return asyncio.run(segments.chat(self, messages=ASKED, max_tokens=9, **options))
+        asked: Json = {"messages": ASKED, "max_tokens": 99}
+        return asyncio.run(segments.chat(self, **asked | options))
+
+    def complete(self: Any, **options: Any) -> segments.Rollout:
+        asked: Json = {"prompt": "hi", "max_tokens": 99}
+        return asyncio.run(segments.complete(self, **asked | options))
+
+    def continuations(self) -> list[Json]:
+        return [body for route, body in self.asked[1:] if route == "/completions"]
+
+    async def post(self, route: str, body: Json, cast_to: object) -> Json:
+        self.asked.append((route, body))
+        assert body.get("min_weights_version", 0) <= self._version
+        if route == self._refuses:
+            raise RefusalError
+        tag = {"weights_version": self._version, "weights_hash": "", "weights_files_hash": "files"}
+        tag |= {"weights_step": 10 + self._version, "weights_run": 7}
+        if route.endswith("/decode"):
+            return tag | {"choices": [said(body, text_of(body["token_ids"]))]}
+        return tag | {"choices": [self._generate(body)]}
+
+    def _generate(self, body: Json) -> Json:
+        at = len(body["prompt"]) - len(PROMPT) if isinstance(body.get("prompt"), list) else 0
+        stop, ids, text, reason = body.get("stop"), list[int](), "", None
+        if stop and text_of(self._script[:at]).endswith("\ufffd"):
+            raise RefusalError
+        while reason is None:
+            if self._cuts[:1] == [at + len(ids)]:
+                self._cuts, self._version, reason = self._cuts[1:], self._version + 1, "abort"
+                break
+            ids.append(self._script[at + len(ids)])
+            text = text_of(ids)
+            if ids[-1] == END or (stop and stop in text):
+                text, reason = text.partition(stop or "\0")[0], "stop"
+            elif len(ids) == body["max_tokens"]:
+                reason = "length"
+        choice = said(body, text if body.get("return_text", True) else "")
+        is_call = reason == "stop" and choice.get("message", {}).get("tool_calls")
+        choice |= {"finish_reason": "tool_calls" if is_call else reason}
+        choice |= {"logprobs": {"token_logprobs": [-float(it) for it in ids]}}
+        if body["return_token_ids"]:
+            choice |= {"token_ids": ids, "prompt_token_ids": PROMPT}
+        return choice
+
+
+def text_of(ids: list[int]) -> str:
+    return bytes(it for it in ids if it != END).decode(errors="replace")
+
+
+def said(body: Json, text: str) -> Json:
+    """A chat's reasoning is `(so)`, and its calls are `<name>`."""
+    if "messages" not in body:
+        return {"text": text}
+    reasoning, _, text = text[1:].partition(")") if text.startswith("(") else ("", "", text)
+    calls = [{"function": {"name": name}} for name in re.findall("<(.*?)>", text)]
+    content = re.sub("<.*?>", "", text)
+    return {"message": {"content": content, "reasoning": reasoning, "tool_calls": calls}}
+
+
+def outcome(rollout: segments.Rollout) -> tuple[object, ...]:
+    made = rollout.token_ids, rollout.logprobs, rollout.finish_reason
+    return rollout.text, rollout.reasoning, rollout.tool_calls, *made
+
+
+@pytest.mark.parametrize(
+    ("script", "options"),
+    [
+        ("a\u20ac\U0001f600\ufffdb", {}),
+        ("a\u20acb", {"max_tokens": 3}),
+        ("ab\u20acSTOPcd", {"stop": "STOP"}),
+        ("a\u20ac\u20acb", {"stop": "\u20ac\u20ac"}),
+        ("a\u20ac\u20ac", {"stop": "never", "max_tokens": 6}),
+        ("(hm)yes", {}),
+        ("(hmSTOP)yes", {"stop": "STOP"}),
+        ("(hm)so<f><g>", {"tools": TOOLS}),
+    ],
+    ids=ascii,
+)
+@pytest.mark.parametrize("how", ["chat", "complete"])
+def test_wherever_two_cuts_fall_the_rollout_is_the_same(
+    script: str, options: Json, how: str
+) -> None:
+    whole = getattr(Worker(script.encode()), how)(**options)
+    assert whole.finish_reason != "abort"
+    for cuts in itertools.combinations_with_replacement(range(len(whole.token_ids)), 2):
+        cut = getattr(Worker(script.encode(), cuts), how)(**options)
+        assert outcome(cut) == outcome(whole), cuts
+        lengths = [end - start for start, end in itertools.pairwise([0, *cuts, len(cut.token_ids)])]
+        assert [(it.version, len(it.token_ids)) for it in cut.segments] == [
+            (version, length) for version, length in enumerate(lengths, 1) if length
+        ]
+
+
+def test_a_rollout_has_its_tool_calls() -> None:
+    rollout = Worker(b"so<f>").chat(tools=TOOLS)
+    assert (rollout.text, rollout.finish_reason) == ("so", "tool_calls")
+    assert rollout.tool_calls == [{"function": {"name": "f"}}]
+
+
+def test_each_segment_has_its_own_tag_and_its_share_of_the_text() -> None:
+    rollout = Worker("ab\u20accd".encode(), cuts=[3, 6]).complete()
+    assert [(it.step, it.run, it.text) for it in rollout.segments] == [
+        (11, 7, "ab"),
+        (12, 7, "\u20acc"),
+        (13, 7, "d"),
+    ]
 
 
 def test_a_chat_goes_on_as_a_completion_of_its_token_ids() -> None:
-    logprobs = {"content": [{"logprob": -1.0}]}
-    client = Scripted(
-        {"message": {"content": ""}},  # cut before its first token
-        {
-            "message": {"content": "a"},
-            "prompt_token_ids": [1],
-            "token_ids": [2],
-            "logprobs": logprobs,
-        },
-        {
-            "text": "b",
-            "token_ids": [3],
-            "logprobs": {"token_logprobs": [-2.0]},
-            "finish_reason": "stop",
-        },
-    )
-    rollout = client.chat(logprobs=True, seed=1, tools=[])
-    assert [segment.version for segment in rollout.segments] == [2, 3]
-    assert (rollout.text, rollout.token_ids, rollout.logprobs) == ("ab", [2, 3], [-1.0, -2.0])
-    route, body = client.asked[-1]
-    assert (route, body.pop("seed") != 1) == ("/completions", True)
-    kept = {"return_token_ids": True, "logprobs": 0}
-    assert body == kept | {"prompt": [1, 2], "max_tokens": 8, "min_weights_version": 2}
-
-
-def test_a_chat_goes_on_with_the_settings_that_the_engine_gave_it() -> None:
-    beside = {"prompt_token_ids": [1], "sampling_defaults": {"top_k": 1, "temperature": 0.5}}
-    first = {"message": {"content": "a"}, "token_ids": [2], "beside": beside}
-    (client := Scripted(first, *[{"text": "b", "token_ids": [3]}] * 2)).chat(
-        temperature=2, max_segments=3
-    )
-    assert [(it["top_k"], it["temperature"]) for _, it in client.asked[1:]] == [(1, 2)] * 2
-
-
-def test_without_ids_it_goes_on_by_text_for_a_bounded_time() -> None:
-    client = Scripted(*[{"message": {"content": " a"}}] * 3)
-    assert client.chat(max_segments=3).finish_reason == "abort"
-    _, body = client.asked[-1]
-    assert body["messages"] == [*ASKED, {"role": "assistant", "content": " a a"}]
-    assert (body["continue_final_message"], body["max_tokens"]) == (True, 7)
-
-
-def test_a_final_message_of_parts_goes_on_in_its_last_part() -> None:
-    def begun(text: str) -> list[Any]:
-        parts = [{"type": "text", "text": it} for it in ("a", text)]
-        return [*ASKED, {"role": "assistant", "content": parts}]
-
-    client: Any = Scripted(*[{"message": {"content": "c"}}] * 3)
-    options: Any = {"continue_final_message": True, "max_segments": 3}
-    asyncio.run(segments.chat(client, messages=begun("b"), max_tokens=9, **options))
-    assert client.asked[-1][1]["messages"] == begun("bcc")
-
-
-def test_a_rollout_cut_at_its_last_token_is_finished() -> None:
-    client = Scripted({"message": {"content": "a"}, "token_ids": [2] * 9})
-    assert client.chat().finish_reason == "length"
-
-
-def test_a_prompt_of_ids_that_is_answered_in_text_alone_is_left_unfinished() -> None:
-    client: Any = Scripted({"text": "a"})
-    rollout = asyncio.run(segments.complete(client, prompt=[1, 2], max_tokens=9))
-    assert (rollout.text, rollout.finish_reason) == ("a", "abort")
-
-
-def test_it_does_not_go_on_from_a_text_that_may_lack_the_tokens_of_a_call() -> None:
-    cut = {"message": {"content": "a"}, "logprobs": {"content": [{"logprob": -1.0}] * 3}}
-    assert Scripted(cut).chat(tools=[{}], logprobs=True).finish_reason == "abort"
-
-
-def test_what_shaped_the_prompt_is_not_applied_to_the_rollouts_own_tokens() -> None:
-    cut = {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}
-    shaping = {"truncate_prompt_tokens": 1, "truncation_side": "left", "json_schema": "{}"}
-    (client := Scripted({"message": {"content": ""}}, cut, cut)).chat(max_segments=3, **shaping)
-    assert [len(shaping.keys() & body.keys()) for _, body in client.asked] == [3, 3, 0]
-    with pytest.raises(ValueError, match="embeddings"):
-        Scripted(cut).chat(prompt_embeds="AA==")
+    shaping = {"truncate_prompt_tokens": 5, "tools": TOOLS, "chat_template_kwargs": {}}
+    idle = {"frequency_penalty": 0.0, "repetition_penalty": 1, "n": 1, "response_format": None}
+    (worker := Worker(b"abc", cuts=[1])).chat(logprobs=True, seed=1, top_k=3, **shaping, **idle)
+    [body] = worker.continuations()
+    assert body.pop("seed") != 1
+    assert body == {
+        **{"prompt": [*PROMPT, *b"a"], "max_tokens": 98, "top_k": 3, "logprobs": 0},
+        **{"return_token_ids": True, "return_text": False},
+        **{"min_weights_version": 1, "weights_files_hash": "files"},
+    }
 
 
 @pytest.mark.parametrize(
-    "options", [{"truncate_prompt_tokens": 5}, {"input_ids": [1]}, {"include_reasoning": False}]
+    "options",
+    [
+        {"response_format": {"type": "json_object"}},
+        {"structured_outputs": {"regex": "abc"}},
+        {"tools": TOOLS, "tool_choice": "required"},
+        {"tools": TOOLS, "parallel_tool_calls": False},
+        {"presence_penalty": 0.1},
+        {"extra_body": {"repetition_penalty": 1.1}},
+        {"bad_words": ["ab"]},
+        {"stop": "c", "min_tokens": 2},
+        {"an_option_of_next_year": True},
+        {"return_token_ids": False},
+        {"messages": [{"role": "user", "content": [{"type": "image_url", "text": None}]}]},
+        {"messages": [{"role": "user", "content": [{"image_url": {"url": "data:"}}]}]},
+    ],
+    ids=lambda it: str(it)[-40:],
 )
-def test_it_does_not_go_on_by_text_from_another_context(options: dict[str, Any]) -> None:
-    rollout = Scripted({"message": {"content": ""}}, {"message": {"content": "a"}}).chat(**options)
-    assert (rollout.text, rollout.finish_reason) == ("a", "abort")
+def test_what_token_ids_do_not_hold_ends_a_rollout_at_its_first_cut(options: Json) -> None:
+    rollout = (worker := Worker(b"abc", cuts=[0, 1])).chat(**options)
+    assert (rollout.text, rollout.finish_reason, len(worker.asked)) == ("a", "abort", 2)
+
+
+@pytest.mark.parametrize("route", ["/chat/completions/decode", "/completions"])
+def test_a_rollout_keeps_what_it_has_if_the_worker_refuses_to_go_on(route: str) -> None:
+    rollout = Worker(b"abc", cuts=[1], refuses=route).chat()
+    assert (rollout.text, rollout.token_ids, rollout.finish_reason) == ("a", [*b"a"], "abort")
+
+
+def test_a_stop_string_that_a_parser_takes_for_markup_is_not_guessed_at() -> None:
+    assert Worker(b"a<f>b", cuts=[3]).chat(tools=TOOLS, stop="f>").finish_reason == "abort"
+
+
+def test_it_goes_on_for_a_bounded_time() -> None:
+    for cuts, text in ([1, 2, 3], "abc"), ([0, 0, 0], ""), ([1, 1, 1], "a"):
+        rollout = Worker(b"abcd", cuts).chat(max_segments=3)
+        assert (rollout.text, rollout.finish_reason) == (text, "abort")
 
 
 def test_limits_on_the_length_are_of_the_whole_rollout() -> None:
-    cut = {"message": {"content": "a"}, "beside": {"usage": {"completion_tokens": 2}}}
-    client = Scripted(*[cut] * 9)
-    assert client.chat(max_completion_tokens=6, min_tokens=3).finish_reason == "length"
-    assert [(it["min_tokens"], it["max_tokens"]) for _, it in client.asked] == [
-        (3, 6),
+    rollout = (worker := Worker(b"abcdefgh", [2, 4])).chat(max_completion_tokens=6, min_tokens=3)
+    assert (rollout.text, rollout.finish_reason) == ("abcdef", "length")
+    assert [(it["min_tokens"], it["max_tokens"]) for it in worker.continuations()] == [
         (1, 4),
         (0, 2),
     ]
-    assert not any("max_completion_tokens" in body for _, body in client.asked)
+    assert not any("max_completion_tokens" in body for _, body in worker.asked)
 
 
-def test_a_chat_with_an_image_never_goes_on_without_it() -> None:
-    image = {"type": "image_url", "image_url": {"url": "data:"}}
-    seen = [{"role": "user", "content": [image, {"type": "text", "text": "What?"}]}]
-    cut = {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}
-    by_ids: Any = Scripted(cut, cut | {"prompt_token_ids": [1, 3]})  # "a" is tokenized otherwise.
-    rollout = asyncio.run(segments.chat(by_ids, messages=seen, max_tokens=9))
-    assert (rollout.token_ids, rollout.finish_reason) == ([2], "abort")
-    assert all(body["messages"][0] == seen[0] for _, body in by_ids.asked)
-    by_text: Any = Scripted(*[{"message": {"content": "a"}}] * 2)
-    asyncio.run(segments.chat(by_text, messages=seen, max_tokens=9, max_segments=2))
-    assert by_text.asked[-1][1]["messages"][0] == seen[0]
+def test_a_rollout_cut_at_its_last_token_is_finished() -> None:
+    class Late(Worker):
+        def _generate(self, body: Json) -> Json:
+            return super()._generate(body) | {"finish_reason": "abort"}
 
-
-@pytest.mark.parametrize(
-    ("url", "more", "made"),
-    [("data:", {}, [2, 3]), ("https://a/b", {}, [2]), ("data:", {"tools": [{}]}, [2])],
-)
-def test_a_chat_with_an_image_goes_on_by_text_if_that_is_the_same_context(
-    url: str, more: dict[str, Any], made: list[int]
-) -> None:
-    seen = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": url}}]}]
-    client: Any = Scripted(
-        {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]},
-        {"message": {"content": ""}},  # cut before its first token
-        {"message": {"content": "b"}, "prompt_token_ids": [1, 2], "token_ids": [3]},
-    )
-    rollout = asyncio.run(segments.chat(client, messages=seen, max_tokens=2, **more))
-    assert (rollout.prompt_token_ids, rollout.token_ids) == ([1], made)
-    for _, body in client.asked[1:]:
-        assert body["messages"] == [*seen, {"role": "assistant", "content": "a"}]
-
-
-@pytest.mark.parametrize("kind", [{"type": "image_url"}, {}])
-def test_an_image_with_an_address_is_not_sent_again_though_its_part_has_a_null_text(
-    kind: dict[str, str],
-) -> None:
-    part = {"image_url": {"url": "https://a/b"}, "text": None, **kind}
-    client: Any = Scripted(
-        {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]},
-        {"message": {"content": "b"}, "prompt_token_ids": [1, 2], "token_ids": [3]},
-    )
-    seen = [{"role": "user", "content": [part]}]
-    rollout = asyncio.run(segments.chat(client, messages=seen, max_tokens=2))
-    assert (rollout.token_ids, rollout.finish_reason, len(client.asked)) == ([2], "abort", 1)
-
-
-def test_a_chat_with_an_image_keeps_its_tokens_if_its_template_cannot_go_on() -> None:
-    class RefusalError(Exception):
-        status_code = 400
-
-    cut = {"message": {"content": "a"}, "prompt_token_ids": [1], "token_ids": [2]}
-    reply = {
-        "choices": [cut | {"finish_reason": "abort"}],
-        "weights_version": 1,
-        "weights_hash": "",
-    }
-    client = AsyncMock(post=AsyncMock(side_effect=[reply, RefusalError()]))
-    seen = [{"role": "user", "content": [{"type": "image_url", "image_url": {"url": "data:"}}]}]
-    rollout = asyncio.run(segments.chat(client, messages=seen, max_tokens=9))
-    assert (rollout.token_ids, rollout.finish_reason, client.post.call_count) == ([2], "abort", 2)
-
-
-@pytest.mark.parametrize(
-    ("first", "rest", "end", "said"),
-    [
-        ({"reasoning": "a"}, ["b", "c"], "length", ("abc", "", "length")),
-        ({"reasoning": "a"}, ["b</th", "ink>c", "d"], "stop", ("ab", "cd", "stop")),
-        ({"reasoning": "a", "content": "b"}, ["</think>"], "stop", ("a", "b</think>", "stop")),
-        ({"reasoning": "a"}, ["b[/THINK]c"], "stop", ("ab[/THINK]c", "", "abort")),
-        ({}, ["a</think>b"], "stop", ("a", "b", "stop")),
-        ({"reasoning": "a</think>b"}, ["c"], "stop", ("a", "bc", "stop")),
-        ({}, ["a"], "stop", ("", "a", "stop")),
-    ],
-)
-def test_a_cut_does_not_turn_reasoning_into_the_answer(
-    first: dict[str, str], rest: list[str], end: str, said: tuple[str, str, str]
-) -> None:
-    choices: list[dict[str, Any]] = [{"message": {"content": ""} | first, "prompt_token_ids": [1]}]
-    choices += [{"text": text} for text in rest]
-    choices[-1]["finish_reason"] = end
-    rollout = Scripted(*(choice | {"token_ids": [2]} for choice in choices)).chat()
-    assert rollout.text == said[1]
-    assert (rollout.reasoning, rollout.text, rollout.finish_reason) == said
+    assert Late(b"abc").chat(max_tokens=2).finish_reason == "length"

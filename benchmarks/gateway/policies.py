@@ -76,7 +76,7 @@ class PacedEngine(StandinEngine):
             use.prefilled_s = now_s()
             async for chunk in super().generate(request):
                 yield chunk
-            use.is_finished = True
+            use.is_finished = not request.cut.is_set()
         finally:
             use.ended_s = now_s()
             use.prefilled_s = min(use.prefilled_s, use.ended_s)

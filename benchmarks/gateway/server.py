@@ -6,16 +6,16 @@ import mmap
 import socket
 import sys
 import time
-from collections.abc import AsyncGenerator, AsyncIterator
+from collections.abc import AsyncGenerator
 from pathlib import Path
 
 import aiohttp
 import msgspec
 from aiohttp import web
+from msgspec.json import encode
 
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.worker.engine import Json, Load, Request, Setup
-from weightrelay.worker.serving.replies import encode
 from weightrelay.worker.standin_engine import StandinEngine
 
 
@@ -30,8 +30,9 @@ class RemoteEngine:
         (await self._session.post("/load", data=str(load.path))).close()
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        body = encode(request.body | {"stream": True})
-        async with self._session.post(f"/v1/{request.route}", data=body) as reply:
+        async with self._session.post(f"/v1/{request.route}", data=encode(request.body)) as reply:
+            if not request.is_streamed:
+                yield msgspec.json.decode(await reply.read())
             async for line in reply.content:
                 if line.startswith(b"data: {"):
                     yield msgspec.json.decode(line[6:])
@@ -43,18 +44,18 @@ class RemoteEngine:
         await self._session.close()
 
 
-async def _paced(chunks: AsyncIterator[Json], pace_s: float) -> AsyncIterator[Json]:
+class _PacedEngine(StandinEngine):
     """An accelerator makes tokens at its own pace, whatever its server does with the last."""
-    due_s = time.monotonic()
-    async for chunk in chunks:
-        if pace_s and chunk["choices"]:
-            due_s += pace_s
-            await asyncio.sleep(due_s - time.monotonic())
-        yield chunk
+
+    async def _pace(self, request: Request, interval_s: float) -> bool:
+        if pace_s := request.body.get("pace_s"):
+            request.body["due_s"] = request.body.get("due_s", time.monotonic()) + pace_s
+            await asyncio.sleep(request.body["due_s"] - time.monotonic())
+        return await super()._pace(request, interval_s)
 
 
 def serve(listener: socket.socket) -> None:
-    engine = StandinEngine(Setup("", "policy", {}, Path()))
+    engine = _PacedEngine(Setup("", "policy", {}, Path()))
 
     async def load(http: web.Request) -> web.Response:
         path = Path(await http.text())
@@ -67,12 +68,9 @@ def serve(listener: socket.socket) -> None:
 
     async def complete(http: web.Request) -> web.StreamResponse:
         body = msgspec.json.decode(await http.read())
-        chunks = _paced(engine.generate(Request("", "completions", body)), body.get("pace_s", 0))
-        if not body["stream"]:  # A real engine joins its tokens for next to nothing.
-            made = [choice async for chunk in chunks for choice in chunk["choices"]]
-            ids = [choice["token_ids"][0] for choice in made]
-            whole = made[0] | {"text": "".join(choice["text"] for choice in made), "token_ids": ids}
-            return web.Response(body=encode({"choices": [whole]}))
+        chunks = engine.generate(Request("", "completions", body | {"model": "policy"}))
+        if not body.get("stream"):
+            return web.Response(body=encode(await anext(chunks)))
         response = web.StreamResponse()
         await response.prepare(http)
         with contextlib.suppress(ConnectionError):

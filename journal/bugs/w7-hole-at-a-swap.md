@@ -6,7 +6,7 @@
 `segments` went on from the ids. The transformers engine lost a partial match likewise.
 
 **Fix.** An engine whose text lags now says in each chunk what it withholds. The gateway keeps that from the client, and puts it in the chunk that ends a
-cut choice, also when the engine has died. In vLLM's server the gate spells the ids, to tell what is held back (`vllm/stops.py`).
+cut choice, also when the engine has died. In vLLM's server the gate spells the ids, to tell what is held back (`vllm/stops`).
 
 The first fix asked vLLM to hold nothing back, and trimmed the stop in the worker. A tester found that this changed replies that no swap had cut: `echo` lost
 its prompt, an end token could stay in the text or complete a stop string, and parsers saw the stop. So the stopping is vLLM's own again.

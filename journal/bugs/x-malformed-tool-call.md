@@ -5,7 +5,7 @@ text. Found by a tester of clients and connectors.
 
 **Cause.** Every request is streamed from vLLM, so that a cut keeps its tokens. Its streaming parser can't take back what it has begun to treat as a call.
 
-**Fix.** At the end of such a stream the gate hands the same tokens to vLLM's maker of whole replies (`vllm/replay.py`).
+**Fix.** At the end of such a stream the gate hands the same tokens to vLLM's maker of whole replies (`vllm/replay`).
 That reply replaces the chunks, but for their logprobs. One that is cut is still made of the chunks.
 
 **Test.** `test_a_malformed_call_is_left_as_text_as_in_vllms_whole_reply`.

@@ -7,7 +7,7 @@ with `stop` just after the cut. Found by a tester of clients and connectors.
 vLLM's first text is the decoding of everything.
 
 **Fix.** The gate sends such a request to vLLM without its stop strings. The text and the stop come from a second of vLLM's
-detokenizers, whose prompt ends at the last whole character (`vllm/split.py`). So the split character is no longer lost either. Having the
+detokenizers, whose prompt ends at the last whole character (`vllm/split`). So the split character is no longer lost either. Having the
 cut drop its last tokens would have been simpler, but drawing again only those that split a character is not a fair sample.
 
 **Test.** `test_a_prompt_that_ends_inside_a_character_is_not_repeated`.

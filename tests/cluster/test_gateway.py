@@ -8,6 +8,7 @@ from contextlib import ExitStack, closing, contextmanager
 from typing import Any
 from urllib.request import Request, urlopen
 
+import numpy as np
 import openai
 import pytest
 
@@ -119,11 +120,13 @@ def test_the_api_is_openais_with_tags(tmp_path_factory: pytest.TempPathFactory) 
             _completions,
             _chat,
             _models,
+            _decoding,
             _errors,
             _costly_bodies,
             _slow_bodies,
             _other_routes,
             _minimum_version,
+            _steps_and_runs,
         ):
             check(lab)
 
@@ -154,7 +157,7 @@ def _completions(lab: Lab) -> None:
         model="policy", prompt="hi", max_tokens=5, n=2, extra_body={"return_token_ids": True}
     )
     assert (raw.headers["X-Weights-Version"], raw.headers["X-Weights-Hash"]) == ("1", lab.hashes[1])
-    reply = openai.types.Completion.model_validate_json(raw.text)
+    reply: Any = openai.types.Completion.model_validate_json(raw.text)
     assert lab.assert_sound([reply]) == 1
     text = text_of(lab.trainer.expected_tokens(1, "hi", 5))
     assert [(c.text, c.finish_reason) for c in reply.choices] == [(text, "length")] * 2
@@ -180,6 +183,41 @@ def _chat(lab: Lab) -> None:
     assert "".join(chunk.choices[0].delta.content for chunk in chunks) == text
     assert last.usage.completion_tokens == 4
     assert lab.assert_sound([*chunks, last]) == 1
+
+
+def _decoding(lab: Lab) -> None:
+    def decode(route: str, **body: object) -> Any:
+        given = {"prompt_token_ids": [1], "token_ids": list("h\u20ac".encode())} | body
+        return lab.client.post(f"/{route}/decode", body=given, cast_to=object)
+
+    assert decode("completions")["choices"][0]["text"] == "h\u20ac"
+    assert decode("chat/completions", messages=HI)["choices"][0]["message"]["content"] == "h\u20ac"
+    same_files = lab.ask().weights_files_hash
+    assert decode("completions", weights_files_hash=same_files)["weights_version"] == 1
+    cases: list[Any] = [{"token_ids": []}, {"token_ids": [-1]}, {"weights_files_hash": "other"}]
+    for bad in cases:
+        with pytest.raises(openai.BadRequestError):
+            decode("completions", **bad)
+    [silent] = lab.ask(return_text=False, max_tokens=3).choices
+    assert (silent.text, len(silent.token_ids)) == ("", 3)
+
+
+def _steps_and_runs(lab: Lab) -> None:
+    """A trainer is resumed from an earlier step."""
+
+    def tag_after(publisher: weightrelay.Publisher, step: int | None) -> tuple[object, object]:
+        version = publisher.publish({"w": np.zeros(9, np.float32)}, step=step, new_layout=True)
+        stream = lab.ask(stream=True, min_weights_version=version.number)
+        [tag] = {(it.weights_step, it.weights_run) for it in [*stream, lab.ask()]}
+        headers = [stream.response.headers.get(f"X-Weights-{it}") for it in ("Step", "Run")]
+        assert headers == [None if it is None else str(it) for it in tag]
+        return tag
+
+    _, run = tag_after(lab.trainer.publisher, 5)
+    assert [tag_after(lab.trainer.publisher, it) for it in (6, None)] == [(6, run), (None, run)]
+    with weightrelay.Publisher(lab.local.config_path) as resumed:
+        step, later_run = tag_after(resumed, 3)
+    assert step == 3 and later_run != run
 
 
 def _models(lab: Lab) -> None:
@@ -287,16 +325,14 @@ def test_a_swap_drains_to_a_deadline_while_new_requests_wait(
         assert short.result().choices[0].finish_reason == "length"
 
 
-@pytest.mark.parametrize("by_ids", [True, False])
 def test_a_rollout_longer_than_a_step_finishes_as_segments(
-    tmp_path_factory: pytest.TempPathFactory, by_ids: bool
+    tmp_path_factory: pytest.TempPathFactory,
 ) -> None:
     async def roll_out(lab: Lab) -> list[segments.Rollout]:
         options: Any = {"model": "policy", "max_tokens": 150, "token_interval_s": 0.03}
-        options["return_token_ids"] = by_ids
         async with openai.AsyncOpenAI(**openai_options(lab.local, WORKER, is_async=True)) as client:
             calls = [segments.complete(client, prompt="hi", **options)]
-            calls += [segments.chat(client, messages=HI, **options)] if by_ids else []
+            calls += [segments.chat(client, messages=HI, **options)]
             both = asyncio.gather(*calls)
             while not both.done():
                 await asyncio.to_thread(lab.advance)
@@ -304,15 +340,52 @@ def test_a_rollout_longer_than_a_step_finishes_as_segments(
 
     with running(tmp_path_factory, EngineSettings("standin"), drain_s=0.1) as lab:
         rollouts = asyncio.run(roll_out(lab))
-    for rollout, prompt in zip(rollouts, ["hi", "user: hi\nassistant:"], strict=False):
+    for rollout, prompt in zip(rollouts, ["hi", "user: hi\nassistant:"], strict=True):
         versions = [segment.version for segment in rollout.segments]
         assert len(versions) > 1 and versions == sorted(set(versions))
         assert (rollout.finish_reason, len(rollout.text.split())) == ("length", 150)
-        assert len(rollout.token_ids) == (150 if by_ids else 0)
+        assert len(rollout.token_ids) == 150
         for segment in rollout.segments:
             right = lab.trainer.expected_tokens(segment.version, prompt, len(segment.text.split()))
             assert (segment.text, segment.hash) == (text_of(right), lab.hashes[segment.version])
             prompt += segment.text
+
+
+def test_a_rollout_does_not_go_on_under_other_files(
+    tmp_path_factory: pytest.TempPathFactory,
+) -> None:
+    async def roll_out(lab: Lab) -> segments.Rollout:
+        async with openai.AsyncOpenAI(**openai_options(lab.local, WORKER, is_async=True)) as client:
+            return await segments.complete(client, prompt="hi", **ENDLESS)
+
+    with running(tmp_path_factory, EngineSettings(FRAIL)) as lab, ThreadPoolExecutor() as pool:
+        rolling = pool.submit(asyncio.run, roll_out(lab))
+        lab.wait_for_engine("running", 1)
+        weights, files = {"w": np.zeros(9, np.float32)}, {"tokenizer.json": b"{}"}
+        lab.trainer.publisher.publish(weights, files=files, new_layout=True)
+        [segment] = rolling.result().segments
+        assert (rolling.result().finish_reason, segment.version) == ("abort", 1)
+        assert segment.text == text_of(lab.trainer.expected_tokens(1, "hi", len(segment.token_ids)))
+
+
+@pytest.mark.parametrize(
+    ("kind", "fault", "words"),
+    [("tests.faults.engine:SilentEngine", "lost", "lost"), (FRAIL, "freeze", "the engine")],
+)
+def test_an_engine_that_fails_during_a_drain_is_reported(
+    tmp_path_factory: pytest.TempPathFactory, kind: str, fault: str, words: str
+) -> None:
+    """No request fails by itself, and neither the drain nor the wait for it would end in time."""
+    engine = EngineSettings(kind, wait_s=3600, load_timeout_s=2)
+    with (
+        running(tmp_path_factory, engine, drain_s=3600) as lab,
+        lab.ask(stream=True, **ENDLESS),
+    ):
+        lab.publish()
+        wait_until(lambda: "rollouts to finish" in str(lab.status()["delay"]), "the drain")
+        with lab.fault(fault):
+            lab.wait_for_refusal(words)
+        lab.local.wait_for_version(2)
 
 
 def test_a_failing_engine_is_not_ready_until_it_has_loaded_again(
@@ -330,17 +403,30 @@ def test_a_failing_engine_is_not_ready_until_it_has_loaded_again(
         stream = lab.ask(stream=True, **ENDLESS)
         with lab.fault("fail-load"):
             (lab.folder / "restart").touch()
-            chunks = list(stream)
+            assert lab.assert_sound(_until_failure(stream)) == version
             lab.wait_for_refusal("out of memory")
-        assert (lab.assert_sound(chunks), chunks[-1].choices[0].finish_reason) == (version, "abort")
         lab.local.wait_for_version(version)
 
-        stream = lab.ask(stream=True, **ENDLESS)
-        with lab.fault("freeze"):
-            assert list(stream)[-1].choices[0].finish_reason == "abort"
-            lab.wait_for_refusal("the engine")
+        with ThreadPoolExecutor() as pool:
+            whole, stream = pool.submit(lab.ask, **ENDLESS), lab.ask(stream=True, **ENDLESS)
+            lab.wait_for_engine("running", 2)
+            with lab.fault("freeze"):
+                assert lab.assert_sound(_until_failure(stream)) == version
+                with pytest.raises(openai.InternalServerError, match="does not answer"):
+                    whole.result()
+                lab.wait_for_refusal("the engine")
         lab.local.wait_for_version(version)
         assert lab.assert_sound([lab.ask()]) == version
+
+
+def _until_failure(stream: Iterator[Any]) -> list[Any]:
+    """It must end with an error, since its engine may have been holding some text back."""
+    chunks: list[Any] = []
+    with pytest.raises(openai.APIError, match="the engine failed"):
+        for chunk in stream:
+            chunks += [chunk]
+    assert not any(choice.finish_reason for chunk in chunks for choice in chunk.choices)
+    return chunks
 
 
 def test_an_engine_serves_on_past_versions_that_it_knows_it_cannot_load(

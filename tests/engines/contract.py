@@ -10,6 +10,7 @@ One engine serves all the tests of a class, since a real one is slow to start.
 
 import asyncio
 import contextlib
+import math
 import mmap
 import secrets
 import shutil
@@ -23,12 +24,14 @@ import pytest
 
 from weightrelay.errors import Rejected, Unavailable, WeightRelayError
 from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.runtime.tasks import cancel
+from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import encode_header
 from weightrelay.worker.engine import CheckingEngine, Engine, Json, Load, Request, Route
-from weightrelay.worker.serving.replies import Tally
 
 MODEL = "policy"
 TOKENS = 8
+HI = [{"role": "user", "content": "hi"}]
 
 
 @dataclass(frozen=True)
@@ -45,6 +48,8 @@ class Subject:
     long: Json = field(default_factory=lambda: {"max_tokens": 600, "ignore_eos": True})
     incomplete: Path | None = None  # a version that lacks a tensor, if the engine can tell
     kill: Callable[[Any], None] | None = None  # is given the engine, and ends its server
+    has_logprobs: bool = True
+    streams_at_once: bool = False  # whether it answers a stream with one whole reply
 
 
 class Driver:
@@ -69,6 +74,7 @@ class Driver:
             data = memoryview(bytearray(layout.size_bytes))
             for chunk in layout.chunks:
                 source.read(chunk, data[chunk.in_data])
+        hashes = b"".join(hash_chunk(data[chunk.in_data]) for chunk in layout.chunks)
         path.write_bytes(encode_header(layout) + data)
         with path.open("r+b") as file:
             mapped = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_COPY)
@@ -78,7 +84,7 @@ class Driver:
         )
         small = (it for it in folder.rglob("*") if it.is_file() and it != path)
         names, hash = tuple(str(it.relative_to(folder)) for it in small), secrets.token_hex(32)
-        return Load(token, self._loads, hash, path, layout, data, folder, names, undo)
+        return Load(token, self._loads, hash, path, layout, data, folder, names, undo, hashes)
 
     def load(self, version: Path) -> Load:
         self.run(self.engine.load(load := self.offer(version)))
@@ -94,6 +100,31 @@ class Driver:
 
     def ask(self, load: Load, route: Route = "completions", **options: object) -> list[Json]:
         return self.run(self.collect(self.request(load, route, **options)))
+
+    def cut(self, request: Request, after_s: float) -> list[Json]:
+        async def collect_and_cut() -> list[Json]:
+            asyncio.get_running_loop().call_later(after_s, request.cut.set)
+            return await self.collect(request)
+
+        return self.run(collect_and_cut())
+
+    def cut_midway(self, version: Path, route: Route, **options: object) -> list[Json]:
+        """Nothing shows how far a whole request has got, so the cut is moved until it falls after
+        each choice's first token and before its last."""
+        early_s, late_s = 0.0, math.inf
+        for _ in range(20):
+            after_s = min(2 * early_s + 0.02, (early_s + late_s) / 2)
+            request = self.request(self.load(version), route, **self.subject.long | options)
+            answers = self.cut(request, after_s)
+            indexes = range(request.prompt_count * request.body.get("n", 1))
+            ends = {choices(answers, it)[-1]["finish_reason"] for it in indexes if ids(answers, it)}
+            if not all(len(ids(answers, it)) > 2 for it in indexes):
+                early_s = after_s
+            elif ends != {"abort"}:
+                late_s = after_s
+            else:
+                return answers
+        raise AssertionError("no cut ended every choice with its tokens so far")
 
     def assert_serves(self, load: Load, version: Path) -> None:
         assert self.run(self.engine.holds(load.token))
@@ -113,8 +144,15 @@ def choices(chunks: list[Json], index: int = 0) -> list[Json]:
     return [choice for chunk in chunks for choice in chunk["choices"] if choice["index"] == index]
 
 
-def text_of(chunks: list[Json]) -> str:
-    return "".join(choice["text"] for choice in choices(chunks))
+def text_of(chunks: list[Json], index: int = 0) -> str:
+    said = (it.get("message") or it.get("delta") or it for it in choices(chunks, index))
+    return "".join(it.get("text") or it.get("content") or "" for it in said)
+
+
+def logprobs_of(chunks: list[Json], index: int = 0) -> list[float]:
+    given = [choice.get("logprobs") or {} for choice in choices(chunks, index)]
+    chats = [token["logprob"] for it in given for token in it.get("content") or []]
+    return chats or [logprob for it in given for logprob in it.get("token_logprobs") or []]
 
 
 def ids(chunks: list[Json], index: int = 0) -> list[int]:
@@ -153,8 +191,10 @@ class Contract:
         driver.assert_serves(current, version)
 
     @pytest.mark.parametrize("stream", [False, True])
-    def test_a_completion_comes_as_openai_chunks(self, driver: Driver, stream: bool) -> None:
-        chunks = driver.ask(driver.load(driver.subject.versions[0]), stream=stream)
+    def test_a_completion_comes_as_it_was_asked_for(self, driver: Driver, stream: bool) -> None:
+        options = {"stream": True, "stream_options": {"include_usage": True}} if stream else {}
+        chunks = driver.ask(driver.load(driver.subject.versions[0]), "completions", **options)
+        assert stream or len(chunks) == 1
         assert {(chunk["object"], chunk["model"]) for chunk in chunks} == {
             ("text_completion", MODEL)
         }
@@ -168,9 +208,9 @@ class Contract:
     def test_a_chat_can_be_continued_by_its_token_ids(self, driver: Driver) -> None:
         version = driver.subject.versions[1]
         load = driver.load(version)
-        chunks = driver.ask(load, "chat/completions", messages=[{"role": "user", "content": "hi"}])
-        assert {chunk["object"] for chunk in chunks} == {"chat.completion.chunk"}
-        assert choices(chunks)[0]["delta"]["role"] == "assistant"
+        chunks = driver.ask(load, "chat/completions", messages=HI)
+        assert [chunk["object"] for chunk in chunks] == ["chat.completion"]
+        assert choices(chunks)[0]["message"]["role"] == "assistant"
         assert ids(chunks) == driver.subject.expected(version, prompt_ids(chunks), TOKENS)
         so_far = prompt_ids(chunks) + ids(chunks)
         more = ids(driver.ask(load, prompt=so_far))
@@ -195,38 +235,76 @@ class Contract:
 
     def test_stopped_requests_leave_nothing_for_the_next_load(self, driver: Driver) -> None:
         first, second = driver.subject.versions
-        request = driver.request(driver.load(first), **driver.subject.long)
-        load = driver.offer(second)
+        held, load = driver.load(first), driver.offer(second)
 
         async def stop_and_load() -> None:
-            closed, cancelled = driver.engine.generate(request), driver.engine.generate(request)
-            for chunks in (closed, cancelled):
-                assert not (await anext(chunks))["choices"][0].get("finish_reason")
-            waiting = asyncio.ensure_future(anext(cancelled))
-            await asyncio.sleep(0)
-            waiting.cancel()
-            await asyncio.wait([waiting])
-            for chunks in (closed, cancelled):
-                await chunks.aclose()
+            whole, streamed = (
+                driver.request(held, stream=it, **driver.subject.long) for it in (False, True)
+            )
+            cancelled = [asyncio.ensure_future(driver.collect(it)) for it in (whole, streamed)]
+            async with contextlib.aclosing(driver.engine.generate(streamed)) as closed:
+                if driver.subject.streams_at_once:
+                    await driver.collect(driver.request(held))
+                else:
+                    assert not (await anext(closed))["choices"][0].get("finish_reason")
+                assert not any(task.done() for task in cancelled)
+                await cancel(cancelled)
             await driver.engine.load(load)
 
         driver.run(stop_and_load())
         driver.assert_serves(load, second)
 
-    def test_a_cut_loses_no_text_that_might_have_begun_a_stop_string(self, driver: Driver) -> None:
-        """Wherever it is cut, the reply is what it would be with no stop string."""
+    @pytest.mark.parametrize("stream", [False, True])
+    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
+    def test_a_cut_gives_what_a_shorter_request_would(
+        self, driver: Driver, route: Route, stream: bool
+    ) -> None:
+        """All its text might begin the stop string, and is not lost for that."""
+        version = driver.subject.versions[0]
+        asked: Json = {"logprobs": 0}
+        if route != "completions":
+            asked = {"messages": HI, "logprobs": True}
+        stop = text_of(driver.ask(driver.load(version), route, max_tokens=60, **asked)) + "never"
+        cut = driver.cut_midway(version, route, stream=stream, stop=[stop], n=1, **asked)
+        shorter = driver.ask(driver.load(version), route, max_tokens=len(ids(cut)), **asked)
+        assert (ids(cut), text_of(cut)) == (ids(shorter), text_of(shorter))
+        assert logprobs_of(cut) == pytest.approx(logprobs_of(shorter), abs=1e-3)
+        assert len(logprobs_of(cut)) == len(ids(cut)) * driver.subject.has_logprobs
+        assert prompt_ids(cut) == prompt_ids(shorter)
+
+    def test_a_cut_ends_each_of_several_choices(self, driver: Driver) -> None:
+        [reply] = driver.cut_midway(driver.subject.versions[0], "completions", n=3, temperature=1)
+        assert [it["finish_reason"] for it in reply["choices"]] == ["abort"] * 3
+        assert reply["usage"]["completion_tokens"] == sum(len(ids([reply], it)) for it in range(3))
+
+    def test_a_request_may_be_cut_before_the_engine_has_it(self, driver: Driver) -> None:
         load = driver.load(driver.subject.versions[0])
-        whole = driver.ask(load)
-        texts = {0: ""}  # by the number of tokens
-        for count in range(1, len(ids(whole)) + 1):
-            texts[count] = text_of(driver.ask(load, max_tokens=count)).rstrip("\ufffd")
-        request = driver.request(load, stop=[text_of(whole) + "never"])
-        tally, sent = Tally(request, choice_count=1), []
-        for chunk in driver.run(driver.collect(request)):
-            tally.note(chunk)
-            sent.append(chunk)
-            assert text_of([*sent, tally.ending()]).rstrip("\ufffd") == texts[len(ids(sent))]
-        assert text_of(sent) == text_of(whole) != ""
+        request = driver.request(load, "completions", **driver.subject.long | {"max_tokens": 1700})
+        request.cut.set()
+        assert choices(driver.run(driver.collect(request)))[-1]["finish_reason"] == "abort"
+
+    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
+    def test_a_decoding_is_what_the_reply_said(self, driver: Driver, route: Route) -> None:
+        load = driver.load(driver.subject.versions[0])
+        asked: Json = {"max_tokens": 40} | ({"messages": HI} if route != "completions" else {})
+        reply = driver.run(driver.collect(request := driver.request(load, route, **asked)))
+        decoded = driver.run(driver.engine.decode(request, prompt_ids(reply), ids(reply)))
+        assert ("message" in decoded) == request.is_chat
+        assert text_of([{"choices": [{"index": 0} | decoded]}]) == text_of(reply) != ""
+        driver.load(driver.subject.versions[0])
+        with pytest.raises(Unavailable):
+            driver.run(driver.engine.decode(request, prompt_ids(reply), ids(reply)))
+
+    def test_logprobs_are_the_models_own_whatever_the_temperature(self, driver: Driver) -> None:
+        if not driver.subject.has_logprobs:
+            pytest.skip("this engine gives none")
+        load = driver.load(driver.subject.versions[0])
+        greedy = driver.ask(load, logprobs=0)
+        for temperature in (0.5, 1, 2):
+            sampled = driver.ask(load, logprobs=0, temperature=temperature, top_k=1)
+            assert ids(sampled) == ids(greedy)
+            assert logprobs_of(sampled) == pytest.approx(logprobs_of(greedy), abs=1e-3)
+        assert max(logprobs_of(greedy)) < -0.01
 
     def test_a_bad_request_is_rejected_and_harms_nothing(self, driver: Driver) -> None:
         version = driver.subject.versions[0]

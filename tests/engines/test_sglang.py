@@ -28,7 +28,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.sglang import SglangEngine
 from weightrelay.worker.engine import Json, Setup
-from weightrelay.worker.serving.replies import as_reply, encode, join
+from weightrelay.worker.serving.replies import as_reply, encode, join  # type: ignore[attr-defined]
 
 HELLO = [{"role": "user", "content": "hello"}]
 TOOLS = [{"type": "function", "function": {"name": "rm"}}]

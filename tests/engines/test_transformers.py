@@ -39,7 +39,7 @@ from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.transformers.choices import Reply, Token, Vocabulary
 from weightrelay.integrations.transformers.engine import TransformersEngine
 from weightrelay.integrations.transformers.options import Completion
-from weightrelay.worker.engine import Json, Load, Setup
+from weightrelay.worker.engine import Json, Load, Request, Setup
 
 PROMPT = [5 + 7 * at % 90 for at in range(40)]
 K_PROJ = "model.layers.1.self_attn.k_proj.weight"
@@ -284,6 +284,31 @@ def test_the_loop_runs_while_the_model_does_and_a_request_outlasts_its_step(
     driver.assert_serves(following, model)
 
 
+def test_a_cut_is_answered_without_waiting_for_a_long_step(start: Start, model: Path) -> None:
+    driver, steps, leave = start(), threading.Semaphore(3), threading.Event()
+    load, stuck = driver.load(model), threading.Event()
+
+    def linger(*_: object) -> None:
+        if not steps.acquire(blocking=False):
+            stuck.set()
+            leave.wait(60)
+
+    async def cut_in_mid_step() -> Json:
+        async with contextlib.aclosing(driver.engine.generate(request)) as answers:
+            answering = asyncio.ensure_future(anext(answers))
+            await asyncio.to_thread(stuck.wait, 60)
+            request.cut.set()
+            reply = await asyncio.wait_for(answering, 30)
+            leave.set()
+            return reply
+
+    model_in(driver).register_forward_pre_hook(linger)
+    request = driver.request(load, prompt=PROMPT)
+    reply = driver.run(cut_in_mid_step())
+    assert ids([reply]) == greedy(model, PROMPT, 3)
+    assert reply["choices"][0]["finish_reason"] == "abort"
+
+
 def test_weights_that_give_no_numbers_fail_the_request(
     start: Start, model: Path, tmp_path: Path
 ) -> None:
@@ -309,14 +334,20 @@ def test_a_model_that_zeroes_its_padding_row_as_it_is_built_keeps_the_trainers(
     assert (model_in(driver).get_input_embeddings().weight == 0.5).all()
 
 
-def spelled_in_bytes(prompt: bytes, made: bytes, *, as_text: bool = False) -> str:
+def spelled(known: Vocabulary, prompt: list[int], made: list[int], cut: bool = False) -> str:
+    """The text of those tokens as it is streamed, and what a cut then adds."""
+    request = Request("", "completions", {"model": MODEL})
+    reply = Reply(request, Completion(prompt=[*prompt], max_tokens=99), [prompt], known)
+    [choice] = reply.prompts[0].choices
+    steps = [choice.add(Token(it, 0.0), []) for it in made]
+    return "".join(step.text for step in steps) + (steps[-1].held_text if cut else "")
+
+
+def spelled_in_bytes(prompt: bytes, made: bytes, cut: bool = False) -> str:
     vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
     vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "\u2581": 259, "a": 260}
     tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
-    asked = Completion(prompt=f"a{prompt.decode()}" if as_text else [260, *prompt], max_tokens=99)
-    known = Vocabulary(tokenizer.decode, frozenset(), 99)
-    [choice] = Reply(MODEL, asked, [[260, *prompt]], known).prompts[0].choices
-    return text([choice.add(Token(byte, 0.0), []) for byte in made])
+    return spelled(Vocabulary(tokenizer.decode, frozenset(), 99), [260, *prompt], [*made], cut)
 
 
 @pytest.mark.parametrize("prompt_bytes", [0, 8, 9, 11])
@@ -324,10 +355,6 @@ def test_characters_that_are_spelled_in_bytes_come_out_whole(prompt_bytes: int) 
     said = "\N{GRINNING FACE}" * 5 + "\u9f98" * 4
     prompt, made = said.encode()[:prompt_bytes], said.encode()[prompt_bytes:]
     assert spelled_in_bytes(prompt, made) == said[prompt_bytes // 4 :]
-
-
-def test_a_replacement_character_that_ends_a_text_is_not_repeated() -> None:
-    assert spelled_in_bytes("\ufffd".encode(), b"bc", as_text=True) == "bc"
 
 
 def test_a_replacement_character_that_ends_token_ids_is_not_repeated() -> None:
@@ -353,9 +380,7 @@ def test_a_cut_in_a_run_of_split_characters_loses_none() -> None:
             frozenset(),
             99,
         )
-        asked = Completion(prompt=[*prompt], max_tokens=99)
-        [choice] = Reply(MODEL, asked, [prompt], known).prompts[0].choices
-        return text([choice.add(Token(it, 0.0), []) for it in ids])
+        return spelled(known, prompt, ids)
 
     *ids, letter = range(len(pieces))
     for at in range(1, len(ids)):
@@ -376,9 +401,7 @@ def test_no_cut_beside_invalid_bytes_loses_or_adds_a_character(odd: bytes, size:
             frozenset(),
             99,
         )
-        asked = Completion(prompt=[letter, *ids[:begun]], max_tokens=99)
-        [choice] = Reply(MODEL, asked, [[letter, *ids[:begun]]], known).prompts[0].choices
-        return text([choice.add(Token(it, 0.0), []) for it in ids[begun:ended]])
+        return spelled(known, [letter, *ids[:begun]], ids[begun:ended])
 
     said = odd.join(it.encode() for it in ["b", "c\u5929", "", "de f", "\u6c17" * 6, "gh"])
     whole = said.decode(errors="replace").replace("\ufffd", "")
@@ -387,10 +410,9 @@ def test_no_cut_beside_invalid_bytes_loses_or_adds_a_character(odd: bytes, size:
         assert joined.replace("\ufffd", "") == whole, at
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W23")
 def test_a_replacement_character_just_before_a_cut_is_kept() -> None:
     said = "b\ufffd".encode()
-    assert spelled_in_bytes(b"", said) + spelled_in_bytes(said, b"c") == "b\ufffdc"
+    assert spelled_in_bytes(b"", said, cut=True) + spelled_in_bytes(said, b"c") == "b\ufffdc"
 
 
 LONG_ROPE = {"rope_type": "longrope", "rope_theta": 1e4, "short_factor": [1.0] * 32}
@@ -458,7 +480,7 @@ def test_a_request_of_many_prompts_takes_turns_with_others(start: Start, model: 
             read.append(given[0].shape[1])
 
     async def ask_both() -> None:
-        many = driver.request(load, prompt=[PROMPT] * 60)
+        many = driver.request(load, prompt=[PROMPT] * 60, stream=True)
         async with contextlib.aclosing(driver.engine.generate(many)) as chunks:
             await anext(chunks)
             await driver.collect(driver.request(load, prompt=PROMPT[:3], max_tokens=4))
@@ -526,10 +548,21 @@ def test_tokens_are_drawn_as_transformers_would(start: Start, model: Path, optio
     for seed in range(4):
         asked: Json = {"temperature": 1, "n": 128, "max_tokens": 1, "seed": seed} | options
         chunks = driver.ask(load, prompt=[PROMPT] * 8, **asked)
-        drawn.update(chunk["choices"][0]["token_ids"][0] for chunk in chunks[:-1])
+        drawn.update(choice["token_ids"][0] for choice in chunks[0]["choices"])
     for token, chance in enumerate(chances):
         due = chance * 4096
         assert abs(drawn[token] - due) <= 5 * math.sqrt(due) + 3 * (chance > 0), token
+
+
+def test_a_versions_own_sampling_settings_do_not_narrow_the_draws(
+    start: Start, model: Path, tmp_path: Path
+) -> None:
+    narrow = shutil.copytree(model, tmp_path / "narrow")
+    settings = {"do_sample": True, "top_k": 2, "temperature": 0.1, "repetition_penalty": 2.0}
+    (narrow / "generation_config.json").write_text(json.dumps(settings))
+    driver, asked = start(), {"temperature": None, "seed": 1, "max_tokens": 50, "logprobs": 0}
+    plain, same = (driver.ask(driver.load(it), "completions", **asked) for it in (model, narrow))
+    assert (ids(same), logprobs(same)) == (ids(plain), logprobs(plain))
 
 
 def test_a_seed_repeats_its_choices_and_they_differ(start: Start, model: Path) -> None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import json
 import os
 import re
@@ -10,20 +9,14 @@ import shutil
 import signal
 import subprocess
 import sys
-from collections.abc import AsyncGenerator, Callable, Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import replace
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any, ClassVar
 
 import pytest
-import transformers
-from aiohttp import web
-from aiohttp.test_utils import RawTestServer
 from msgspec import structs
 from safetensors.torch import load_file, save_file
-from tokenizers import Tokenizer
 
 from tests.engines import models
 from tests.engines import vllm_kit as kit
@@ -32,9 +25,7 @@ from tests.waiting import wait_until
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm.engine import VllmEngine
-from weightrelay.integrations.vllm.split import generate_whole_characters
-from weightrelay.worker.engine import Json, Load, Route, Setup
-from weightrelay.worker.serving.replies import Tally, as_reply, encode, join
+from weightrelay.worker.engine import Json, Load, Setup
 
 K_PROJ = "model.layers.1.self_attn.k_proj.weight"
 EMBEDDING = "model.embed_tokens.weight"
@@ -113,105 +104,6 @@ class TestContract(Contract):
             tmp_path_factory.mktemp("vllm"), kit.options("--dtype", "float32", "--enforce-eager")
         )
 
-    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
-    def test_a_reply_stops_where_vllms_own_does(self, driver: Driver, route: Route) -> None:
-        """With `prompt_logprobs` it isn't streamed, and so vLLM trims it."""
-
-        def reply(**options: object) -> tuple[str, object]:
-            whole: Json = {}
-            for chunk in driver.ask(load, route, **asked | options):
-                join(whole, chunk)
-            [choice] = json.loads(encode(as_reply(whole)))["choices"]
-            return choice.get("message", choice)[field], choice.get("token_ids")
-
-        load, field = (
-            driver.load(driver.subject.versions[0]),
-            "text" if route == "completions" else "content",
-        )
-        asked: Json = {"max_tokens": 30, "temperature": 2, "seed": 1}
-        asked |= {"allowed_token_ids": list(range(32, 58))}  # capital letters
-        if route != "completions":
-            asked["messages"] = [{"role": "user", "content": "hi"}]
-        text, tokens = reply()
-        assert isinstance(tokens, list)
-        ends = {"ignore_eos": False, "allowed_token_ids": [32, models.EOS], "min_tokens": 3}
-        cases: list[Json] = [
-            {"stop": ["never", text[10:14]]},
-            {"stop": text[10:14], "return_token_ids": False},
-            {"stop": text[10:14], "include_stop_str_in_output": True},
-            {"stop": text[-3:] + "never"},
-            {"stop": "never", "stop_token_ids": [tokens[9]], "return_token_ids": False},
-            {"stop": "never", **ends},
-            {"stop": "never", "skip_special_tokens": False, **ends},
-            {"stop": "AB", "stop_token_ids": [33], "allowed_token_ids": [32, 33], "min_tokens": 5},
-        ]
-        if route == "completions":
-            cases.append({"stop": "never", "prompt": "hi", "echo": True, "return_token_ids": False})
-        for case in cases:
-            assert reply(**case) == reply(**case, prompt_logprobs=0), case
-
-    @pytest.mark.parametrize("route", ["completions", "chat/completions"])
-    def test_an_echo_has_the_prompt_logprobs_of_vllms_own(
-        self, driver: Driver, route: Route
-    ) -> None:
-        def rows(**options: object) -> list[Any]:
-            whole: Json = {}
-            for chunk in driver.ask(load, route, echo=True, n=2, temperature=1, **asked | options):
-                join(whole, chunk)
-            reply = json.loads(encode(as_reply(whole)), parse_float=lambda it: round(float(it)))
-            return [it.get("prompt_logprobs") for it in (reply, *reply["choices"])]
-
-        load = driver.load(driver.subject.versions[0])
-        asked: Json = {"prompt": ["hi there", "ho"], "logprobs": 0, "stop": "never"}
-        if route != "completions":
-            asked = {"messages": [{"role": "user", "content": "hi"}], "logprobs": True}
-        assert any(own := rows(prompt_logprobs=0))
-        assert rows() == own
-
-    @pytest.mark.parametrize("more", [{}, {"n": 2}, {"prompt_logprobs": 0}], ids=str)
-    def test_a_prompt_that_ends_inside_a_character_is_not_repeated(
-        self, driver: Driver, more: Json
-    ) -> None:
-        def replies(cut_after: int | None = None, **options: Any) -> set[tuple[str, int, str]]:
-            request = driver.request(load, **asked | more | options)
-            whole, tally = dict[str, Any](), Tally(request, more.get("n", 1))
-            for chunk in driver.run(driver.collect(request))[:cut_after]:
-                tally.note(chunk)
-                join(whole, chunk)
-            join(whole, tally.ending())
-            made = json.loads(encode(as_reply(whole)))["choices"]
-            assert all(len(it["logprobs"]["tokens"]) == len(it["token_ids"]) for it in made)
-            return {(it["text"], len(it["token_ids"]), it["finish_reason"]) for it in made}
-
-        load = driver.load(version := driver.subject.versions[0])
-        encoded = Tokenizer.from_file(str(version / "tokenizer.json")).encode
-        *prompt, last = encoded("STOP 天").ids
-        made = [last, *encoded("abcd").ids]
-        asked: Json = {"prompt": prompt, "max_tokens": 5, "logprobs": 0, "temperature": 1}
-        # Each token is the likeliest until it has been said.
-        asked["logit_bias"] = {str(it): 100 - 18 * at for at, it in enumerate(made)}
-        asked["repetition_penalty"] = 100
-        assert replies() == replies(stop="STOP") == {("天abcd", 5, "length")}
-        assert replies(stop="bc") == {("天a", 4, "stop")}
-        assert replies(stop="天") == {("", 1, "stop")}
-        assert replies(stop_token_ids=[made[2]]) == {("天a", 3, "stop")}
-        as_text: Json = {"prompt": "STOP \ufffd", "allowed_token_ids": made[1:], "max_tokens": 4}
-        assert replies(None, **as_text) == {("abcd", 4, "length")}
-        [special] = encoded("<|endoftext|>").ids
-        halved: Json = {"prompt": prompt + [special] * 9, "stop": "STOP"}
-        assert replies(None, **halved) == {("天abcd", 5, "length")}
-        for stop, rest in ([], "天abcd"), (["天"], ""):
-            echo = driver.request(
-                load, "completions", **asked | more | {"echo": True, "stop": stop}
-            )
-            echo.body.pop("return_token_ids", None)
-            chunks = driver.run(driver.collect(echo))
-            said = [it["text"] for chunk in chunks for it in chunk["choices"] if not it["index"]]
-            assert "".join(said) == "STOP \ufffd" + rest
-        if not more:
-            [(text, count, _)] = replies(cut_after=1, stop="never said")
-            assert text == "天abcd"[:count]
-
     def test_a_grammars_dead_end_does_not_pass_for_a_cut(self, driver: Driver) -> None:
         load = driver.load(version := driver.subject.versions[0])
         asked: Json = {"structured_outputs": {"regex": "no"}, "ignore_eos": False, "prompt": "hi"}
@@ -220,185 +112,6 @@ class TestContract(Contract):
             with pytest.raises(Rejected, match="grammar leaves no token"):
                 driver.ask(load, bad_words=["o"], **asked | more)
         driver.assert_serves(load, version)
-
-
-class TestCutsWithoutTokenIds:
-    """vLLM counts the tokens in each chunk, and a seed gives the same ones again."""
-
-    THINK, END = 298, 299
-
-    @pytest.fixture(scope="class")
-    @classmethod
-    def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
-        folder = tmp_path_factory.mktemp("vllm")
-        options = kit.options("--dtype=float32", "--enforce-eager", "--reasoning-parser", "qwen3")
-        subject = subject_in(folder, options)
-        path = subject.versions[0] / "tokenizer.json"
-        marked = path.read_text().replace(f"<{cls.THINK}>", "<think>")
-        path.write_text(marked.replace(f"<{cls.END}>", "</think>"))
-        with driving(subject, folder) as driver:
-            yield driver, driver.load(subject.versions[0])
-
-    def cuts(
-        self, served: tuple[Driver, Load], route: Route, count: int, **asked: object
-    ) -> Iterator[tuple[int, int, Json]]:
-        """For each chunk: its choice, that one's number of tokens, and what a cut makes of it."""
-        (driver, load), whole = served, dict[str, Any]()
-        counted = {"include_usage": True, "continuous_usage_stats": True}
-        request = driver.request(
-            load, route, stop="never", return_token_ids=False, stream_options=counted, **asked
-        )
-        tally = Tally(request, count)
-        for chunk in driver.run(driver.collect(request)):
-            tally.note(chunk)
-            join(whole, chunk)
-            for index in (choice["index"] for choice in chunk["choices"]):
-                join(cut := copy.deepcopy(whole), tally.ending())
-                choice = json.loads(encode(as_reply(cut)))["choices"][index]
-                yield index, chunk["usage"]["completion_tokens"], choice
-
-    def test_an_echo_has_all_its_text(self, served: tuple[Driver, Load]) -> None:
-        asked: Json = {"prompt": ["hi", "ho", "A"], "n": 2, "echo": True, "max_tokens": 20}
-        asked |= {"temperature": 2, "seed": 1, "allowed_token_ids": list(range(32, 58))}
-        cuts = list(self.cuts(served, "completions", 6, **asked))
-        wholes = {index: choice["text"] for index, _, choice in cuts}
-        for index, count, choice in cuts:
-            prompt = asked["prompt"][index // 2]
-            assert choice["text"] == prompt + wholes[index][len(prompt) :][:count]
-            assert len(choice["text"]) == len(prompt) + count and not choice["token_ids"]
-
-    def test_an_answer_has_all_its_text_and_none_of_its_hidden_reasoning(
-        self, served: tuple[Driver, Load]
-    ) -> None:
-        asked: Json = {"messages": [{"role": "user", "content": "hi"}], "max_tokens": 60}
-        asked |= {"temperature": 2, "allowed_token_ids": [*range(32, 58), self.END]}
-        for asked["seed"] in range(100):  # until there is some reasoning, and a long enough answer
-            made = ids(served[0].ask(served[1], "chat/completions", **asked))
-            marks = [
-                at for at, token in enumerate([*made, self.END, self.END]) if token == self.END
-            ]
-            if (begin := marks[0] + 1) > 3 and (end := marks[1]) > begin + 12:
-                break
-        answer = bytes(33 + token for token in made[begin:end]).decode()
-        cuts = self.cuts(served, "chat/completions", 1, include_reasoning=False, **asked)
-        said = {count: choice["message"] for _, count, choice in cuts if count <= end}
-        assert len(said) > 1
-        for count, message in said.items():
-            assert message["content"] == answer[: max(0, count - begin)]
-            assert not message.get("reasoning")
-
-
-class TestReasoning:
-    """This parser goes by the ids, and cuts the text."""
-
-    END = 299
-    ASKED: ClassVar[Json] = {
-        "messages": [{"role": "user", "content": "hi"}],
-        **{"max_tokens": 30, "temperature": 2, "seed": 1, "n": 6, "logit_bias": {"299": 1}},
-        "allowed_token_ids": [27, 32, 33, 34, 35, 36, END],  # <, and A to E
-    }
-
-    @pytest.fixture(scope="class")
-    @classmethod
-    def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
-        folder = tmp_path_factory.mktemp("vllm")
-        parsing = ("--structured-outputs-config", '{"reasoning_parser": "deepseek_r1"}')
-        steps = ("--max-num-batched-tokens", "256")  # fewer than LONG_PROMPT has
-        options = kit.options("--dtype=float32", "--enforce-eager", *parsing, *steps)
-        subject = subject_in(folder, options)
-        path = subject.versions[0] / "tokenizer.json"
-        path.write_text(path.read_text().replace("<298>", "<think>").replace("<299>", "</think>"))
-        with driving(subject, folder) as driver:
-            yield driver, driver.load(subject.versions[0])
-
-    @pytest.mark.parametrize("stop", [None, "\nObservation:", "AB", "</think>"])
-    def test_a_stop_string_moves_no_reasoning_into_the_answer_wherever_a_cut_falls(
-        self, served: tuple[Driver, Load], stop: str | None
-    ) -> None:
-        def parts(choice: Json) -> tuple[str, str]:
-            return choice["message"].get("reasoning") or "", choice["message"]["content"] or ""
-
-        (driver, load), whole = served, dict[str, Any]()
-        request = driver.request(load, "chat/completions", stop=stop, **self.ASKED)
-        [own] = driver.ask(load, "chat/completions", stop=stop, prompt_logprobs=0, **self.ASKED)
-        *chunks, last = driver.run(driver.collect(request))
-        assert (last["choices"], last["usage"]) == (own["choices"], own["usage"])
-        tally = Tally(request, 6)
-        for chunk in chunks if stop else ():
-            tally.note(chunk)
-            join(whole, chunk)
-            join(cut := copy.deepcopy(whole), tally.ending())
-            for choice in json.loads(encode(as_reply(cut)))["choices"]:
-                if choice["finish_reason"] != "abort":
-                    assert parts(choice) == parts(own["choices"][choice["index"]])
-                    continue
-                made = choice.get("token_ids") or ()
-                text = "".join("</think>" if it == self.END else chr(33 + it) for it in made)
-                reasoning, mark, answer = text.partition("</think>")
-                # Until an answer begins, the mark tells `segments` that the reasoning is over.
-                assert (
-                    parts(choice)
-                    in [(reasoning, answer), (reasoning + mark, "")][: 2 - bool(answer)]
-                )
-
-    def test_a_seeded_prompt_may_be_read_in_two_steps(self, served: tuple[Driver, Load]) -> None:
-        """The second time it is read in one, after the prefix cache."""
-        asked: Json = {"prompt": LONG_PROMPT, "temperature": 1, "seed": 1}
-        first, second = (ids(served[0].ask(served[1], **asked)) for _ in range(2))
-        assert first and first == second
-
-
-class TestToolCalls:
-    WORDS = ("Sure.", "<tool_call>", '{"name": "f", "arguments": ', "{}}", "oops}", "</tool_call>")
-    TOOLS = ({"type": "function", "function": {"name": "f"}},)
-
-    @pytest.fixture(scope="class")
-    @classmethod
-    def driver(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Driver]:
-        folder = tmp_path_factory.mktemp("vllm")
-        parsing = ("--enable-auto-tool-choice", "--tool-call-parser", "hermes")
-        options = kit.options("--enforce-eager", "--max-num-batched-tokens", "2048", *parsing)
-        path = models.save_seeing_model(folder / "seeing") / "tokenizer.json"
-        for at, word in enumerate(cls.WORDS):
-            path.write_text(path.read_text().replace(f'"<{290 + at}>"', json.dumps(word)))
-        subject = replace(subject_in(folder, options), versions=(path.parent, path.parent))
-        with driving(subject, folder) as driver:
-            yield driver
-
-    def test_a_malformed_call_is_left_as_text_as_in_vllms_whole_reply(self, driver: Driver) -> None:
-        asked: Json = {"messages": [{"role": "user", "content": "hi"}], "ignore_eos": False}
-        asked |= {"tools": self.TOOLS, "logprobs": True}
-        asked |= {"repetition_penalty": 100}  # Each token is the likeliest until it has been said.
-        load = driver.load(driver.subject.versions[0])
-        for said, end in ([0, 1, 2, 4, 5], "stop"), ([0, 1, 2, 3, 5], "tool_calls"):
-            made = [*(290 + it for it in said), models.EOS]
-            asked["logit_bias"] = {str(it): 100 - 12 * at for at, it in enumerate(made)}
-            *chunks, last = driver.ask(load, "chat/completions", **asked)
-            [choice], text = last["choices"], "".join(self.WORDS[it] for it in said)
-            assert (choice["finish_reason"], choice["token_ids"]) == (end, ids(chunks))
-            assert choice["message"]["content"] == (text if end == "stop" else "Sure.")
-            spelled = [it["logprobs"]["content"] for it in choices(chunks) if it.get("logprobs")]
-            assert sum(map(len, spelled)) == last["usage"]["completion_tokens"] == 6
-            assert choice["logprobs"] is None  # All at once, they could silence the server.
-        assert not driver.ask(load, "chat/completions", stream=True, **asked)[-1]["choices"]
-
-    def test_an_image_is_fetched_once(self, driver: Driver) -> None:
-        pictures = [web.Response(body=b"P6 64 64 255\n" + bytes(3 * 64 * 64))]
-
-        async def once(_: web.BaseRequest) -> web.Response:
-            return pictures.pop() if pictures else web.Response(status=403)
-
-        async def ask(load: Load) -> list[Json]:
-            async with RawTestServer(once) as server:
-                image = {"type": "image_url", "image_url": {"url": str(server.make_url("/"))}}
-                asked = {"messages": [{"role": "user", "content": [image]}], "tools": self.TOOLS}
-                request = driver.request(load, "chat/completions", n=2, temperature=1, **asked)
-                return await driver.collect(request)
-
-        *chunks, last = driver.run(ask(driver.load(driver.subject.versions[0])))
-        assert [it["finish_reason"] for it in last["choices"]] == ["length"] * 2
-        assert last["choices"][0]["token_ids"] == ids(chunks)
-        assert not pictures
 
 
 class LikeAFreshServer:
@@ -733,40 +446,6 @@ def test_a_version_that_lacks_a_small_trained_buffer_is_refused(tmp_path: Path) 
     subject = subject_in(tmp_path, kit.options("--enforce-eager", "--model-impl", "transformers"))
     with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="e_score"):
         driver.load(less)
-
-
-def text_of_one_token(tokenizer: Any, prompt: Json, token: int) -> str:
-    """What the gate makes of it, with vLLM's detokenizer and no model."""
-    from vllm import SamplingParams
-    from vllm.v1.engine.detokenizer import IncrementalDetokenizer
-
-    async def generate(sampling: Any) -> AsyncGenerator[Any, None]:
-        request = SimpleNamespace(request_id="", sampling_params=sampling, **prompt)
-        (own := IncrementalDetokenizer.from_new_request(tokenizer, request)).update([token], False)
-        made = {"text": own.output_text, "token_ids": [token], "logprobs": None}
-        yield SimpleNamespace(outputs=[SimpleNamespace(index=0, finish_reason="length", **made)])
-
-    async def whole() -> str:
-        outputs = generate_whole_characters(generate, tokenizer, prompt, SamplingParams())
-        return "".join([it.outputs[0].text async for it in outputs])
-
-    return asyncio.run(whole())
-
-
-def test_a_prompt_with_an_invalid_byte_in_its_last_run_of_bytes_is_not_repeated() -> None:
-    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(256)}
-    vocabulary |= {"</s>": 256, "<s>": 257, "<unk>": 258, "a": 259, "b": 260}
-    tokenizer = transformers.LlamaTokenizer(vocab=vocabulary, merges=[])
-    prompt = {"prompt_token_ids": [259, 0xE5, *"天気天気".encode()]}
-    assert text_of_one_token(tokenizer, prompt, 260) == "b"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W24")
-def test_an_echo_repeats_no_character_that_shares_a_token_with_a_split_one() -> None:
-    tokenizer = transformers.GPT2Tokenizer(vocab={"a": 0, "b\xe5\xa4": 1, "\xa9": 2}, merges=[])
-    echo = tokenizer.decode([0, 1])
-    text = text_of_one_token(tokenizer, {"prompt_token_ids": [0, 1], "prompt": echo}, 2)
-    assert echo.rstrip("\ufffd") + text == "ab天"
 
 
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:

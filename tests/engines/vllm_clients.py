@@ -62,6 +62,8 @@ def rollout(http: httpx.Client, worker: str, ask: Ask) -> Rollout:
     except httpx.TransportError as error:
         if not chunks:  # Otherwise a client would keep what it has got, so that is checked.
             return Rollout(start, worker, "gateway", "silent", reason=repr(error))
+    if failure := chunks[-1].get("error"):  # The engine has failed, so the client discards it all.
+        return Rollout(start, worker, "gateway", "refused", reason=failure["message"])
     version, hash = int(reply.headers["X-Weights-Version"]), reply.headers["X-Weights-Hash"]
     tags = {(chunk.get("weights_version"), chunk.get("weights_hash")) for chunk in chunks}
     if tags != {(version, hash)}:

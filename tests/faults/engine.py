@@ -57,12 +57,16 @@ class FrailEngine(StandinEngine):
         self._count(1)
         try:
             await self._suffer()
-            async for chunk in super().generate(request):
-                if not await self.holds(request.token):
-                    raise Unavailable("connection reset")
-                yield chunk
+            async for answer in super().generate(request):
+                yield answer
         finally:
             self._count(-1)
+
+    async def _pace(self, request: Request, interval_s: float) -> bool:
+        goes_on = await super()._pace(request, interval_s)
+        if not await self.holds(request.token):
+            raise Unavailable("connection reset")
+        return goes_on
 
     async def _suffer(self) -> None:
         await self._while("freeze")
@@ -109,10 +113,27 @@ class ScribblingEngine(StandinEngine):
 
 
 class TrailingEngine(StandinEngine):
-    """It ends with a chunk that has no choice, as SGLang does for its routed experts."""
+    """It adds a field, as SGLang does for its routed experts: a stream gets a chunk for that."""
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        async for chunk in super().generate(request):
-            if not chunk["choices"]:
-                yield chunk | {"usage": None, "sglext": {"routed_experts": "AAAA"}}
-            yield chunk
+        more = {"sglext": {"routed_experts": "AAAA"}}
+        async for answer in super().generate(request):
+            if not answer["choices"]:
+                yield answer | more | {"usage": None}
+            yield answer if request.is_streamed else answer | more
+
+
+class SilentEngine(StandinEngine):
+    """While there is a file `lost`, it says that it holds nothing, but no request fails."""
+
+    def __init__(self, setup: Setup) -> None:
+        super().__init__(setup)
+        self._lost = setup.data_dir / "lost"
+
+    async def load(self, load: Load) -> None:
+        if self._lost.exists():
+            raise Unavailable("it is lost")
+        await super().load(load)
+
+    async def holds(self, token: str) -> bool:
+        return not self._lost.exists() and await super().holds(token)

@@ -5,7 +5,6 @@ import math
 import random
 from itertools import accumulate
 from pathlib import Path
-from types import SimpleNamespace
 from typing import Any, cast
 from unittest.mock import AsyncMock, Mock, patch
 
@@ -86,7 +85,8 @@ class _Worker:
             await asyncio.sleep(
                 max(self.build_s, self.arrives_s.get(version, 0) - self.world.now_s)
             )
-            buffers.swap(cast(Any, SimpleNamespace(version=version, hash="")), 0)
+            manifest = Mock(version=version, hash="", labels={}, layout=_LAYOUT, chunk_hashes=b"")
+            buffers.swap(manifest, 0)
             self.timeline.mark(version, "build")
             self.built_s[version] = self.world.now_s
 

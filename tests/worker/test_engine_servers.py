@@ -1,19 +1,15 @@
 """What we make of a server that has died, is busy, or keeps a cache beyond our reach."""
 
 import asyncio
-import base64
 import contextlib
-import io
 import json
 import os
 import subprocess
 import sys
-from collections.abc import AsyncGenerator, AsyncIterator
 from pathlib import Path
 from typing import Any
 from unittest.mock import AsyncMock, Mock
 
-import numpy as np
 import pytest
 from aiohttp import web
 
@@ -22,11 +18,8 @@ from weightrelay.errors import Rejected, Unavailable
 from weightrelay.integrations.vllm import engine as vllm_engine
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm import server as vllm_server
-from weightrelay.integrations.vllm.echo import Echo
-from weightrelay.worker.engine import Json, Request, Setup
+from weightrelay.worker.engine import Request, Setup
 from weightrelay.worker.serving import gateway
-from weightrelay.worker.serving.gateway import Gateway, _Whole
-from weightrelay.worker.serving.loader import Turn
 
 
 def vllm(**connectors: object) -> Any:
@@ -86,48 +79,6 @@ def test_a_ranks_death_is_told_before_vllm_knows_of_it(monkeypatch: pytest.Monke
         asyncio.run(run())
 
 
-def test_a_choice_that_begins_in_anothers_later_output_can_still_echo_its_prompt() -> None:
-    async def outputs() -> AsyncGenerator[Mock, None]:
-        yield Mock(prompt_logprobs=[None])
-        yield Mock(prompt_logprobs=[])
-
-    async def run() -> list[object]:
-        return [it.prompt_logprobs async for it in Echo().follow(outputs(), 2)]
-
-    assert asyncio.run(run()) == [[None], [None]]
-
-
-def test_a_choices_last_chunk_has_its_routed_experts() -> None:
-    """vLLM's CPU build can't record them, so this stands for its engine and its stream."""
-
-    async def generate(first: int, _: object) -> AsyncIterator[Mock]:
-        yield Mock(outputs=[Mock(index=0, routed_experts=None)])
-        yield Mock(outputs=[Mock(index=it, routed_experts=np.array([first + it])) for it in (1, 0)])
-
-    async def stream(_: object, __: object, send: gate.Send) -> None:
-        for first in (0, 2):  # two prompts, of two choices each
-            async for output in engine.generate(first, Mock(n=2)):
-                for it in output.outputs:
-                    end = None if it.routed_experts is None else "stop"
-                    chunk = {"choices": [{"index": first + it.index, "finish_reason": end}]}
-                    await send(
-                        {"body": b"data: %b" % json.dumps(chunk).encode(), "more_body": True}
-                    )
-
-    (engine := vllm()).generate = generate
-    (server := gate.Gate(stream))._token = "a"
-    scope: Json = {"type": "http", "path": "/v1/completions"}
-    scope["headers"] = [(gate.TOKEN_HEADER.encode(), b"a")]
-    scope["app"] = Mock(state=Mock(engine_client=engine))
-    asyncio.run(server(scope, AsyncMock(), send := AsyncMock()))
-    sent = [json.loads(it.args[0]["body"][6:])["choices"][0] for it in send.call_args_list]
-    assert [
-        np.load(io.BytesIO(base64.b64decode(it["routed_experts"]))).item()
-        for it in sent
-        if it["finish_reason"]
-    ] == [1, 0, 3, 2]
-
-
 def test_a_server_with_a_cache_that_outlives_a_load_is_refused() -> None:
     assert status_of_a_load(vllm()) == 200
     assert status_of_a_load(vllm(kv_transfer_config=Mock(kv_connector="Any"))) == gate.UNFIT
@@ -176,61 +127,6 @@ def test_streams_with_a_backlog_leave_vllm_s_event_loop_free_to_answer() -> None
         assert send.call_count == 200
 
     asyncio.run(run())
-
-
-def test_a_whole_reply_replaces_all_of_its_chunks_but_their_logprobs() -> None:
-    def chunk(index: int, token: str) -> Json:
-        delta, logprobs = {"tool_calls": [{"id": "half"}]}, {"content": [{"token": token}]}
-        return {"choices": [{"index": index, "delta": delta, "logprobs": logprobs}]}
-
-    async def run() -> Json:
-        reply = _Whole(Mock(), Mock(version=1, weights_hash="", token=""), Mock())
-        reply._tag, reply.response = {}, AsyncMock()
-        for part in chunk(1, "c"), chunk(0, "a"), chunk(0, "b"):
-            await reply.add(part)
-        await reply.add({"object": "chat.completion", "choices": whole})
-        await reply.end(None)
-        return dict(json.loads(reply.response.body))
-
-    message = {"role": "assistant", "content": "text"}
-    whole = [{"index": index, "message": message, "logprobs": None} for index in (0, 1)]
-    assert asyncio.run(run())["choices"] == [
-        it | {"logprobs": {"content": [{"token": token} for token in tokens]}}
-        for it, tokens in zip(whole, ("ab", "c"), strict=True)
-    ]
-
-
-@pytest.mark.parametrize("outcome", ["answers", "complains", "hangs"])
-def test_a_cut_gives_a_whole_reply_a_moment_to_come(
-    monkeypatch: pytest.MonkeyPatch, outcome: str
-) -> None:
-    begun, hurried, whole = asyncio.Event(), asyncio.Event(), {"object": "chat.completion"}
-    monkeypatch.setattr(gateway, "_HURRY_S", 0.01 if outcome == "hangs" else 60, raising=False)
-
-    class Whole:
-        def hurry(self, _: Request) -> bool:
-            if outcome != "hangs":
-                asyncio.get_running_loop().call_later(0.01, hurried.set)
-            return True
-
-        async def generate(self, _: Request) -> AsyncIterator[Json]:
-            begun.set()
-            await hurried.wait()
-            if outcome == "complains":
-                raise Rejected("aborted")
-            yield whole
-
-    async def run(engine: Any) -> None:
-        turn, reply = Turn(Mock(), Mock()), AsyncMock()
-        generating = Gateway(engine, Mock(), Mock())._generate(turn, Mock(), Mock(), reply)
-        failure = asyncio.create_task(generating)
-        await begun.wait()
-        turn.is_cut = True
-        turn.on_cut()
-        assert await failure is None
-        assert [it.args[0] for it in reply.add.call_args_list] == [whole] * (outcome == "answers")
-
-    asyncio.run(run(Whole()))
 
 
 def test_no_request_may_take_the_top_logprobs_of_its_neighbours(tmp_path: Path) -> None:

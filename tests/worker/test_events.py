@@ -1,6 +1,6 @@
 import json
 
-from weightrelay.worker.serving.gateway import _event
+from weightrelay.worker.serving.replies import _event
 
 
 def test_an_event_is_one_line_whatever_the_model_wrote() -> None:

@@ -16,7 +16,7 @@ from weightrelay.integrations.sglang import engine as sglang
 from weightrelay.integrations.sglang.choices import Chunks
 from weightrelay.integrations.sglang.text import LaggingText
 from weightrelay.worker.engine import Json, Request, Route, Setup
-from weightrelay.worker.serving.replies import Tally
+from weightrelay.worker.serving.replies import Tally  # type: ignore[attr-defined]
 
 TOKEN = "a"
 EVEN = -math.log(300)

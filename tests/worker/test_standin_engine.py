@@ -24,4 +24,7 @@ class TestStandin(Contract):
             weights = np.random.default_rng(seed).random(50_000, np.float32)
             save_file({"w": weights}, folder / "model.safetensors")
         setup = Setup("worker", MODEL, {}, first)
-        return Subject(lambda: StandinEngine(setup), (first, second), expected)
+        long = {"max_tokens": 600, "token_interval_s": 0.002}
+        return Subject(
+            lambda: StandinEngine(setup), (first, second), expected, long=long, has_logprobs=False
+        )

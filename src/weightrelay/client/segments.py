@@ -3,11 +3,14 @@
     client = openai.AsyncOpenAI(base_url=f"{worker_url}/v1", api_key=key)
     rollout = await segments.chat(client, model="policy", messages=messages, max_tokens=8000)
 
-It goes on by token ids if the engine gives them, since text may be tokenized differently the second
-time. Otherwise it goes on by text. Waiting out refusals is left to the client's `max_retries`.
+Only token ids can be joined: a character, a stop string or a tool call may lie across a cut. So a
+cut rollout goes on as a completion of its ids, and gets its text from one decoding of them all.
+Where that would not be the rollout that was asked for, it ends with `abort` instead.
+Waiting out refusals is left to the client's `max_retries`.
 """
 
-from dataclasses import dataclass, replace
+import contextlib
+from dataclasses import dataclass, field, replace
 from typing import TYPE_CHECKING, Any
 
 if TYPE_CHECKING:
@@ -16,15 +19,30 @@ if TYPE_CHECKING:
 _Json = dict[str, Any]
 
 _UNFINISHED = "abort"
-_TEXT_PARTS = ("text", "input_text", "output_text")
-# They shape a chat's prompt, which its token ids already hold.
-_TEMPLATE_OPTIONS = frozenset(
-    {"messages", "tools", "tool_choice", "parallel_tool_calls", "documents", "chat_template"}
-    | {"chat_template_kwargs", "add_generation_prompt", "continue_final_message"}
-    | {"input_ids", "json_schema"}  # SGLang's. Its chats ignore the second, and completions don't.
+# A rollout goes on only if each of its options is in one of these three. To the engine it is then a
+# new request, so a grammar or a penalty, which depend on the tokens so far, would start again.
+# These shape the prompt, which its token ids already hold.
+_PROMPT_OPTIONS = frozenset(
+    {"prompt", "messages", "tools", "documents", "chat_template", "chat_template_kwargs"}
+    | {"add_generation_prompt", "continue_final_message", "add_special_tokens", "reasoning_effort"}
+    | {"truncate_prompt_tokens", "truncation_side"}
 )
-# The prompt's ids are already truncated, and again it would be the rollout's own tokens that go.
-_TRUNCATION = ("truncate_prompt_tokens", "truncation_side")
+# These treat every token alike, or are adjusted for what came before.
+_CARRIED_OPTIONS = frozenset(
+    {"model", "temperature", "top_p", "top_k", "min_p", "seed", "logit_bias", "allowed_token_ids"}
+    | {"min_tokens", "stop", "stop_token_ids", "ignore_eos", "skip_special_tokens"}
+    | {"logprobs", "top_logprobs", "return_token_ids", "return_tokens_as_token_ids"}
+    | {"min_weights_version", "user", "priority", "cache_salt", "token_interval_s"}
+)
+# These do nothing, with one of these values.
+_IDLE_VALUES: dict[str, list[object]] = {
+    **{name: [0] for name in ("frequency_penalty", "presence_penalty")},
+    **{name: [1] for name in ("n", "repetition_penalty")},
+    **{name: [False] for name in ("stream", "echo", "include_stop_str_in_output")},
+    **{name: [True] for name in ("parallel_tool_calls", "include_reasoning")},
+    "response_format": [{"type": "text"}],
+    "tool_choice": ["auto", "none"],
+}
 
 
 @dataclass(frozen=True)
@@ -33,10 +51,11 @@ class Segment:
 
     version: int
     hash: str
-    text: str
+    text: str  # its share of the rollout's text
     token_ids: list[int]  # empty if the engine gives none
     logprobs: list[float]  # of those tokens, if asked for
-    reasoning: str = ""  # what the engine's reasoning parser keeps out of `text`
+    step: int | None = None
+    run: int | None = None
 
 
 @dataclass(frozen=True)
@@ -44,14 +63,12 @@ class Rollout:
     segments: list[Segment]
     prompt_token_ids: list[int]
     finish_reason: str  # still "abort" if `max_segments` were not enough, or it could not go on
+    reasoning: str = ""  # what the engine's reasoning parser keeps out of `text`
+    tool_calls: list[_Json] = field(default_factory=list)  # as OpenAI's API has them
 
     @property
     def text(self) -> str:
         return "".join(segment.text for segment in self.segments)
-
-    @property
-    def reasoning(self) -> str:
-        return "".join(segment.reasoning for segment in self.segments)
 
     @property
     def token_ids(self) -> list[int]:
@@ -70,199 +87,216 @@ async def complete(
 
 
 async def chat(
-    client: "AsyncOpenAI",
-    *,
-    messages: list[Any],
-    max_tokens: int,
-    reasoning_end: str = "</think>",
-    **options: Any,
+    client: "AsyncOpenAI", *, messages: list[Any], max_tokens: int, **options: Any
 ) -> Rollout:
-    """`options` are as for `complete`. If the engine has a reasoning parser, `reasoning_end` is
-    what that parser takes for the end of the reasoning."""
-    rollout = await _roll_out(client, max_tokens, messages=messages, **options)
-    return _part_reasoning(rollout, reasoning_end)
-
-
-def _part_reasoning(rollout: Rollout, end: str) -> Rollout:
-    """Only the first segment is parsed by the engine. If it was cut before its answer had begun,
-    the others begin with the rest of its reasoning."""
-    if len(rollout.segments) < 2 or rollout.segments[0].text:
-        return rollout
-    first, *rest = rollout.segments
-    before, found, after = first.reasoning.partition(end)
-    if found:  # in the text that was held back for a stop string, which no parser has seen
-        return replace(rollout, segments=[replace(first, reasoning=before, text=after), *rest])
-    reasoning, found, _ = rollout.text.partition(end)
-    if not (found or rollout.reasoning):
-        return rollout
-    segments, offset = [first], 0
-    for segment in rest:
-        edge, text = len(reasoning) - offset, segment.text
-        before, after = text[: max(0, edge)], text[max(0, edge + len(found)) :]
-        segments.append(replace(segment, reasoning=before, text=after))
-        offset += len(text)
-    # It may have an answer after all, behind an end that is spelled otherwise.
-    is_unsure = not found and rollout.finish_reason == "stop"
-    return Rollout(
-        segments, rollout.prompt_token_ids, _UNFINISHED if is_unsure else rollout.finish_reason
-    )
+    """`options` are as for `complete`."""
+    return await _roll_out(client, max_tokens, messages=messages, **options)
 
 
 async def _roll_out(
-    client: "AsyncOpenAI", max_tokens: int, max_segments: int = 100, **first: Any
+    client: "AsyncOpenAI", max_tokens: int, max_segments: int = 100, **asked: Any
 ) -> Rollout:
-    first = {"return_token_ids": True} | (first.pop("extra_body", None) or {}) | first
-    if first.get("stream") or first.get("echo") or (first.get("n") or 1) != 1:
+    asked = {"return_token_ids": True} | (asked.pop("extra_body", None) or {}) | asked
+    asked = {name: value for name, value in asked.items() if value is not None}
+    if asked.get("stream") or asked.get("echo") or asked.get("n", 1) != 1:
         raise ValueError("segments are of one choice, neither streamed nor echoed: call once each")
-    if first.get("prompt_embeds"):
-        raise ValueError("a prompt of embeddings can't be continued: give text or token ids")
-    if "messages" in first:  # An engine prefers it, and would grant it anew to each segment.
-        max_tokens = first.pop("max_completion_tokens", None) or max_tokens
-    rollout, body = Rollout([], [], _UNFINISHED), first
-    for _ in range(max_segments):
-        route = "/chat/completions" if "messages" in body else "/completions"
-        body = body | {"max_tokens": max_tokens}
-        if "messages" in body and _has_ids(rollout):
-            reply: Any = await _ask_by_text(client, body, rollout)
-            if reply is None:
-                break
-        else:
-            reply = await client.post(route, body=body, cast_to=object)
-        choice, segment = reply["choices"][0], _segment(reply)
-        max_tokens -= (count := _token_count(reply, segment))
-        if first.get("min_tokens"):
-            first = first | {"min_tokens": max(0, first["min_tokens"] - count)}
-        is_spent = choice["finish_reason"] == _UNFINISHED and max_tokens <= 0
-        rollout = Rollout(
-            rollout.segments
-            + ([segment] if segment.text or segment.reasoning or segment.token_ids else []),
-            rollout.prompt_token_ids or _prompt_ids(reply),
-            "length" if is_spent else choice["finish_reason"],
-        )
-        if rollout.finish_reason != _UNFINISHED or not _can_continue(first, rollout):
+    if "messages" in asked:  # An engine prefers it, and would grant it anew to each segment.
+        max_tokens = asked.pop("max_completion_tokens", None) or max_tokens
+    asked.pop("max_tokens", None)
+    tries_left, body = max_segments, asked | {"max_tokens": max_tokens}
+    while True:  # A request that is cut before its first token is simply made again.
+        reply: Any = await client.post(_route(asked), body=body, cast_to=object)
+        tries_left -= 1
+        if len(reply["choices"]) != 1:
+            raise ValueError("segments are of one prompt: call once for each")
+        rollout = _as_rollout(reply, max_tokens)
+        if rollout.finish_reason != _UNFINISHED or not tries_left:
+            return rollout
+        if rollout.segments:
             break
-        # SGLang gives a chat the model's own settings, and a completion none.
-        defaults = reply.get("sampling_defaults") or {}
-        first = first | {name: it for name, it in defaults.items() if first.get(name) is None}
-        body = _continuation(first, rollout) | {"min_weights_version": segment.version}
+    if rollout.prompt_token_ids and rollout.token_ids and _can_go_on(asked):
+        continuation = _Continuation(client, asked, max_tokens, reply.get("weights_files_hash"))
+        with contextlib.suppress(_CannotGoOnError):
+            rollout = await continuation.decode(rollout)
+            while rollout.finish_reason == _UNFINISHED and tries_left:
+                rollout = await continuation.decode(await continuation.extend(rollout))
+                tries_left -= 1
     return rollout
 
 
-async def _ask_by_text(client: "AsyncOpenAI", body: _Json, rollout: Rollout) -> _Json | None:
-    """The reply, unless the engine made other tokens of the text than those of the rollout."""
-    try:
-        reply: Any = await client.post("/chat/completions", body=body, cast_to=object)
-    except Exception as error:
-        if getattr(error, "status_code", None) == 400:  # Its template can't go on from that text.
-            return None
-        raise
-    is_same = _prompt_ids(reply) == rollout.prompt_token_ids + rollout.token_ids
-    segment = _segment(reply)
-    is_empty = reply["choices"][0]["finish_reason"] == _UNFINISHED and not (
-        segment.token_ids or segment.text or segment.reasoning
+def _route(asked: _Json) -> str:
+    return "/chat/completions" if "messages" in asked else "/completions"
+
+
+def _as_rollout(reply: _Json, max_tokens: int) -> Rollout:
+    """The engine's own reply, as it is."""
+    choice, segment = reply["choices"][0], _as_segment(reply)
+    text, reasoning, calls = _said(choice)
+    prompt_ids = reply.get("prompt_token_ids") or choice.get("prompt_token_ids") or []
+    segments = (
+        [replace(segment, text=text)] if text or reasoning or calls or segment.token_ids else []
     )
-    return reply if is_same or is_empty else None
+    return Rollout(segments, prompt_ids, _finish_reason(choice, max_tokens), reasoning, calls)
 
 
-def _prompt_ids(reply: _Json) -> list[int]:
-    return reply.get("prompt_token_ids") or reply["choices"][0].get("prompt_token_ids") or []
-
-
-def _has_ids(rollout: Rollout) -> bool:
-    return bool(rollout.prompt_token_ids and rollout.token_ids)
-
-
-def _segment(reply: _Json) -> Segment:
+def _as_segment(reply: _Json) -> Segment:
     choice = reply["choices"][0]
-    text = choice["message"]["content"] if "message" in choice else choice["text"]
     given = choice.get("logprobs") or {}
     logprobs = given.get("token_logprobs") or [t["logprob"] for t in given.get("content") or []]
-    token_ids = choice.get("token_ids") or []
-    message = choice.get("message") or {}
+    return Segment(
+        *(reply["weights_version"], reply["weights_hash"], ""),
+        *(choice.get("token_ids") or [], logprobs),
+        *(reply.get("weights_step"), reply.get("weights_run")),
+    )
+
+
+def _said(choice: _Json) -> tuple[str, str, list[_Json]]:
+    """Its text, its reasoning and its tool calls."""
+    message = choice.get("message") or {"content": choice["text"]}
     reasoning = message.get("reasoning") or message.get("reasoning_content") or ""
-    tag = reply["weights_version"], reply["weights_hash"]
-    return Segment(*tag, text or "", token_ids, logprobs, reasoning)
+    return message.get("content") or "", reasoning, message.get("tool_calls") or []
 
 
-def _token_count(reply: _Json, segment: Segment) -> int:
-    """If nothing says, words are a fair lower bound."""
-    said = (reply.get("usage") or {}).get("completion_tokens")
-    return len(segment.token_ids) or said or len(segment.logprobs) or len(segment.text.split())
+def _finish_reason(choice: _Json, tokens_left: int) -> str:
+    is_spent = len(choice.get("token_ids") or ()) >= tokens_left
+    reason: str = choice["finish_reason"]
+    return "length" if reason == _UNFINISHED and is_spent else reason
 
 
-def _can_continue(first: _Json, rollout: Rollout) -> bool:
-    """Text can't be added to a prompt of token ids, and ids hold only the place of an image."""
-    if _has_ids(rollout):
-        return not has_media(first) or _can_send_media_again(first, rollout)
-    if not rollout.segments:
-        return True
-    if rollout.reasoning or first.get("include_reasoning") is False:  # The text lacks it.
-        return False
-    if first.get("tools") and rollout.logprobs:  # Some may be of a call, which the text lacks.
-        return False
-    if first.get("truncate_prompt_tokens") is not None or first.get("input_ids"):
-        return False  # The engine would cut or ignore the text.
-    return not isinstance(first.get("prompt"), list)
-
-
-def _can_send_media_again(first: _Json, rollout: Rollout) -> bool:
-    """An address may give another image the second time, and no token id would show it. A parser
-    would take the rest of the reasoning, or of a call, for the start of a reply."""
-    lists = [it["content"] for it in first["messages"] if isinstance(it.get("content"), list)]
-    media = [part for parts in lists for part in parts if _is_media(part)]
-    return "://" not in str(media) and not (rollout.reasoning or first.get("tools"))
-
-
-def has_media(body: _Json) -> bool:
-    """Whether a chat has a part that isn't text, such as an image."""
-    messages = body.get("messages")
-    return isinstance(messages, list) and any(
-        _is_media(part)
-        for message in messages
-        if isinstance(message, dict) and isinstance(message.get("content"), list)
-        for part in message["content"]
+def _can_go_on(asked: _Json) -> bool:
+    others = asked.keys() - _PROMPT_OPTIONS - _CARRIED_OPTIONS
+    lists = [it for message in asked.get("messages", ()) if (it := message.get("content"))]
+    parts = [part for it in lists if not isinstance(it, str) for part in it]
+    return (
+        all(asked[name] in _IDLE_VALUES.get(name, ()) for name in others)
+        # Token ids hold only the place of an image or a sound.
+        and all(isinstance(part, str) or part.get("type") == "text" for part in parts)
+        # A decoding doesn't show which stop strings came too early to count.
+        and not (asked.get("stop") and asked.get("min_tokens"))
     )
 
 
-def _is_media(part: object) -> bool:
-    return isinstance(part, dict) and (
-        part.get("text") is None or part.get("type", "text") not in _TEXT_PARTS
-    )
+class _CannotGoOnError(Exception):
+    """The rollout stays as it last was, unfinished."""
 
 
-def _continuation(first: _Json, rollout: Rollout) -> _Json:
-    if not rollout.segments:
-        return first
-    body = dict(first)
-    if body.get("seed") is not None:  # The same draws again would not be a fair sample.
-        body["seed"] = hash((body["seed"], len(rollout.segments))) % (1 << 31)
-    if _has_ids(rollout) and not has_media(first):
-        body = {key: value for key, value in body.items() if key not in _TRUNCATION}
-        return _as_completion(body) | {"prompt": rollout.prompt_token_ids + rollout.token_ids}
-    if "messages" not in body:
-        return body | {"prompt": body["prompt"] + rollout.text}
-    *messages, last = body["messages"]
-    if body.get("continue_final_message"):
-        messages += [last | {"content": _extended(last.get("content"), rollout.text)}]
-    else:
-        messages += [last, {"role": "assistant", "content": rollout.text}]
-    resumed = {"continue_final_message": True, "add_generation_prompt": False}
-    return body | resumed | {"messages": messages}
+class _Continuation:
+    """The requests that follow a rollout's first cut."""
+
+    def __init__(
+        self, client: "AsyncOpenAI", asked: _Json, max_tokens: int, files_hash: str | None
+    ) -> None:
+        self._client, self._asked, self._max_tokens = client, asked, max_tokens
+        self._files_hash = files_hash
+        stop = asked.get("stop") or []
+        self._stops = [it for it in ([stop] if isinstance(stop, str) else stop) if it]
+        self._options = {name: asked[name] for name in asked.keys() & _CARRIED_OPTIONS}
+        if "messages" in asked:
+            wanted, top = (self._options.pop(it, None) for it in ("logprobs", "top_logprobs"))
+            self._options |= {"logprobs": top or 0} if wanted else {}
+
+    async def extend(self, rollout: Rollout) -> Rollout:
+        """Adds token ids, and no text, until the next cut or the end."""
+        while True:
+            tokens_left = self._max_tokens - len(rollout.token_ids)
+            try:
+                return await self._ask(rollout, tokens_left, self._options)
+            except _CannotGoOnError:
+                if not self._stops:
+                    raise
+            # An engine may be unable to look for stop strings after half a character. Any that
+            # these single tokens complete is found in the decoding.
+            rollout = await self._ask(rollout, 1, self._options | {"stop": None})
+            if rollout.finish_reason != "length" or tokens_left == 1:
+                return rollout
+            rollout = replace(rollout, finish_reason=_UNFINISHED)
+
+    async def decode(self, rollout: Rollout) -> Rollout:
+        """Gives it the text of its ids, and ends it at its first stop string."""
+        ids, reason = rollout.token_ids, rollout.finish_reason
+        count, surplus = await self._find_stop(rollout)
+        if surplus:
+            ids, reason = ids[:count], "stop"
+        # Otherwise it has stopped at an end token, which has no text.
+        spelled = ids[:-1] if reason == "stop" and not surplus else ids
+        text, reasoning, calls = await self._spell(rollout, spelled, self._asked)
+        if surplus:
+            if calls or not (text or reasoning).endswith(surplus):
+                raise _CannotGoOnError  # A parser has taken the stop string for its own markup.
+            if text:
+                text = text.removesuffix(surplus)
+            else:
+                reasoning = reasoning.removesuffix(surplus)
+        segments = _share_out(rollout.segments, len(ids), text)
+        reason = "tool_calls" if calls and reason == "stop" else reason
+        return Rollout(segments, rollout.prompt_token_ids, reason, reasoning, calls)
+
+    async def _ask(self, rollout: Rollout, count: int, options: _Json) -> Rollout:
+        made = rollout.token_ids
+        body: _Json = options | {"prompt": rollout.prompt_token_ids + made, "max_tokens": count}
+        if "seed" in body:  # The same draws again would not be a fair sample.
+            body["seed"] = hash((body["seed"], len(made))) % (1 << 31)
+        if "min_tokens" in body:
+            body["min_tokens"] = max(0, body["min_tokens"] - len(made))
+        reply = await self._post(rollout, "/completions", body | {"return_text": False})
+        new, (*segments, last) = _as_segment(reply), rollout.segments
+        if new.version == last.version:
+            ids, logprobs = last.token_ids + new.token_ids, last.logprobs + new.logprobs
+            segments += [replace(last, token_ids=ids, logprobs=logprobs)]
+        else:
+            segments += [last, new] if new.token_ids else [last]
+        reason = _finish_reason(reply["choices"][0], count)
+        return replace(rollout, segments=segments, finish_reason=reason)
+
+    async def _find_stop(self, rollout: Rollout) -> tuple[int, str]:
+        """The fewest tokens whose text has a stop string, and that text from the string on."""
+
+        async def surplus_of(count: int) -> str:
+            text, _, _ = await self._spell(rollout, rollout.token_ids[:count], self._options)
+            found = [text.index(stop) for stop in self._stops if stop in text]
+            return text[min(found) :] if found else ""
+
+        too_few, enough = 0, len(rollout.token_ids)
+        surplus = await surplus_of(enough) if self._stops else ""
+        while surplus and too_few + 1 < enough:
+            middle = (too_few + enough) // 2
+            if found := await surplus_of(middle):
+                enough, surplus = middle, found
+            else:
+                too_few = middle
+        return enough, surplus
+
+    async def _spell(
+        self, rollout: Rollout, ids: list[int], options: _Json
+    ) -> tuple[str, str, list[_Json]]:
+        given = {"prompt_token_ids": rollout.prompt_token_ids, "token_ids": ids}
+        body = options | given | {"max_tokens": self._max_tokens}
+        return _said((await self._post(rollout, f"{_route(options)}/decode", body))["choices"][0])
+
+    async def _post(self, rollout: Rollout, route: str, body: _Json) -> _Json:
+        """Never to an older version, nor to one whose tokenizer may be another."""
+        version = rollout.segments[-1].version
+        body = body | {"min_weights_version": version, "weights_files_hash": self._files_hash}
+        try:
+            reply: Any = await self._client.post(route, body=body, cast_to=object)
+        except Exception as error:
+            if getattr(error, "status_code", None) == 400:
+                raise _CannotGoOnError from None
+            raise
+        return dict(reply)
 
 
-def _extended(content: str | list[_Json] | None, text: str) -> str | list[_Json]:
-    """The text joins the last part, since an engine would put a line break before a new one."""
-    if not content or isinstance(content, str):
-        return f"{content or ''}{text}"
-    *parts, last = content
-    if "text" not in last:
-        return [*content, {"type": "text", "text": text}]
-    return [*parts, last | {"text": last["text"] + text}]
-
-
-def _as_completion(body: _Json) -> _Json:
-    if "messages" not in body:
-        return body
-    body = {key: value for key, value in body.items() if key not in _TEMPLATE_OPTIONS}
-    wanted, alternatives = body.pop("logprobs", None), body.pop("top_logprobs", None)
-    return body | ({"logprobs": alternatives or 0} if wanted else {})
+def _share_out(segments: list[Segment], token_count: int, text: str) -> list[Segment]:
+    """Keeps so many tokens. Each segment keeps as much of its text as is still there, and the last
+    gets the rest."""
+    shared = []
+    for segment in segments:
+        ids, logprobs = segment.token_ids[:token_count], segment.logprobs[:token_count]
+        token_count -= len(ids)
+        own = segment.text if token_count else text
+        while not text.startswith(own):
+            own = own[:-1]
+        text = text.removeprefix(own)
+        if ids:
+            shared.append(replace(segment, text=own, token_ids=ids, logprobs=logprobs))
+    return shared

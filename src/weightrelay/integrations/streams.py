@@ -1,14 +1,17 @@
 """Asking an OpenAI-compatible server, and reading its replies. `server` is its name in errors."""
 
+import asyncio
 import contextlib
-from collections.abc import AsyncGenerator, AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterator, Mapping
 
 import aiohttp
 import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
-from weightrelay.worker.engine import Json
+from weightrelay.runtime.tasks import cancel
+from weightrelay.worker.engine import Json, Request
 
+_ABORT_EVERY_S = 0.5
 _OPTION_BYTES = 256 << 10
 # What goes into a prompt, which servers tokenize apart from their loops, and lists of token ids.
 _MAY_BE_LONG = ("prompt", "messages", "tools", "input_ids", "logit_bias", "allowed_token_ids")
@@ -28,6 +31,25 @@ def streamed(body: Json) -> Json:
     options = body.get("stream_options")
     options = options if isinstance(options, dict) else {}
     return body | {"stream": True, "stream_options": options | {"include_usage": True}}
+
+
+@contextlib.asynccontextmanager
+async def aborting(request: Request, abort: Callable[[], Awaitable[object]]) -> AsyncIterator[None]:
+    """From the request's cut until the block ends, tells the server again and again to abort it.
+    Once is not enough: a server ignores that for a request which it is still tokenizing."""
+
+    async def insist() -> None:
+        await request.cut.wait()
+        while True:
+            with contextlib.suppress(Rejected, Unavailable):  # The request itself then fails.
+                await abort()
+            await asyncio.sleep(_ABORT_EVERY_S)
+
+    insisting = asyncio.create_task(insist())
+    try:
+        yield
+    finally:
+        await cancel([insisting])
 
 
 @contextlib.asynccontextmanager

@@ -1,15 +1,18 @@
 """What a worker asks of an inference engine. tests/engines/contract.py holds each one to it.
 
 An engine has room for one version. The worker decides when that changes, and does the draining,
-tagging and refusing. An engine only has to keep one rule: **a chunk that it yields was made
+tagging and refusing. An engine only has to keep one rule: **whatever it yields was made
 entirely by the load whose token the request names.** It must check that with the request itself,
 since a server can restart between any two calls.
 
 The worker calls from its event loop, which nothing here may block.
 """
 
+import asyncio
+import secrets
+import time
 from collections.abc import AsyncGenerator, Callable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, Literal, Protocol, TypeVar, runtime_checkable
 
@@ -24,8 +27,7 @@ T = TypeVar("T")
 Json = dict[str, Any]
 Route = Literal["completions", "chat/completions"]  # under /v1/
 
-WITHHELD = "withheld"  # a key of a streamed choice: see `Engine.generate`
-FINAL_MESSAGE = "final_message"  # another
+UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,6 +43,11 @@ class Load:
     folder: Path  # It again, as model.safetensors, beside the version's small files, if it has any.
     file_names: tuple[str, ...]  # of those. A cleaner may delete them, so don't list the folder.
     undo_writes: Callable[[], None] = lambda: None  # to `data`. It blocks, so call it on a thread.
+    chunk_hashes: bytes = b""  # the manifest's, for `weights.adapter.base_hash`
+    # For the tag.
+    step: int | None = None
+    run: int = 0
+    files_hash: str = ""  # of the small files alone
 
     def read_files(self) -> dict[str, bytes]:
         """The version's small files, by name. It blocks, so call it on a thread."""
@@ -55,6 +62,48 @@ class Request:
     token: str  # of the load that must answer it
     route: Route
     body: Json  # The client's, with `model` set to the configured name. Options pass through.
+    # False if the client wants token ids alone. The worker then empties each choice's text.
+    wants_text: bool = True
+    # The worker sets it to cut the request short: see `Engine.generate`.
+    cut: asyncio.Event = field(default_factory=asyncio.Event)
+
+    @property
+    def is_chat(self) -> bool:
+        return self.route == "chat/completions"
+
+    @property
+    def is_streamed(self) -> bool:
+        return bool(self.body.get("stream"))
+
+    @property
+    def prompt_count(self) -> int:
+        """vLLM answers each of `prompt_embeds` as one more prompt."""
+        fields = () if self.is_chat else ("prompt", "prompt_embeds")
+        return sum(_count_prompts(self.body.get(it)) for it in fields) or 1
+
+    def new_envelope(self) -> Json:
+        """The fields that its reply begins with, or each of its chunks."""
+        chat_kind = "chat.completion.chunk" if self.is_streamed else "chat.completion"
+        return {
+            "id": f"{'chatcmpl' if self.is_chat else 'cmpl'}-{secrets.token_hex(12)}",
+            "object": chat_kind if self.is_chat else "text_completion",
+            "created": int(time.time()),
+            "model": self.body["model"],
+        }
+
+    def text_field(self, text: str, is_first: bool = True) -> Json:
+        """The field of a choice that has its text, or in a stream the next part of that."""
+        if not self.is_chat:
+            return {"text": text}
+        message = ({"role": "assistant"} if is_first else {}) | {"content": text}
+        return {"delta" if self.is_streamed else "message": message}
+
+
+def _count_prompts(given: object) -> int:
+    """A prompt may be a text or token ids, or a list of either."""
+    if isinstance(given, list) and not (given and isinstance(given[0], int)):
+        return len(given)
+    return 0 if given is None else 1
 
 
 class Engine(Protocol):
@@ -73,22 +122,35 @@ class Engine(Protocol):
         """
 
     def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        """Yields OpenAI's streamed chunks as tokens are made, whatever the body's `stream` says, so
-        that the worker always has the tokens so far. It joins them for a client that doesn't
-        stream. An option that can't be streamed may be answered by one whole reply instead.
-        If the client doesn't stream, a chat's chunks may be followed by one, which replaces all
-        of them but their logprobs. And a choice's last may have a `FINAL_MESSAGE`, which stands for
-        its deltas if the others are cut.
+        """Yields the engine's own answer to the body, to which the worker adds only the tag.
 
-        Each choice ends with a `finish_reason`. A last chunk has `usage`. Choices have `token_ids`,
-        and the first chunk `prompt_token_ids`, if the body says `return_token_ids`, as in vLLM.
-        Text may lag its tokens, since it could begin a stop string. The choice must then give all
-        that is lagging, as `WITHHELD: {"text": ...}` or under its delta's field. The worker keeps
-        that from the client, unless the request is cut there.
+        That is one whole reply, as OpenAI's API has it. If the body says `stream`, it is either
+        OpenAI's chunks, or one whole reply all the same, which the worker sends as a chunk.
+        If the body says `return_token_ids`, choices have `token_ids` and, as in vLLM, a chat or
+        a completion's choice has `prompt_token_ids`. Logprobs are the model's own, before
+        temperature and every other option, and nothing but the body may shape the sampling.
 
-        To stop it, the worker cancels and closes the generator, which must free the engine, and
-        promptly. Raises Rejected for a request that is the client's fault, and Unavailable for
-        anything else, a token that it doesn't hold included.
+        Once `request.cut` is set, which may be before the first token, the engine has 3 s to end
+        the answer by itself. Each choice that was still running then has the `finish_reason`
+        UNFINISHED, its tokens and logprobs so far, and all their text. Otherwise the client gets
+        an error. A cut reaches every running request at once, and no other follows it on that
+        load, so an engine may abort all that it has.
+
+        If the client has gone, the worker cancels and closes the generator, which must free the
+        engine, and promptly. Raises Rejected for a request that is the client's fault, or that it
+        would answer wrongly, and Unavailable for anything else, such as a token that it doesn't
+        hold, or a server that dies part way.
+        """
+
+    async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
+        """What the reply's choice would say if the model had made `ids` after `prompt_ids`:
+        `{"text": ...}` for a completion, and for a chat `{"message": ...}`, with any reasoning
+        and tool calls parsed. `segments` gets the text of a rollout that was cut in this way.
+
+        It decodes all of `ids`, which are never empty, and looks for no end token or stop string.
+        The body has the request's options, and a chat's messages, but a completion's `prompt` is
+        `prompt_ids`. Raises as `generate` does. It must reject a chat that a completion of its
+        token ids would not have continued rightly, as when its template has stop strings.
         """
 
     async def holds(self, token: str) -> bool:
@@ -118,15 +180,6 @@ class StallingEngine(Protocol):
 
     def is_stalled(self) -> bool:
         """As of the last `holds`. The worker then takes no new request, but cuts none."""
-
-
-@runtime_checkable
-class HurryingEngine(Protocol):
-    """An engine may have this method too, if a request may have more to give at a cut."""
-
-    def hurry(self, request: Request) -> bool:
-        """Every running request is being cut. Returns true if this one will now end by itself, with
-        its tokens so far. The worker then gives it a moment before it closes the generator."""
 
 
 @dataclass(frozen=True, slots=True)

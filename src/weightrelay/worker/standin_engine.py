@@ -1,15 +1,14 @@
 """The stand-in as an engine, so that a gateway can be tried, tested and audited without a model."""
 
 import asyncio
-import secrets
-import time
+import contextlib
 from collections.abc import AsyncGenerator
 from typing import Annotated
 
 import msgspec
 
 from weightrelay.errors import Rejected, Unavailable
-from weightrelay.worker.engine import Json, Load, Request, Setup
+from weightrelay.worker.engine import UNFINISHED, Json, Load, Request, Setup
 from weightrelay.worker.standin import generate
 
 _MOST_PROMPT_TOKENS = 1 << 18  # It works on the event loop.
@@ -43,7 +42,6 @@ class StandinEngine:
     maps_buffer = True
 
     def __init__(self, setup: Setup) -> None:
-        self._model = setup.model
         self._load: Load | None = None
 
     async def load(self, load: Load) -> None:
@@ -56,38 +54,55 @@ class StandinEngine:
         self._load = None
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        load, asked = self._load, _parse(request)
-        if load is None or load.token != request.token:
-            raise Unavailable("the engine has lost its weights")
-        is_chat, prompt_ids = isinstance(asked, _Chat), _prompt_ids(asked)
+        load, asked = self._load_for(request), _parse(request)
+        prompt_ids = _prompt_ids(asked)
         if len(prompt_ids) > _MOST_PROMPT_TOKENS:
             raise Rejected(f"send a prompt of at most {_MOST_PROMPT_TOKENS} tokens")
         count, choices = asked.max_completion_tokens or asked.max_tokens or 16, asked.n or 1
-        envelope: Json = {
-            "id": f"{'chatcmpl' if is_chat else 'cmpl'}-{secrets.token_hex(8)}",
-            "object": "chat.completion.chunk" if is_chat else "text_completion",
-            "created": int(time.time()),
-            "model": self._model,
-        }
-        tokens = generate(load.data, _text(prompt_ids))
-        for at in range(count):
-            await asyncio.sleep(asked.token_interval_s)
-            token = next(tokens)
-            choice = _choice(token, is_chat, is_first=at == 0, is_last=at + 1 == count)
-            chunk = dict(envelope)
+        envelope, made = request.new_envelope(), list[int]()
+
+        def answer(ids: list[int], finish_reason: str | None) -> Json:
+            is_first = len(ids) == len(made)
+            choice = request.text_field(_text(ids), is_first) | {"finish_reason": finish_reason}
+            reply = dict(envelope)
             if asked.return_token_ids:
-                choice["token_ids"] = [token]
-                if at == 0:
-                    (chunk if is_chat else choice)["prompt_token_ids"] = prompt_ids
-            yield chunk | {"choices": [{"index": index, **choice} for index in range(choices)]}
-        usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": count * choices}
-        yield envelope | {"choices": [], "usage": usage | {"total_tokens": sum(usage.values())}}
+                choice["token_ids"] = ids
+                if is_first:
+                    (reply if request.is_chat else choice)["prompt_token_ids"] = prompt_ids
+            return reply | {"choices": [{"index": index, **choice} for index in range(choices)]}
 
+        tokens = generate(load.data, _text(prompt_ids))
+        while len(made) < count and await self._pace(request, asked.token_interval_s):
+            made.append(next(tokens))
+            if request.is_streamed:
+                yield answer(made[-1:], "length" if len(made) == count else None)
+        usage = {"prompt_tokens": len(prompt_ids), "completion_tokens": len(made) * choices}
+        usage["total_tokens"] = sum(usage.values())
+        if not request.is_streamed:
+            yield answer(made, "length" if len(made) == count else UNFINISHED) | {"usage": usage}
+            return
+        if len(made) < count:
+            yield answer([], UNFINISHED)
+        yield envelope | {"choices": [], "usage": usage}
 
-def _choice(token: int, is_chat: bool, is_first: bool, is_last: bool) -> Json:
-    text, role = _text([token]), {"role": "assistant"} if is_first else {}
-    made = {"delta": role | {"content": text}} if is_chat else {"text": text}
-    return {**made, "finish_reason": "length" if is_last else None}
+    async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
+        self._load_for(request)
+        return request.text_field(_text(ids))
+
+    def _load_for(self, request: Request) -> Load:
+        if self._load is None or self._load.token != request.token:
+            raise Unavailable("the engine has lost its weights")
+        return self._load
+
+    async def _pace(self, request: Request, interval_s: float) -> bool:
+        """Waits for the next token's time. False if the request is cut first."""
+        if interval_s:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(interval_s):
+                    await request.cut.wait()
+        else:
+            await asyncio.sleep(0)
+        return not request.cut.is_set()
 
 
 def _parse(request: Request) -> _Completion | _Chat:

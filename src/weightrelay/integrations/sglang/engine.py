@@ -21,7 +21,6 @@ from typing import Annotated, Any
 import aiohttp
 import msgspec
 
-from weightrelay.client.segments import has_media
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
 from weightrelay.files.tensorfile import TensorFiles
 from weightrelay.integrations.precision import beyond, dtype_for
@@ -186,6 +185,9 @@ class SglangEngine:
             held, _ = await self._held()
             return held == token == self._token
         return False
+
+    async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
+        raise Rejected("this engine can't decode token ids")
 
     def hurry(self, request: Request) -> bool:
         if not self._is_whole(request):
@@ -550,6 +552,17 @@ def _has_grammar(tool: object) -> bool:
     function = tool.get("function") if isinstance(tool, dict) else None
     is_strict = isinstance(function, dict) and bool(function.get("strict"))
     return is_strict or bool(_PATTERN.search(msgspec.json.encode(tool)))
+
+
+def has_media(body: Json) -> bool:
+    """Whether a chat has a part that isn't text, such as an image."""
+    messages = body.get("messages")
+    return isinstance(messages, list) and any(
+        isinstance(part, dict) and (part.get("text") is None or part.get("type", "text") != "text")
+        for message in messages
+        if isinstance(message, dict) and isinstance(message.get("content"), list)
+        for part in message["content"]
+    )
 
 
 def _has_media(body: Json) -> bool:

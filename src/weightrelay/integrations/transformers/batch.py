@@ -13,11 +13,10 @@ from torch.nn.functional import pad
 from transformers import DynamicCache
 
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.transformers.choices import Choice, Prompt
+from weightrelay.integrations.transformers.choices import Choice, Prompt, Step
 from weightrelay.integrations.transformers.sampling import sample
-from weightrelay.worker.engine import Json
 
-Made = list[tuple[Choice, Json]]
+Made = list[tuple[Choice, Step]]
 
 
 def can_pad(model: Any) -> bool:

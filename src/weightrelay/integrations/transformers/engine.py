@@ -12,8 +12,8 @@ from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
 from typing import TYPE_CHECKING
 
-from weightrelay.errors import BadConfig, Unavailable, WeightRelayError
-from weightrelay.integrations.transformers.choices import Choice, Prompt, Reply
+from weightrelay.errors import BadConfig, Rejected, Unavailable, WeightRelayError
+from weightrelay.integrations.transformers.choices import Choice, Prompt, Reply, Step
 from weightrelay.integrations.transformers.options import Chat, EngineOptions, parse
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel
@@ -24,6 +24,10 @@ if TYPE_CHECKING:
     from weightrelay.integrations.transformers.batch import Batch
     from weightrelay.integrations.transformers.policy import Policy
 
+_DECODED_AT_ONCE = 256  # tokens, between two steps of the model
+
+_Mail = tuple[Choice, Step] | Unavailable | None  # None is a cut.
+
 
 class TransformersEngine:
     def __init__(self, setup: Setup) -> None:
@@ -32,13 +36,12 @@ class TransformersEngine:
         # Read when torch is imported. Threads that spin starve each other on cores that are shared,
         # as these are with decoding and hashing.
         os.environ.setdefault("OMP_WAIT_POLICY", "PASSIVE")
-        self._model_name = setup.model
         self._options = setup.options_as(EngineOptions)
         self._thread = ThreadPoolExecutor(1, "engine")
         self._tokenizing = asyncio.Lock()
         self._token: str | None = None
         self._waiting: deque[deque[Prompt]] = deque()  # for each request, which take turns
-        self._inboxes: dict[Reply, asyncio.Queue[Json | Unavailable]] = {}
+        self._inboxes: dict[Reply, asyncio.Queue[_Mail]] = {}
         self._runner: asyncio.Task[None] | None = None
         self.policy: Policy | None = None
         self.maps_buffer = True
@@ -66,24 +69,42 @@ class TransformersEngine:
             async with self._tokenizing:  # So a step, a load or a cut waits for one prompt at most.
                 prompts_ids.append(await in_thread(self._thread, policy.tokenize, asked, index))
         self._policy_for(request)  # A load may have begun meanwhile.
-        reply = Reply(self._model_name, asked, prompts_ids, policy.vocabulary)
+        reply = Reply(request, asked, prompts_ids, policy.vocabulary)
         inbox = self._inboxes[reply] = asyncio.Queue()
         self._waiting.append(deque(reply.prompts))
         if self._runner is None or self._runner.done():
             self._runner = asyncio.create_task(self._run(policy.new_batch()))
-        unfinished = len(reply.prompts) * asked.n
+        cutting = asyncio.create_task(request.cut.wait())
+        cutting.add_done_callback(lambda _: inbox.put_nowait(None))
+        has_ended = False
         try:
-            while unfinished:
-                if isinstance(chunk := await inbox.get(), Unavailable):
-                    raise chunk
-                unfinished -= chunk["choices"][0]["finish_reason"] is not None
-                yield chunk
-            yield reply.usage()
+            while reply.running_count and (mail := await inbox.get()):
+                if isinstance(mail, Unavailable):
+                    raise mail
+                reply.note(*mail)
+                if request.is_streamed:
+                    yield reply.chunk(mail[0])
+            has_ended, reply.is_wanted = not reply.running_count, False
+            for choice in reply.cut():
+                if request.is_streamed:
+                    yield reply.chunk(choice)
+            yield reply.usage_chunk() if request.is_streamed else reply.whole()
         finally:
+            cutting.cancel()
             reply.is_wanted = False
             del self._inboxes[reply]
-            if unfinished and self._token:  # The step that it is in still reads the buffer.
+            if not has_ended and self._token:  # The step that it is in still reads the buffer.
                 await in_thread(self._thread, lambda: None)
+
+    async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
+        vocabulary = self._policy_for(request).vocabulary
+        if len(ids) > vocabulary.context_tokens:
+            raise Rejected(f"send at most {vocabulary.context_tokens} token ids")
+        speller, texts = vocabulary.speller(parse(request), prompt_ids), list[str]()
+        for at in range(0, len(ids), _DECODED_AT_ONCE):
+            some = map(speller.add, ids[at : at + _DECODED_AT_ONCE])
+            await in_thread(self._thread, texts.extend, some)
+        return request.text_field("".join(texts) + speller.pending)
 
     def _policy_for(self, request: Request) -> "Policy":
         if self.policy is None or request.token != self._token:
@@ -114,10 +135,10 @@ class TransformersEngine:
             self._waiting.append(prompts)
         return prompts.popleft()
 
-    def _deliver(self, made: list[tuple[Choice, Json]]) -> None:
-        for choice, chunk in made:
+    def _deliver(self, made: list[tuple[Choice, Step]]) -> None:
+        for choice, step in made:
             if inbox := self._inboxes.get(choice.reply):
-                inbox.put_nowait(chunk)
+                inbox.put_nowait((choice, step))
 
     def _fail_all(self, reason: str) -> None:
         self._waiting.clear()

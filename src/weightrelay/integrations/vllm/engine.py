@@ -10,23 +10,12 @@ from collections.abc import AsyncGenerator
 from pathlib import Path
 from typing import NoReturn
 
-import msgspec
-
 from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
-from weightrelay.integrations.streams import (
-    broken_as_unavailable,
-    check_sizes,
-    complaint,
-    posting,
-    read_chunks,
-    streamed,
-)
-from weightrelay.integrations.vllm.echo import announce_echo
+from weightrelay.integrations.streams import broken_as_unavailable, complaint
+from weightrelay.integrations.vllm.answers import Exchange, check_options
 from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
-from weightrelay.integrations.vllm.gate import LOAD, REASONS_HEADER, TOKEN_HEADER, UNFIT
-from weightrelay.integrations.vllm.replay import announce_replay, is_ahead
+from weightrelay.integrations.vllm.gate import LOAD, UNFIT
 from weightrelay.integrations.vllm.server import Options, Server
-from weightrelay.integrations.vllm.stops import announce_stops
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
@@ -34,14 +23,6 @@ from weightrelay.worker.engine import Json, Load, Request, Setup
 _NAME = "vLLM"
 _LOOK_S = 1.0  # for a load's progress
 _LEAST_LOAD_STEP_S = 60.0  # Whoever lowers `step_timeout_s` has short steps of generation in mind.
-_GRAMMARS = ("structured_outputs", "response_format", "tools")
-# All that it says when its scheduler ends one request. A server that dies has other words.
-_REQUEST_FAILED = f"{_NAME}: Internal server error"
-_REFUSED_OPTIONS = {
-    "kv_transfer_params": "it may bring in a cache of other weights",
-    "ec_transfer_params": "it may bring in a cache of other weights",
-    "logprob_token_ids": "vLLM then gives the other requests of its batch false top logprobs",
-}
 
 
 class VllmEngine:
@@ -89,36 +70,12 @@ class VllmEngine:
             server.is_warm = True
 
     async def generate(self, request: Request) -> AsyncGenerator[Json, None]:
-        extras = request.body.get("vllm_xargs")  # vLLM looks for some options there too.
-        for option, harm in _REFUSED_OPTIONS.items():
-            if request.body.get(option) or (isinstance(extras, dict) and extras.get(option)):
-                raise Rejected(f"leave out {option}: {harm}")
-        check_sizes(request.body)
-        if self._server is None or not self._server.running:
-            raise Unavailable("vLLM is not running")
-        body, field = _streamed_if_possible(request.body), self._first_field(request)
-        is_chat_stream = body["stream"] and request.route == "chat/completions"
-        reasons = field == "reasoning"
-        body, headers = announce_stops(body, field, is_ahead=reasons and is_ahead(request.body))
-        if body["stream"]:
-            headers |= announce_echo(request.body)
-        if is_chat_stream:
-            headers |= announce_replay(request.body, reasons)
-        route, headers = f"/v1/{request.route}", headers | {TOKEN_HEADER: request.token}
-        try:
-            async with posting(_NAME, self._server.session, route, body, headers) as reply:
-                if not body["stream"]:
-                    yield msgspec.json.decode(await reply.read())
-                    return
-                async for chunk in read_chunks(_NAME, reply):
-                    yield chunk
-        except Unavailable as error:  # After a first chunk, that would pass for a cut.
-            if str(error) == _REQUEST_FAILED and any(map(body.get, _GRAMMARS)):
-                raise Rejected(
-                    "vLLM failed this request, as it does when a grammar leaves no token to pick:"
-                    " check that, bad_words, allowed_token_ids and min_tokens"
-                ) from None
-            raise
+        async with contextlib.aclosing(self._exchange(request).generate()) as answers:
+            async for answer in answers:
+                yield answer
+
+    async def decode(self, request: Request, prompt_ids: list[int], ids: list[int]) -> Json:
+        return await self._exchange(request).decode(prompt_ids, ids)
 
     async def holds(self, token: str) -> bool:
         return self._server is not None and await self._server.held() == token
@@ -144,10 +101,11 @@ class VllmEngine:
             " step_timeout_s"
         )
 
-    def _first_field(self, request: Request) -> str:
-        if request.route == "completions":
-            return "text"
-        return "reasoning" if self._server and self._server.parses_reasoning else "content"
+    def _exchange(self, request: Request) -> Exchange:
+        check_options(request.body)
+        if self._server is None or not self._server.running:
+            raise Unavailable("vLLM is not running")
+        return Exchange(self._server.session, request)
 
     async def _warm_up(self, token: str) -> None:
         """vLLM compiles its sampler on first use, for one sequence and again for several. A server
@@ -177,11 +135,4 @@ async def _order(server: Server, load: Load) -> str | None:
         async with server.session.post(LOAD, json=order) as reply:
             if reply.status not in (200, UNFIT):
                 raise Unavailable(f"vLLM failed to load: {await complaint(reply)}")
-            server.parses_reasoning = bool(reply.headers.get(REASONS_HEADER))
             return await complaint(reply) if reply.status == UNFIT else None
-
-
-def _streamed_if_possible(body: Json) -> Json:
-    if body.get("prompt_logprobs") is None and not body.get("use_beam_search"):
-        return streamed(body)
-    return body | {"stream": False, "stream_options": None}

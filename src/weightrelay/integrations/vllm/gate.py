@@ -6,26 +6,21 @@ lost message, and vLLM's development routes stay off.
 """
 
 import asyncio
+import contextlib
 import json
 import logging
 import os
 import time
-from collections.abc import Awaitable, Callable, Sequence
-from contextvars import ContextVar
-from functools import cache
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Any
 
-from weightrelay.integrations.vllm.echo import ECHO_HEADER, Echo
-from weightrelay.integrations.vllm.experts import RoutedExperts
-from weightrelay.integrations.vllm.replay import REPLAY_HEADER, Replay
-from weightrelay.integrations.vllm.split import generate_whole_characters
-from weightrelay.integrations.vllm.stops import STOPS_HEADER, Withheld
-
 LOAD = "/weightrelay/load"
 HELD = "/weightrelay/held"
+ABORT = "/weightrelay/abort"
+END_TOKEN = "/weightrelay/end-token"
+IS_SPLIT = "/weightrelay/is-split"
 TOKEN_HEADER = "x-weightrelay-load"
-REASONS_HEADER = "x-weightrelay-reasons"  # in a load's reply, if the server parses reasoning
 STEP_TIMEOUT = "WEIGHTRELAY_STEP_TIMEOUT_S"  # in the environment
 # The load ran to its end and the server is sound, but the weights were not the model's.
 UNFIT = 422
@@ -33,18 +28,18 @@ UNFIT = 422
 STALLED = 202
 _LEAST_STALL_S = 15.0
 
-_GENERATING = ("/v1/completions", "/v1/chat/completions")
+_VLLM_ROUTES = frozenset(
+    f"/v1/{route}{step}"
+    for route in ("completions", "chat/completions")
+    for step in ("", "/render", "/derender")
+)
 _POLL_S = 0.1
 
 Message = dict[str, Any]
 Receive = Callable[[], Awaitable[Message]]
 Send = Callable[[Message], Awaitable[None]]
-Follower = Withheld | Echo | RoutedExperts
 
 log = logging.getLogger(__name__)
-# Of this request: what adds to its events, going by the outputs that those are made from.
-_followers: ContextVar[Sequence[Follower]] = ContextVar("followers", default=())
-_replay: ContextVar[Replay | None] = ContextVar("replay", default=None)
 
 
 def stall_s(step_timeout_s: float) -> float:
@@ -67,16 +62,18 @@ class Gate:
     async def __call__(self, scope: Message, receive: Receive, send: Send) -> None:
         if scope["type"] == "lifespan" or scope["path"] == "/metrics":
             await self._app(scope, receive, send)
-        elif scope["path"] in _GENERATING:
+        elif scope["path"] in _VLLM_ROUTES:
             await self._generate(scope, receive, send)
+        elif call := _CALLS.get(scope["path"]):
+            result = await call(_engine(scope), **json.loads(await _body(receive)))
+            await _reply(send, 200, json.dumps(result))
         elif scope["path"] == HELD:
             await _reply(send, self._health(_engine(scope)), self._token)
         elif scope["path"] == LOAD:
             order = json.loads(await _body(receive))
-            reasons = _engine(scope).vllm_config.structured_outputs_config.reasoning_parser
             async with self._loading:
                 status, text = await self._load_unless_it_dies(_engine(scope), order)
-                await _reply(send, status, text, [REASONS_HEADER] if reasons else [])
+                await _reply(send, status, text)
         else:
             await _reply(send, 404, "weightrelay does not serve this route")
 
@@ -103,23 +100,7 @@ class Gate:
             await _reply(send, 409, "it does not hold the weights that were asked for")
             return
 
-        followers: list[Follower] = [Echo()] if ECHO_HEADER.encode() in headers else []
-        if stops := headers.get(STOPS_HEADER.encode()):
-            followers.append(Withheld(stops, _engine(scope).renderer.tokenizer.decode))
-        if _engine(scope).vllm_config.aux_output_config.enable_return_routed_experts:
-            followers.append(RoutedExperts())
-        changes = headers.get(REPLAY_HEADER.encode())
-        chats = scope["app"].state.openai_serving_chat
-        _followers.set(followers)
-        _replay.set(Replay(changes, chats) if changes else None)
-        _show_outputs_of(_engine(scope))
-        if changes and chats is not None:
-            _show_streams_of(chats)
-
         async def send_while_held(message: Message) -> None:
-            if message.get("more_body"):  # Each such message is one event.
-                for follower in followers:
-                    message = message | {"body": follower.add_to(message["body"])}
             # A request may still be with the tokenizer while a load comes and goes.
             if token == self._token:
                 await send(message)
@@ -196,36 +177,34 @@ def _lives_in_our_group(pid: int) -> bool:
     return state != b"Z" and int(group) == os.getpgrp()
 
 
-@cache
-def _show_outputs_of(engine: Any) -> None:
-    """Lets a request's followers see its tokens. vLLM has no hook for that."""
-    generate = engine.generate
-
-    def generate_in_sight(prompt: Any, sampling: Any, *more: Any, **options: Any) -> Any:
-        outputs = generate_whole_characters(
-            lambda it: generate(prompt, it, *more, **options),
-            engine.renderer.tokenizer,
-            prompt,
-            sampling,
-        )
-        for follower in _followers.get():
-            outputs = follower.follow(outputs, sampling.n)
-        return outputs
-
-    engine.generate = generate_in_sight
+async def _abort(engine: Any, names: list[str]) -> None:
+    """Each ends at once with what it has, even while the core is in a long step. It is safe under
+    any load, since no name is used twice."""
+    await engine.abort(names)
 
 
-@cache
-def _show_streams_of(chats: Any) -> None:
-    """Lets a request's `Replay` see what its stream is made from. Nor is there a hook for that."""
-    streamer = chats.chat_completion_stream_generator
+async def _end_token(engine: Any) -> object:
+    return engine.renderer.get_eos_token_id()
 
-    def stream_in_sight(*given: Any, **options: Any) -> Any:
-        if replay := _replay.get():
-            return replay.stream(streamer, *given, **options)
-        return streamer(*given, **options)
 
-    chats.chat_completion_stream_generator = stream_in_sight
+async def _is_split(engine: Any, prompts: list[list[int]], skips: bool) -> bool:
+    """Whether the text of any ends with U+FFFD, as it does inside a character."""
+
+    def look(tokenizer: Any) -> bool:
+        texts = (tokenizer.decode(ids, skip_special_tokens=skips) for ids in prompts)
+        with contextlib.suppress(OverflowError, TypeError, KeyError):  # vLLM refuses such ids.
+            return any(text.endswith("\ufffd") for text in texts)
+        return False
+
+    tokenizer = engine.renderer.tokenizer
+    return tokenizer is not None and await asyncio.to_thread(look, tokenizer)
+
+
+_CALLS: dict[str, Callable[..., Awaitable[object]]] = {
+    ABORT: _abort,
+    END_TOKEN: _end_token,
+    IS_SPLIT: _is_split,
+}
 
 
 async def _body(receive: Receive) -> bytes:
@@ -236,7 +215,6 @@ async def _body(receive: Receive) -> bytes:
     return body
 
 
-async def _reply(send: Send, status: int, text: str, flags: Sequence[str] = ()) -> None:
-    headers = [(name.encode(), b"1") for name in flags]
-    await send({"type": "http.response.start", "status": status, "headers": headers})
+async def _reply(send: Send, status: int, text: str) -> None:
+    await send({"type": "http.response.start", "status": status, "headers": []})
     await send({"type": "http.response.body", "body": text.encode()})

@@ -54,7 +54,6 @@ class Server:
     def __init__(self, setup: Setup, options: Options, files: dict[str, bytes], dtype: str) -> None:
         self.files, self.dtype = files, dtype
         self.is_warm = self.is_stalled = False
-        self.parses_reasoning = False  # as it tells at a load
         self._setup = setup
         self._options = options
         self._folder = setup.data_dir / "vllm"
@@ -174,6 +173,7 @@ class Server:
         command = [
             *(self._options.python, "-m", "weightrelay.integrations.vllm.launch"),
             "--disable-uvicorn-access-log",
+            "--enable-scale-out",  # for the routes that tokenize and decode: see `answers`
             *model_arguments(self._options, self.files, self.dtype, self._folder / "model"),
             *("--served-model-name", self._setup.model, "--uds", self._socket),
             *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),

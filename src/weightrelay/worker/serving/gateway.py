@@ -1,15 +1,16 @@
 """OpenAI's completions and chat, in front of the engine, with a tag on everything that comes back.
 
 It is no proxy. A request's body is parsed, and handed to the engine under one of two fixed names,
-so no path or header of a client's can reach the engine's other routes.
+so no path or header of a client's can reach the engine's other routes. The reply is the engine's
+own, also when a swap cuts the request: the engine is then told to abort it.
 """
 
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterator
 from functools import partial
-from typing import Annotated, NoReturn
+from typing import Annotated, NoReturn, TypeVar, get_args
 
 import msgspec
 from aiohttp import web
@@ -17,20 +18,14 @@ from aiohttp import web
 from weightrelay.config import EngineSettings
 from weightrelay.errors import Missing, Rejected, Stale, Unavailable, WeightRelayError
 from weightrelay.net.bodies import read_body
-from weightrelay.net.refusals import STATUS_OF, openai_error
 from weightrelay.runtime.stopping import OpenRequests
-from weightrelay.worker.engine import Engine, HurryingEngine, Json, Load, Request, Route
+from weightrelay.worker.engine import Engine, Json, Load, Request, Route
 from weightrelay.worker.serving.admission import counted
-from weightrelay.worker.serving.loader import Loader, Turn, describe
-from weightrelay.worker.serving.replies import (
-    Tally,
-    as_chunk,
-    as_reply,
-    encode,
-    join,
-    only_logprobs,
-)
+from weightrelay.worker.serving.loader import LONGEST_CUT_S, Loader, Turn, describe
+from weightrelay.worker.serving.replies import Stream, Whole, tag_of
 from weightrelay.worker.serving.rollouts import min_version_in_header
+
+T = TypeVar("T")
 
 _BODY_BYTES = 32 << 20
 _ALL_BODIES_BYTES = 1 << 30
@@ -38,10 +33,11 @@ _ALL_BODIES_BYTES = 1 << 30
 _MOST_VALUES, _VALUE_BYTES = 4 << 20, 40  # enough for 1,024 prompts of 4,096 token ids
 _MOST_OBJECTS, _OBJECT_BYTES = 1 << 19, 100  # lists, objects and strings
 _MOST_CHOICES = 1024
-# JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
-_LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 _LAST_WRITE_S = 60.0  # for a client to take the end of its reply
-_HURRY_S = 3.0  # for the engine to end a reply that is cut. The loader waits 5 s for its turn.
+# After a cut, for the engine to give its next answer to any request. It may give them one by one.
+_SILENCE_S = 3.0
+
+_Ids = Annotated[list[Annotated[int, msgspec.Meta(ge=0, lt=1 << 32)]], msgspec.Meta(min_length=1)]
 
 
 class _StreamOptions(msgspec.Struct):
@@ -56,6 +52,13 @@ class _Asked(msgspec.Struct):
     stream_options: _StreamOptions | None = None
     n: Annotated[int, msgspec.Meta(ge=1)] | None = None
     min_weights_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    weights_files_hash: str | None = None
+    return_text: bool | None = None
+
+
+class _Decoding(msgspec.Struct):
+    prompt_token_ids: _Ids
+    token_ids: _Ids
 
 
 class Gateway:
@@ -65,15 +68,17 @@ class Gateway:
         self._settings = settings
         self._created = int(time.time())
         self._request_count = self._bodies_bytes = 0
+        self._answered_at_s = 0.0  # by the event loop's clock, of any request
 
     def routes(self, open_requests: OpenRequests) -> list[web.RouteDef]:
         return [
-            web.post(
-                "/v1/completions", open_requests.counted(partial(self._complete, "completions"))
-            ),
-            web.post(
-                "/v1/chat/completions",
-                open_requests.counted(partial(self._complete, "chat/completions")),
+            *(
+                web.post(
+                    f"/v1/{route}{'/decode' * decodes}",
+                    open_requests.counted(partial(self._complete, route, decodes)),
+                )
+                for route in get_args(Route)
+                for decodes in (False, True)
             ),
             web.get("/v1/models", self._list_models),
             web.get("/v1/models/{model:.+}", self._show_model),
@@ -88,7 +93,7 @@ class Gateway:
         return web.json_response(self._model())
 
     def _model(self) -> Json:
-        tag = _tag(self._loader.last) if self._loader.last else {}
+        tag = tag_of(self._loader.last) if self._loader.last else {}
         model = {"id": self._settings.model, "object": "model", "created": self._created}
         return model | {"owned_by": "weightrelay"} | tag
 
@@ -96,27 +101,36 @@ class Gateway:
         if name and name != self._settings.model:
             raise Missing(f"there is no model {name[:80]!r}: ask for {self._settings.model!r}")
 
-    async def _complete(self, route: Route, http: web.Request) -> web.StreamResponse:
+    async def _complete(self, route: Route, decodes: bool, http: web.Request) -> web.StreamResponse:
         with self._room() as take_room:
             sent = await _read(http, take_room)
             take_room(_parsing_bytes(sent))
             body, asked = _parse(sent)
             self._check_model(asked.model)
+            decoding = _take_decoding(route, body) if decodes else None
             choice_count = _count_choices(route, body, asked)
             with counted():
                 turn = await self._loader.admit(_min_version(http, asked))
             with turn:
-                request = Request(turn.load.token, route, body | {"model": self._settings.model})
-                tally = Tally(request, choice_count)
-                reply = (_Stream if asked.stream else _Whole)(http, turn.load, asked)
-                failure = await self._generate(turn, request, tally, reply)
+                _check_files(turn.load, asked)
+                body["model"] = self._settings.model
+                request = Request(turn.load.token, route, body, asked.return_text is not False)
+                if request.is_streamed:
+                    wants_usage = bool(asked.stream_options and asked.stream_options.include_usage)
+                    reply: Whole | Stream = Stream(
+                        http, turn.load, request, choice_count, wants_usage
+                    )
+                else:
+                    reply = Whole(http, turn.load, request)
+                answers = (
+                    self._decode(request, decoding) if decoding else self._engine.generate(request)
+                )
+                failure = await self._pass_on(turn, request, answers, reply)
             # The turn is over, so a client that is slow to read holds up no swap.
             if failure and not reply.response.prepared:
                 raise failure
             try:
                 async with asyncio.timeout(_LAST_WRITE_S):
-                    if not (failure or tally.is_finished):
-                        await reply.add(tally.ending())
                     await reply.end(failure)
             except OSError:
                 if http.transport:
@@ -144,114 +158,64 @@ class Gateway:
             self._request_count -= 1
             self._bodies_bytes -= taken_bytes
 
-    async def _generate(
-        self, turn: Turn, request: Request, tally: Tally, reply: "_Whole | _Stream"
+    async def _decode(self, request: Request, given: _Decoding) -> AsyncGenerator[Json, None]:
+        choice = await self._engine.decode(request, given.prompt_token_ids, given.token_ids)
+        yield request.new_envelope() | {"choices": [{"index": 0} | choice]}
+
+    async def _pass_on(
+        self,
+        turn: Turn,
+        request: Request,
+        answers: AsyncGenerator[Json, None],
+        reply: Whole | Stream,
     ) -> WeightRelayError | None:
-        """Until the engine ends or fails, or the turn is cut. A client that hangs up cancels it."""
-        is_hurried = False
-
-        def cut(deadline: asyncio.Timeout) -> None:
-            nonlocal is_hurried
-            is_hurried = isinstance(engine := self._engine, HurryingEngine) and engine.hurry(
-                request
-            )
-            deadline.reschedule(asyncio.get_running_loop().time() + _HURRY_S if is_hurried else 0)
-
+        """Until the engine ends, fails or is given up. A client that hangs up cancels it."""
+        failure: WeightRelayError | None = None
         try:
-            async with (
-                contextlib.aclosing(self._engine.generate(request)) as chunks,
-                _until_cut(turn, cut),
-            ):
-                async for chunk in chunks:
-                    if turn.is_cut and (turn.unsound or not is_hurried):
+            async with contextlib.aclosing(answers), self._cuttable(turn, request, reply):
+                async for answer in answers:
+                    if turn.unsound:
                         break
-                    tally.note(chunk)
-                    await reply.add(chunk)
+                    self._answered_at_s = asyncio.get_running_loop().time()
+                    await reply.add(answer)
         except Rejected as error:
-            if not is_hurried:  # Otherwise it may be the hurry that the engine complains of.
-                return error
+            failure = error
         except Exception as error:
-            if not turn.is_cut:
-                self._loader.suspect()
-                if not tally.has_begun:  # Otherwise what it made is sound, and only unfinished.
-                    return Unavailable(f"the engine failed: {describe(error)}")
+            self._loader.suspect()
+            if not reply.is_complete:
+                failure = Unavailable(f"the engine failed: {describe(error)}")
         if turn.unsound:
             return Stale(f"version {turn.load.version} was found damaged: discard this rollout")
-        return None
+        return failure
 
+    @contextlib.asynccontextmanager
+    async def _cuttable(
+        self, turn: Turn, request: Request, reply: Whole | Stream
+    ) -> AsyncIterator[None]:
+        """Tells the engine of a cut, and raises TimeoutError in the block if it doesn't answer."""
+        loop, timer = asyncio.get_running_loop(), None
 
-@contextlib.asynccontextmanager
-async def _until_cut(turn: Turn, cut: Callable[[asyncio.Timeout], None]) -> AsyncIterator[None]:
-    """Raises TimeoutError out of whatever the block waits for, be it the engine or the client."""
-    async with asyncio.timeout(None) as deadline:
-        turn.on_cut = partial(cut, deadline)
-        try:
-            yield
-        finally:
-            turn.on_cut = lambda: None
+        def cut() -> None:
+            request.cut.set()
+            reply.stop_waiting()
+            give_up_if_silent(loop.time())
 
+        def give_up_if_silent(cut_at_s: float) -> None:
+            nonlocal timer
+            due_s = min(max(cut_at_s, self._answered_at_s) + _SILENCE_S, cut_at_s + LONGEST_CUT_S)
+            if turn.unsound or loop.time() >= due_s:
+                deadline.reschedule(0)
+            else:
+                timer = loop.call_at(due_s, give_up_if_silent, cut_at_s)
 
-class _Whole:
-    def __init__(self, http: web.Request, load: Load, _: _Asked) -> None:
-        self._http = http
-        self._tag = _tag(load)
-        self._joined: Json = {}
-        self.response = web.Response(headers=_headers(load, "application/json"))
-
-    async def add(self, chunk: Json) -> None:
-        if chunk.get("object") == "chat.completion":  # It takes the place of the chunks so far.
-            self._joined = only_logprobs(self._joined)
-        join(self._joined, chunk)
-
-    async def end(self, _: WeightRelayError | None) -> None:
-        self.response.body = encode(as_reply(self._joined) | self._tag)
-        await self.response.prepare(self._http)
-        await self.response.write_eof()
-
-
-class _Stream:
-    """Server-sent events. The headers wait for the first chunk, so that an error before it has a
-    status of its own."""
-
-    def __init__(self, http: web.Request, load: Load, asked: _Asked) -> None:
-        self._http = http
-        self._tag = _tag(load)
-        self._wants_usage = asked.stream_options and asked.stream_options.include_usage
-        self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
-
-    async def add(self, chunk: Json) -> None:
-        # Other chunks than the usage may have no choice either, such as SGLang's routed experts.
-        if chunk["choices"] or not chunk.get("usage") or self._wants_usage:
-            if not self.response.prepared:
-                await self.response.prepare(self._http)
-            await self.response.write(_event(as_chunk(chunk) | self._tag))
-
-    async def end(self, failure: WeightRelayError | None) -> None:
-        if failure:
-            status = STATUS_OF.get(type(failure), 503)
-            await self.response.write_eof(_event(openai_error(status, failure)))
-        else:
-            await self.response.write_eof(b"data: [DONE]\n\n")
-
-
-def _event(message: Json) -> bytes:
-    data = encode(message)
-    for line_break, escaped in _LINE_BREAKS.items():
-        data = data.replace(line_break, escaped)
-    return b"data: %b\n\n" % data
-
-
-def _tag(load: Load) -> Json:
-    return {"weights_version": load.version, "weights_hash": load.hash}
-
-
-def _headers(load: Load, content_type: str) -> dict[str, str]:
-    return {
-        "Content-Type": content_type,
-        "Cache-Control": "no-store",
-        "X-Weights-Version": str(load.version),
-        "X-Weights-Hash": load.hash,
-    }
+        async with asyncio.timeout(None) as deadline:
+            turn.on_cut = cut
+            try:
+                yield
+            finally:
+                turn.on_cut = lambda: None
+                if timer:
+                    timer.cancel()
 
 
 async def _read(http: web.Request, take_room: Callable[[int], None]) -> bytes:
@@ -280,11 +244,37 @@ def _parsing_bytes(sent: bytes) -> int:
 def _parse(sent: bytes) -> tuple[Json, _Asked]:
     try:
         body = msgspec.json.decode(sent, type=Json)
-        asked = msgspec.convert(body, _Asked)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise Rejected(f"send a JSON object, as OpenAI's API has it: {error}") from None
-    body.pop("min_weights_version", None)
+    asked = _convert(body, _Asked)
+    for ours in ("min_weights_version", "weights_files_hash", "return_text"):
+        body.pop(ours, None)
     return body, asked
+
+
+def _convert(body: Json, kind: type[T]) -> T:
+    try:
+        return msgspec.convert(body, kind)
+    except msgspec.ValidationError as error:
+        raise Rejected(f"fix the request: {error}") from None
+
+
+def _take_decoding(route: Route, body: Json) -> _Decoding:
+    """Leaves in the body the request that those tokens answer."""
+    decoding = _convert(body, _Decoding)
+    for name in ("prompt_token_ids", "token_ids", "stream", "stream_options"):
+        body.pop(name, None)
+    if route == "completions":
+        body["prompt"] = decoding.prompt_token_ids
+    return decoding
+
+
+def _check_files(load: Load, asked: _Asked) -> None:
+    if asked.weights_files_hash not in (None, load.files_hash):
+        raise Rejected(
+            f"version {load.version} has other files than weights_files_hash names, so token ids"
+            " may now mean something else: start the rollout again"
+        )
 
 
 def _min_version(http: web.Request, asked: _Asked) -> int:
@@ -292,19 +282,10 @@ def _min_version(http: web.Request, asked: _Asked) -> int:
 
 
 def _count_choices(route: Route, body: Json, asked: _Asked) -> int:
-    """vLLM answers each of `prompt_embeds` as one more prompt."""
-    fields = ("prompt", "prompt_embeds") if route == "completions" else ()
-    count = (asked.n or 1) * (sum(_count_prompts(body.get(it)) for it in fields) or 1)
+    count = (asked.n or 1) * Request("", route, body).prompt_count
     if count > _MOST_CHOICES:
         raise Rejected(f"ask for at most {_MOST_CHOICES} choices at once")
     return count
-
-
-def _count_prompts(given: object) -> int:
-    """A prompt may be a text or token ids, or a list of either."""
-    if isinstance(given, list) and not (given and isinstance(given[0], int)):
-        return len(given)
-    return 0 if given is None else 1
 
 
 async def _no_such_route(_: web.Request) -> NoReturn:

@@ -8,13 +8,18 @@ engine serves on, and admission refuses its rollouts as usual once it is too far
 import asyncio
 import secrets
 
+from blake3 import blake3
+
 from weightrelay.errors import WeightRelayError
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.worker.buffers import Buffers, Pin
 from weightrelay.worker.engine import CheckingEngine, Engine, Load
+from weightrelay.worker.serving.rollouts import step_of
 
 
 class Preflight:
@@ -105,5 +110,15 @@ def load_of(pin: Pin) -> Load:
     data = file.view[len(buffer.header) :]
     folder, names = buffer.folder, tuple(buffer.layout.files)
     return Load(
-        token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages
+        *(token, pin.version, pin.hash, buffer.path, layout, data, folder, names, file.drop_pages),
+        chunk_hashes=pin.manifest.chunk_hashes,
+        step=step_of(pin.manifest),
+        run=pin.manifest.attempt.fence,
+        files_hash=_hash_files(pin.manifest),
     )
+
+
+def _hash_files(manifest: Manifest) -> str:
+    """The files' chunks follow those of the weights."""
+    hashes = manifest.chunk_hashes[manifest.layout.weights.chunk_count * HASH_BYTES :]
+    return blake3("\n".join(manifest.layout.files).encode() + hashes).hexdigest(16)

@@ -1,143 +1,139 @@
-"""OpenAI's streamed chunks: which choices they leave open, and the whole reply that they add up to.
+"""An engine's answer on its way to the client, whole or as a stream, with the tag added."""
 
-Engines add fields of their own, so the joining goes by shape: lists are extended, objects merged,
-generated text appended, and of anything else the last value stands.
-"""
-
-import io
-import secrets
-import time
+import asyncio
+import contextlib
 
 import msgspec
+from aiohttp import web
 
-from weightrelay.worker.engine import FINAL_MESSAGE, WITHHELD, Json, Request
+from weightrelay.errors import WeightRelayError
+from weightrelay.net.refusals import STATUS_OF, openai_error
+from weightrelay.worker.engine import UNFINISHED, Json, Load, Request
+from weightrelay.worker.serving.rollouts import tag_headers
 
-UNFINISHED = "abort"  # the `finish_reason` of a choice that was cut short, as in vLLM and SGLang
-
-_TEXTS = frozenset(["text", "content", "refusal", "reasoning", "reasoning_content", "arguments"])
-_INDEXED = frozenset(["choices", "tool_calls"])
-_SENT_WHOLE = frozenset(["prompt_token_ids", "prompt_logprobs"])
 _ENVELOPE = ("id", "object", "created", "model")
+# JSON may hold these as they are, but some clients, such as httpx, would end an event's line there.
+_LINE_BREAKS = {chr(code).encode(): b"\\u%04x" % code for code in (0x85, 0x2028, 0x2029)}
 
 
-def _text_of(value: object) -> str:
-    assert isinstance(value, io.StringIO)
-    return value.getvalue()
+def tag_of(load: Load) -> Json:
+    return {
+        "weights_version": load.version,
+        "weights_hash": load.hash,
+        "weights_step": load.step,
+        "weights_run": load.run,
+    }
 
 
-encode = msgspec.json.Encoder(enc_hook=_text_of).encode
+class Whole:
+    def __init__(self, http: web.Request, load: Load, request: Request) -> None:
+        self._http, self._request = http, request
+        self._tag = tag_of(load) | {"weights_files_hash": load.files_hash}
+        self.is_complete = False
+        self.response = web.Response(headers=_headers(load, "application/json"))
+
+    async def add(self, reply: Json) -> None:
+        self.response.body = msgspec.json.encode(_as_asked(self._request, reply) | self._tag)
+        self.is_complete = True
+
+    def stop_waiting(self) -> None:
+        """Nothing is written before `end`."""
+
+    async def end(self, _: WeightRelayError | None) -> None:
+        await self.response.prepare(self._http)
+        await self.response.write_eof()
 
 
-class Tally:
-    """Follows a stream, so as to end it properly wherever it stops."""
+class Stream:
+    """Server-sent events. The headers wait for the first chunk, so that an error before it has a
+    status of its own."""
 
-    def __init__(self, request: Request, choice_count: int) -> None:
-        self._is_chat = request.route == "chat/completions"
-        self._model = request.body["model"]
+    def __init__(
+        self, http: web.Request, load: Load, request: Request, choice_count: int, wants_usage: bool
+    ) -> None:
+        self._http, self._request, self._wants_usage = http, request, wants_usage
+        self._tag = tag_of(load)
+        self._envelope = request.new_envelope()
         self._open = set(range(choice_count))
-        self._first: Json | None = None
-        self._withheld: dict[int, Json] = {}  # by choice
+        self._unsent = bytearray()
+        self._writing: asyncio.Timeout | None = None
+        self.response = web.StreamResponse(headers=_headers(load, "text/event-stream"))
 
     @property
-    def has_begun(self) -> bool:
-        return self._first is not None
-
-    @property
-    def is_finished(self) -> bool:
+    def is_complete(self) -> bool:
         return not self._open
 
-    def note(self, chunk: Json) -> None:
-        """Takes out of the chunk what is not for the client yet."""
-        for choice in chunk["choices"]:
-            self._withheld[choice["index"]] = choice.pop(WITHHELD, {})
-            if choice.get("finish_reason"):
-                self._open.discard(choice["index"])
-        self._first = self._first or chunk
-
-    def ending(self) -> Json:
-        """A chunk that marks every open choice unfinished, and gives the rest of its text."""
-        first = self._first or {
-            "id": f"{'chatcmpl' if self._is_chat else 'cmpl'}-{secrets.token_hex(8)}",
-            "object": "chat.completion.chunk" if self._is_chat else "text_completion",
-            "created": int(time.time()),
-            "model": self._model,
+    async def add(self, answer: Json) -> None:
+        """Waits for a slow client, which holds the engine back, but only until a cut."""
+        self._envelope = {key: answer.get(key) for key in _ENVELOPE} | {
+            "object": self._envelope["object"]
         }
-        return {key: first.get(key) for key in _ENVELOPE} | {
-            "choices": [
-                {"index": index, **self._rest(index), "finish_reason": UNFINISHED}
-                for index in sorted(self._open)
-            ]
-        }
+        self._open -= {it["index"] for it in answer["choices"] if it.get("finish_reason")}
+        # Other chunks than the usage may have no choice either, such as SGLang's routed experts.
+        if answer["choices"] or not answer.get("usage") or self._wants_usage:
+            self._unsent += _event(_as_chunk(_as_asked(self._request, answer)) | self._tag)
+        if self._unsent and not self._request.cut.is_set():
+            with contextlib.suppress(TimeoutError):
+                try:
+                    async with asyncio.timeout(None) as self._writing:
+                        await self._flush()
+                finally:
+                    self._writing = None
 
-    def _rest(self, index: int) -> Json:
-        rest = self._withheld.get(index, {})
-        return {"delta": {"content": ""} | rest} if self._is_chat else {"text": ""} | rest
+    def stop_waiting(self) -> None:
+        """A write that is interrupted loses nothing: its bytes are with the transport."""
+        if self._writing:
+            self._writing.reschedule(0)
 
-
-def join(whole: Json, part: Json) -> None:
-    for key, value in part.items():
-        so_far = whole.get(key)
-        if value is None or (value == "" and key not in _TEXTS):
-            whole.setdefault(key, value)
-        elif isinstance(value, str) and key in _TEXTS:
-            if so_far is None:
-                so_far = whole[key] = io.StringIO()  # Adding strings would take quadratic time.
-            so_far.write(value)
-        elif isinstance(value, dict):
-            whole[key] = so_far or {}
-            join(whole[key], value)
-        elif isinstance(value, list) and key in _INDEXED:
-            items = whole[key] = so_far or {}
-            for position, item in enumerate(value):
-                join(items.setdefault(item.get("index", position), {}), item)
-        elif isinstance(value, list) and key not in _SENT_WHOLE:
-            whole[key] = so_far or []
-            whole[key] += value
+    async def end(self, failure: WeightRelayError | None) -> None:
+        if failure:
+            self._unsent += _event(openai_error(STATUS_OF.get(type(failure), 503), failure))
         else:
-            whole[key] = value
+            if self._open:  # vLLM says nothing of a choice that is cut before its first token.
+                ending = self._request.text_field("") | {"finish_reason": UNFINISHED}
+                choices = [{"index": index} | ending for index in sorted(self._open)]
+                self._unsent += _event(self._envelope | {"choices": choices} | self._tag)
+            self._unsent += b"data: [DONE]\n\n"
+        await self._flush()
+        await self.response.write_eof()
+
+    async def _flush(self) -> None:
+        if not self.response.prepared:
+            await self.response.prepare(self._http)
+        data, self._unsent = self._unsent, bytearray()
+        await self.response.write(data)
 
 
-def only_logprobs(whole: Json) -> Json:
-    choices = whole.get("choices", {})
-    return {"choices": {index: {"logprobs": it.get("logprobs")} for index, it in choices.items()}}
+def _as_asked(request: Request, answer: Json) -> Json:
+    if request.wants_text:
+        return answer
+    return answer | {"choices": [choice | _no_text(choice) for choice in answer["choices"]]}
 
 
-def as_reply(whole: Json) -> Json:
-    """What was joined, in the shape of a reply that was never streamed. Give it to `encode`."""
-    choices = _listed(whole["choices"])
+def _no_text(choice: Json) -> Json:
+    empty = {"text": "", "message": {"role": "assistant", "content": ""}, "delta": {}}
+    return {field: value for field, value in empty.items() if field in choice}
+
+
+def _as_chunk(answer: Json) -> Json:
+    """An engine may answer a chat with one whole reply, which a client that streams can't read."""
+    if answer.get("object") != "chat.completion":
+        return answer
+    choices = [dict(choice) for choice in answer["choices"]]
     for choice in choices:
-        choice.setdefault("logprobs", None)
-        if "delta" in choice or "message" in choice:
-            message = choice.pop("delta", None) or choice.get("message") or {}
-            message = choice.pop(FINAL_MESSAGE, message)
-            choice["message"] = {"role": "assistant", "content": None} | message
-            if "tool_calls" in message:
-                choice["message"]["tool_calls"] = _listed(message["tool_calls"] or {})
-    reply = whole | {"object": whole["object"].removesuffix(".chunk"), "choices": choices}
-    if not reply.get("usage") and (usage := _count_usage(reply)):
-        reply["usage"] = usage
-    return reply
+        delta = choice["delta"] = dict(choice.pop("message"))
+        if calls := delta.get("tool_calls"):
+            delta["tool_calls"] = [call | {"index": index} for index, call in enumerate(calls)]
+    return answer | {"object": "chat.completion.chunk", "choices": choices}
 
 
-def as_chunk(part: Json) -> Json:
-    """An engine may answer with one whole reply, which a client that streams could not read."""
-    if part.get("object") != "chat.completion":
-        return part
-    choices = [dict(choice) for choice in part["choices"]]
-    for choice in choices:
-        choice["delta"] = choice.pop("message")
-    return part | {"object": "chat.completion.chunk", "choices": choices}
+def _event(message: Json) -> bytes:
+    data = msgspec.json.encode(message)
+    for line_break, escaped in _LINE_BREAKS.items():
+        data = data.replace(line_break, escaped)
+    return b"data: %b\n\n" % data
 
 
-def _listed(items: dict[int, Json]) -> list[Json]:
-    return [items[index] for index in sorted(items)]
-
-
-def _count_usage(reply: Json) -> Json | None:
-    """An engine that is stopped never says it."""
-    prompts = {tuple(part.get("prompt_token_ids") or ()) for part in (reply, *reply["choices"])}
-    has_ids = any(choice.get("token_ids") is not None for choice in reply["choices"])
-    if not (has_ids and (given := sum(map(len, prompts)))):
-        return None
-    made = sum(len(choice.get("token_ids") or ()) for choice in reply["choices"])
-    return {"prompt_tokens": given, "completion_tokens": made, "total_tokens": given + made}
+def _headers(load: Load, content_type: str) -> dict[str, str]:
+    tag = tag_headers(load.version, load.hash, load.step, load.run)
+    return {"Content-Type": content_type, "Cache-Control": "no-store"} | tag

@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+import re
 from typing import Annotated
 
 import msgspec
 from aiohttp import web
 
 from weightrelay.errors import Corrupt, Rejected, Stale, Unavailable
+from weightrelay.protocol.manifest import Manifest
 from weightrelay.worker.buffers import Pin
 from weightrelay.worker.serving.admission import Admission
 from weightrelay.worker.standin import generate
@@ -44,15 +46,28 @@ class Rollouts:
                 tokens = await _generate(pin, rollout)
         if pin.unsound:
             raise Stale(f"version {pin.version} was found damaged in memory during this rollout")
+        step, run = step_of(pin.manifest), pin.manifest.attempt.fence
         reply = {
             "worker": self._worker_name,
             "version": pin.version,
             "hash": pin.hash,
+            "step": step,
+            "run": run,
             "tokens": tokens,
             "finished": len(tokens) == rollout.max_tokens,
         }
-        headers = {"X-Weights-Version": str(pin.version), "X-Weights-Hash": pin.hash}
-        return web.json_response(reply, headers=headers)
+        return web.json_response(reply, headers=tag_headers(pin.version, pin.hash, step, run))
+
+
+def step_of(manifest: Manifest) -> int | None:
+    """The trainer's step, unless it gave none, or a label of that name that is no number."""
+    label = manifest.labels.get("step", "")
+    return int(label) if re.fullmatch(r"-?[0-9]{1,18}", label) else None
+
+
+def tag_headers(version: int, hash: str, step: int | None, run: int) -> dict[str, str]:
+    tag = {"Version": version, "Hash": hash, "Step": step, "Run": run}
+    return {f"X-Weights-{name}": str(value) for name, value in tag.items() if value is not None}
 
 
 def min_version_in_header(request: web.Request) -> int:

@@ -1,0 +1,144 @@
+"""Passes a request to vLLM, and its own answer back. What it would answer wrongly is refused."""
+
+import secrets
+from collections.abc import AsyncGenerator
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from weightrelay.errors import Rejected, Unavailable
+from weightrelay.integrations.streams import aborting, check_sizes, posting, read_chunks
+from weightrelay.integrations.vllm.gate import ABORT, END_TOKEN, IS_SPLIT, TOKEN_HEADER
+from weightrelay.worker.engine import UNFINISHED, Json, Request
+
+_NAME = "vLLM"
+_GRAMMARS = ("structured_outputs", "response_format", "tools")
+# All that it says when its scheduler ends one request. A server that dies has other words.
+_REQUEST_FAILED = f"{_NAME}: Internal server error"
+_REFUSED_OPTIONS = {
+    "kv_transfer_params": "it may bring in a cache of other weights",
+    "ec_transfer_params": "it may bring in a cache of other weights",
+    "logprob_token_ids": "vLLM then gives the other requests of its batch false top logprobs",
+}
+
+
+def check_options(body: Json) -> None:
+    extras = body.get("vllm_xargs")  # vLLM looks for some options there too.
+    for option, harm in _REFUSED_OPTIONS.items():
+        if body.get(option) or (isinstance(extras, dict) and extras.get(option)):
+            raise Rejected(f"leave out {option}: {harm}")
+    check_sizes(body)
+
+
+class Exchange:
+    """The calls to the server that one request needs."""
+
+    def __init__(self, session: aiohttp.ClientSession, request: Request) -> None:
+        self._session, self._request, self._body = session, request, request.body
+        self._route = f"/v1/{request.route}"
+        self._id = secrets.token_hex(16)
+        self._headers = {TOKEN_HEADER: request.token, "X-Request-Id": self._id}
+
+    async def generate(self) -> AsyncGenerator[Json, None]:
+        await self._check_prompts()
+        try:
+            async with (
+                aborting(self._request, self._abort),
+                posting(_NAME, self._session, self._route, self._body, self._headers) as reply,
+            ):
+                if reply.content_type == "text/event-stream":
+                    async for chunk in read_chunks(_NAME, reply):
+                        yield chunk
+                    return
+                whole = msgspec.json.decode(await reply.read())
+        except Unavailable as error:  # A client would try it again and again.
+            if str(error) == _REQUEST_FAILED and any(map(self._body.get, _GRAMMARS)):
+                raise Rejected(
+                    "vLLM failed this request, as it does when a grammar leaves no token to pick:"
+                    " check that, bad_words, allowed_token_ids and min_tokens"
+                ) from None
+            raise
+        if self._request.cut.is_set():
+            await self._mark_unfinished_calls(whole["choices"])
+        yield whole
+
+    async def decode(self, prompt_ids: list[int], ids: list[int]) -> Json:
+        made = {"prompt_token_ids": prompt_ids, "choices": [{"index": 0, "token_ids": ids}]}
+        if not self._request.is_chat:
+            return {"text": await self._text_of(made, self._body)}
+        await self._check_like_a_completion(made)
+        given = {"generate_response": made, "chat_request": self._body}
+        [choice] = (await self._call(f"{self._route}/derender", given))["choices"]
+        return {"message": choice["message"]}
+
+    async def _text_of(self, made: Json, completion: Json) -> str:
+        given = {"generate_responses": [made], "completion_request": completion}
+        return str((await self._call("/v1/completions/derender", given))["choices"][0]["text"])
+
+    async def _call(self, route: str, body: Json) -> Any:
+        async with posting(_NAME, self._session, route, body, self._headers) as reply:
+            return msgspec.json.decode(await reply.read())
+
+    async def _abort(self) -> None:
+        """vLLM names a request after its id, and numbers the prompts of a completion."""
+        names = [f"cmpl-{self._id}-{index}" for index in range(self._request.prompt_count)]
+        await self._call(
+            ABORT, {"names": [f"chatcmpl-{self._id}"] if self._request.is_chat else names}
+        )
+
+    async def _mark_unfinished_calls(self, choices: list[Json]) -> None:
+        """vLLM says "tool_calls" of any whole choice in which it finds a call, even if it was cut
+        in the next. Without token ids, one that had just ended can't be told from that."""
+        for choice in choices:
+            if choice["finish_reason"] == "tool_calls" and choice.get("stop_reason") is None:
+                last_ids = (choice.get("token_ids") or [])[-1:]
+                if self._body.get("ignore_eos") or last_ids != [await self._call(END_TOKEN, {})]:
+                    choice["finish_reason"] = UNFINISHED
+
+    async def _check_prompts(self) -> None:
+        """If the text of a prompt ends with U+FFFD, as it does inside a character, vLLM begins the
+        reply's text with the whole prompt, and looks for stop strings in that."""
+        body = self._body
+        if not (self._request.wants_text or body.get("stop")):
+            return
+        given = body.get("messages" if self._request.is_chat else "prompt")
+        if not isinstance(given, list):
+            given = [given]
+        if given and isinstance(given[0], int):
+            given = [given]
+        is_truncated = body.get("truncate_prompt_tokens") is not None
+        texts = [it for it in given if not isinstance(it, list)]
+        if is_truncated or "\ufffd".encode() in msgspec.json.encode(texts):
+            rendered = await self._render()
+            prompts = [it["token_ids"] for it in rendered]
+        else:
+            prompts = [it for it in given if isinstance(it, list)]
+        skips = body.get("skip_special_tokens") is not False
+        if prompts and await self._call(IS_SPLIT, {"prompts": prompts, "skips": skips}):
+            raise Rejected(
+                "a prompt ends inside a character, or with U+FFFD, and vLLM would repeat it in the"
+                " reply's text: end it otherwise, or leave out stop and ask for token ids alone,"
+                " with return_text false"
+            )
+
+    async def _check_like_a_completion(self, made: Json) -> None:
+        """A parser may give a chat a grammar, as for strict tools, or keep its special tokens."""
+        [rendered] = await self._render()
+        sampling = rendered["sampling_params"]
+        if sampling.get("structured_outputs"):
+            raise Rejected("this chat has a grammar, which a completion of its token ids lacks")
+        asked = self._body.get("skip_special_tokens") is not False
+        if sampling.get("stop") and sampling.get("skip_special_tokens", True) != asked:
+            bodies = [{"prompt": "-", "skip_special_tokens": it} for it in (True, False)]
+            if len({await self._text_of(made, it) for it in bodies}) > 1:
+                raise Rejected(
+                    "vLLM looks for this chat's stop strings in its special tokens too: set"
+                    " skip_special_tokens to false, so that a completion does the same"
+                )
+
+    async def _render(self) -> list[Json]:
+        """Each prompt's token ids and options, as vLLM would give them to its core."""
+        body = self._body | {"stream": False, "stream_options": None, "use_beam_search": False}
+        rendered = await self._call(f"{self._route}/render", body)
+        return [rendered] if self._request.is_chat else list(rendered)
