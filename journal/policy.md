@@ -31,6 +31,10 @@ own, and that one is reversed. This also stops undoing a trainer's `key_mapping`
 The result is checked on tensors without values: no element twice, none missing, no change in place, and no pattern left in a name. Of the 266
 causal and image-text entries of the auto classes, 234 could be built from their defaults on the meta device, and the rule and the check refused none.
 
+One conversion passes that check and is still not reversed: Qwen3-VL's experts are transposed only if their shape is not the model's, which
+on the way back it always is. vLLM 0.32 transposes them regardless (read, not run), so we turn them back ourselves. If one is square, transformers would
+read that wrongly, so then all stay as they are in memory.
+
 **A wrong guess:** that a dequantised model is a plain one. compressed-tensors leaves its scales on the layers, and goes on rounding
 activations. Without `dequantize` it unpacks itself at the first forward pass, and keeps its quantizer and its `quantization_config`.
 

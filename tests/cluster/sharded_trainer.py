@@ -73,6 +73,7 @@ def _cases() -> Iterator[tuple[str, Any]]:
         yield f"fsdp1-{is_flat}", (old := FullyShardedDataParallel(_model(), **options))
     old.set_state_dict_type(old, StateDictType.SHARDED_STATE_DICT)
     yield "fsdp1-shards", old.state_dict()
+    yield "fsdp1-shards-inside", old.module  # as the Trainer gives its callbacks
     masked = _model()
     masked.register_buffer("mask", torch.eye(8).to_sparse(), persistent=False)
     yield "fsdp1-unsaved-buffer", FullyShardedDataParallel(masked, device_id=torch.device("cpu"))

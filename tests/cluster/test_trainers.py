@@ -50,6 +50,7 @@ def test_torchrun_ranks_give_the_hash_of_the_whole_model(launch: Launch, tmp_pat
         assert outcomes(case) == {cli("hash", tmp_path / f"{case}.safetensors").stdout.split()[0]}
     assert all("partial sum" in outcome for outcome in outcomes("partial"))
     assert all("ShardedTensor" in outcome for outcome in outcomes("fsdp1-shards"))
+    assert all("an FSDP1 module around" in it for it in outcomes("fsdp1-shards-inside"))
     for case, words in {"miscut": "not cut as", "complex": "complex", "freed": "freed"}.items():
         assert all(words in outcome for outcome in outcomes(f"one-rank-{case}"))
 

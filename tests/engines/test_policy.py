@@ -14,7 +14,7 @@ from torch.nn.utils import parametrizations, prune
 from transformers.core_model_loading import Chunk, Concatenate, WeightConverter, WeightRenaming
 
 from tests.engines import models
-from tests.engines.training import tiny_experts, tiny_model, with_lora
+from tests.engines.training import seeing_experts, tiny_experts, tiny_model, with_lora
 from tests.publisher.reading import Bits, bits_of, published
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.blocking import _files_for
@@ -209,6 +209,20 @@ def test_names_that_the_trainer_mapped_as_it_loaded_are_not_brought_back(tmp_pat
     assert published(mapped) == published(model) == bits_of(tensors)
 
 
+@pytest.mark.parametrize("size", [48, 64], ids=["oblong", "square"])
+def test_experts_that_were_transposed_as_they_loaded_are_turned_back(
+    tmp_path: Path, size: int
+) -> None:
+    (model := seeing_experts(size)).save_pretrained(tmp_path)
+    tensors = load_file(tmp_path / "model.safetensors")
+    if size == 48:  # as the release has them, and engines read them
+        tensors |= {n: it.mT.contiguous() for n, it in tensors.items() if ".experts." in n}
+        save_file(tensors, tmp_path / "model.safetensors", {"format": "pt"})
+    again = transformers.AutoModelForImageTextToText.from_pretrained(tmp_path)
+    assert bits_of(again.state_dict()) == bits_of(model.state_dict())
+    assert published(again) == published(model) == bits_of(tensors)
+
+
 class Halving(Concatenate):  # type: ignore[misc]
     """Its reverse cuts a tensor in two, and spoils that."""
 
@@ -245,6 +259,6 @@ def halving(spoil: Callable[[Any, Any], tuple[Any, Any]]) -> Any:
 def test_a_conversion_that_loses_or_repeats_elements_is_refused(
     monkeypatch: pytest.MonkeyPatch, conversion: Any, words: str
 ) -> None:
-    monkeypatch.setattr(checkpoint, "_own_conversions", lambda _: [conversion])
+    monkeypatch.setattr(checkpoint, "_own_conversions", lambda *_: [conversion])
     with pytest.raises(BadWeights, match=words):
         published(tiny_model())

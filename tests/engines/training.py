@@ -56,6 +56,19 @@ def shrunk(kind: str, auto: str = "AutoModelForCausalLM") -> Any:
     return getattr(transformers, auto).from_config(config)
 
 
+def seeing_experts(expert_size: int = 48) -> Any:
+    """Its checkpoint has the experts transposed."""
+    torch.manual_seed(0)
+    text = _SMALL | {"num_hidden_layers": 1, "moe_intermediate_size": expert_size, "num_experts": 3}
+    del text["num_local_experts"]
+    vision = {"depth": 1, "hidden_size": 32, "intermediate_size": 32, "out_hidden_size": 64}
+    vision |= {"num_position_embeddings": 16, "patch_size": 2}
+    config = transformers.AutoConfig.for_model(
+        "qwen3_vl_moe", text_config=text, vision_config=vision
+    )
+    return transformers.AutoModelForImageTextToText.from_config(config)
+
+
 def with_lora(model: Any, **options: Any) -> Any:
     options = {"target_modules": "all-linear", "init_lora_weights": False, **options}
     model = peft.get_peft_model(model, peft.LoraConfig(**{"task_type": "CAUSAL_LM"} | options))
@@ -65,12 +78,14 @@ def with_lora(model: Any, **options: Any) -> Any:
 
 
 def to_shard() -> list[Any]:
-    """With fused experts, with LoRA, with a head that the checkpoint renames by its class, and
-    with tensors that it computes."""
+    """With fused experts, with LoRA, with a head that the checkpoint renames by its class, with
+    tensors that it computes or transposes, and within another module."""
     renamed = tiny_model("gpt_neox", tie_word_embeddings=False)
     computed = shrunk("step3p7", "AutoModelForImageTextToText")
     computed = with_lora(computed, target_modules=r".*language_model.*o_proj", task_type=None)
-    return [tiny_experts(), with_lora(tiny_model()), renamed, computed]
+    held = torch.nn.Module()
+    held.policy, held.value_head = tiny_experts(), torch.nn.Linear(64, 1)
+    return [tiny_experts(), with_lora(tiny_model()), renamed, computed, seeing_experts(), held]
 
 
 def tiny_tokenizer() -> Any:

@@ -8,11 +8,12 @@ how the model was loaded, as by a quantizer, so it is given only the architectur
 import math
 import re
 from collections import Counter
+from dataclasses import replace
 from typing import Any
 
 import torch
 from transformers.conversion_mapping import get_model_conversion_mapping
-from transformers.core_model_loading import revert_weight_conversion
+from transformers.core_model_loading import PrefixChange, revert_weight_conversion
 
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
@@ -40,8 +41,8 @@ def as_saved(
 
     `model` must be a copy, as its list of conversions is replaced.
     """
-    model._weight_conversions = _own_conversions(model)
     blanks = {name: _blank(it, _MARK if name in uncast else None) for name, it in state.items()}
+    model._weight_conversions = _own_conversions(model, blanks)
     names = {blank.untyped_storage(): name for name, blank in blanks.items()}
     with _NoCopies():
         views = _reverted(model, dict(blanks))
@@ -60,12 +61,13 @@ def as_saved(
     return saved, {name for name, view in views.items() if view.dtype == _MARK}
 
 
-def _own_conversions(model: Any) -> list[Any] | None:
-    """Of those that loaded the model, if it was loaded. None leaves the choice to transformers."""
-    if not (used := getattr(model, "_weight_conversions", None)):
-        return used
-    known, own = get_model_conversion_mapping(model, add_legacy=False), []
-    is_still_quantised = is_quantised(model)
+def _own_conversions(model: Any, blanks: dict[str, Any]) -> list[Any]:
+    """Of those that loaded the model, if it was loaded."""
+    known = get_model_conversion_mapping(model, add_legacy=False)  # They are copies.
+    _transpose_back(known, blanks)
+    if (used := getattr(model, "_weight_conversions", None)) is None:
+        return [it for it in known if not isinstance(it, PrefixChange)]  # as transformers would
+    own, is_still_quantised = [], is_quantised(model)
     for conversion in used:
         original = next((it for it in known if _was_made_from(conversion, it)), None)
         by_quantizer = [type(it).__name__ for it in _steps(conversion) if _is_a_quantizers(it)]
@@ -79,6 +81,27 @@ def _own_conversions(model: Any) -> list[Any] | None:
                 " load it dequantised, or publish the folder that save_pretrained writes"
             )
     return own
+
+
+def _transpose_back(conversions: list[Any], blanks: dict[str, Any]) -> None:
+    """transformers transposes Qwen3-VL's experts if their shape shows a need, and so never back.
+
+    Engines expect them as they were released. But transformers would misread a square one.
+    """
+    guesses = [
+        (it, step)
+        for it in conversions
+        for step in _steps(it)
+        if getattr(step, "check_dims", False)
+    ]
+    if not any(
+        blank.shape[step.dim0] == blank.shape[step.dim1]
+        for conversion, step in guesses
+        for name, blank in blanks.items()
+        if name.endswith(tuple(conversion.target_patterns))
+    ):
+        for _, step in guesses:
+            step.check_dims = False
 
 
 def _steps(conversion: Any) -> list[Any]:
@@ -157,6 +180,9 @@ def _same_view(name: str, fused: Any, view: Any) -> Any:
     local, offset = _unmerged(name, fused), view.storage_offset()
     if is_sharded(local):
         row_size = math.prod(local.shape[1:])
+        has_all_rows = view.shape[:1] == local.shape[:1] and view.stride(0) == row_size
+        if has_all_rows and offset + reach_of(view[0]) < row_size:  # as transposed experts do
+            return _in_each_row(own_part(name, local), view)
         is_in_one_row = offset % row_size + reach_of(view) < row_size  # as one expert is
         local = own_part(name, local) if is_in_one_row else local.full_tensor()
         if isinstance(local, Rows):
@@ -166,3 +192,12 @@ def _same_view(name: str, fused: Any, view: Any) -> Any:
         return None
     local = local.contiguous()
     return local.as_strided(view.shape, view.stride(), local.storage_offset() + offset)
+
+
+def _in_each_row(own: Any, view: Any) -> Any:
+    if isinstance(own, Rows):
+        return replace(own, array=_in_each_row(own.array, view))
+    if own is None:
+        return None
+    own, shape = own.contiguous(), (len(own), *view.shape[1:])
+    return own.as_strided(shape, view.stride(), own.storage_offset() + view.storage_offset())
