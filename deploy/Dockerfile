@@ -1,5 +1,5 @@
 # From the repository's root:
-#   docker build -f deploy/Dockerfile -t weightrelay:0.1.0 .
+#   docker build -f deploy/Dockerfile -t weightrelay:0.2.0 .
 #   docker build -f deploy/Dockerfile -t weightrelay-etcd:3.4.23 --target etcd .
 # The Debian release fixes its packages' versions, and constraints.txt those of Python's.
 # hadolint global ignore=DL3008

@@ -76,6 +76,9 @@ class Security(_Section, frozen=True):
     # could then read and replace the weights. Turn it on only for a trial on a closed network. See
     # journal/security.md.
     allow_plaintext: bool = False
+    # The user that workers run as, by name or number. `attach` believes a worker of this user's, of
+    # the reader's own or of root's, and no other.
+    worker_user: str | int = "weightrelay"
 
 
 class BucketSettings(_Section, frozen=True):
@@ -180,11 +183,6 @@ class Cluster(_Section, frozen=True, kw_only=True):
         stores = [(it.name, it.address, it.failure_domain) for it in self.stores]
         relays = [(it.name, it.address, it.region) for it in self.relays]
         return zlib.crc32(msgspec.json.encode([self.etcd, stores, relays]))
-
-    @property
-    def addresses_tag(self) -> int:
-        """What the release before reports in place of `members_tag`."""
-        return zlib.crc32(" ".join(self.members).encode())
 
     @property
     def keys_dir(self) -> Path | None:

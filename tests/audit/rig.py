@@ -34,6 +34,7 @@ from weightrelay.config import EngineSettings, Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.namespaces import Namespaces
 from weightrelay.local.network import Host
+from weightrelay.net.compatibility import HEADERS
 
 now, sleep, thread, together = time.monotonic, asyncio.sleep, asyncio.to_thread, asyncio.gather
 FULL_WEIGHTS_S = 112  # the brief's ratio of the model to the link
@@ -623,7 +624,7 @@ class Rig:
                 "POST" if body else "GET",
                 f"{scheme}://{self.c.address(node)}{path}",
                 json=body,
-                headers=key,
+                headers=key if may else HEADERS | (key or {}),
                 ssl=tls,
                 timeout=aiohttp.ClientTimeout(10),
             ) as reply:

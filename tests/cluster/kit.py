@@ -20,6 +20,7 @@ from weightrelay.config import PORTS, Settings, split_address
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.net.compatibility import HEADERS
 from weightrelay.worker.standin import generate
 
 # Versions a third of a second apart, for tests that need many and don't mind being refused.
@@ -93,8 +94,9 @@ def send(
     body: bytes | None = None,
     headers: dict[str, str] | None = None,
 ) -> Reply:
+    """As a node, unless `headers` are given."""
     with closing(to.connect(timeout_s=120)) as connection:
-        connection.request(method, path, body, headers or {})
+        connection.request(method, path, body, HEADERS if headers is None else headers)
         reply = connection.getresponse()
         return Reply(reply.status, dict(reply.headers), reply.read())
 

@@ -6,12 +6,8 @@ import shutil
 from pathlib import Path
 from types import SimpleNamespace
 from typing import Any, cast
-from unittest.mock import patch
 
-import msgspec
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 import weightrelay
 from tests.cluster.kit import Trainer, flatten, rollout
@@ -142,18 +138,3 @@ def test_a_version_whose_files_are_deleted_during_its_check_is_not_skipped(
         wait_until(lambda: lab.status()["version"] == 2, "the engine to have version 2")
         wait_until(lambda: _gives_a_whole_pin(lab.local), "a pin, with no new version")
         assert "skipping" not in lab.local.log_path(WORKER).read_text()
-
-
-def test_a_reader_takes_the_files_of_a_worker_that_does_not_name_them(launch: Launch) -> None:
-    """As one of the last release doesn't."""
-    files = {"config.json": b"{}", "additional_chat_templates/tools.jinja": b"hi"}
-    local, decode = launch(workers=1), msgspec.json.decode
-    with weightrelay.Publisher(local.config_path) as publisher:
-        local.wait_for_version(publisher.publish({"w": np.ones(4)}, files=files).number)
-
-    def as_of_old(line: bytes, type: Any) -> Any:
-        return replace(decode(line, type=type), file_names=None)
-
-    worker = weightrelay.attach(local.config_path, "us-worker-1")
-    with patch("msgspec.json.decode", as_of_old), worker.pin() as weights:
-        assert weights.files == files

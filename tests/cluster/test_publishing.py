@@ -24,6 +24,7 @@ from tests.cluster.kit import (
     versions_on_disk,
 )
 from tests.conftest import Launch
+from tests.net.stand_in import NUMBER_LINE
 from tests.waiting import wait_until
 from weightrelay.config import split_address
 from weightrelay.errors import BadLog, BadWeights, Corrupt, NoSpace
@@ -353,13 +354,15 @@ def test_a_trainer_frozen_in_mid_upload_does_not_keep_the_next_one_out(
     local = launch(workers=0)
     tls = Keyring(local.cluster, Role.TRAINER).client_context(Role.STORE)
     assert tls is not None
-    head = f"PUT /pieces/1-1-{0:016x}/p0 HTTP/1.1\r\nHost: x\r\nContent-Length: {16 << 20}\r\n\r\n"
+    head = f"PUT /pieces/1-1-{0:016x}/p0 HTTP/1.1\r\nHost: x\r\nContent-Length: {16 << 20}\r\n"
     with contextlib.ExitStack() as stack:
         frozen = []
         for store in [*STORES] * 6:  # Six such pieces take all of a store's room for writing.
             plain = socket.create_connection(split_address(local.address(store)))
             frozen.append(tls.wrap_socket(plain, server_hostname=Role.STORE.host_name))
-            stack.enter_context(frozen[-1]).sendall(head.encode() + b"the first few bytes")
+            stack.enter_context(frozen[-1]).sendall(
+                head.encode() + NUMBER_LINE + b"\r\nthe first few bytes"
+            )
         assert train(local).publish().number == 1
         assert all(b" 503 " in connection.recv(1024) for connection in frozen)
 

@@ -21,6 +21,7 @@ from msgspec.structs import replace
 from tests.cluster.kit import Trainer, files_of
 from tests.fuzz.metered import Metered
 from tests.fuzz.values import largest
+from tests.net.stand_in import as_a_node
 from tests.ports import reserved_port
 from weightrelay.codec.piece import MAX_PIECES, Attempt
 from weightrelay.config import Settings, split_address
@@ -185,7 +186,7 @@ async def listening(
         opened.put_nowait(connection)
         return await asyncio.Future[web.StreamResponse]()
 
-    server = web.Server(handle, handler_cancellation=True, access_log=None)
+    server = web.Server(as_a_node(handle), handler_cancellation=True, access_log=None)
     await (runner := web.ServerRunner(server, shutdown_timeout=0.1)).setup()
     tls = Keyring(fleet.local.cluster, role).server_context()
     await web.TCPSite(runner, *split_address(address), ssl_context=tls).start()

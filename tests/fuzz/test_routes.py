@@ -26,6 +26,7 @@ from tests.fuzz.metered import Metered
 from tests.fuzz.mutator import Mutator
 from tests.fuzz.targets import LAYOUT, REPORT, forged_manifest, in_json, packed
 from tests.fuzz.values import distort
+from tests.net.stand_in import NUMBER_LINE
 from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName, decode_piece, encode_piece
@@ -51,7 +52,7 @@ from weightrelay.protocol.messages import Replicate
 from weightrelay.protocol.reports import Publication
 from weightrelay.protocol.signed_head import HeadQuery
 from weightrelay.weights.header import encode_header
-from weightrelay.worker.grants import socket_path
+from weightrelay.worker.grants import GREETING, socket_path
 
 STORE, RELAY, WORKER = "store-1", "us-relay-1", "us-worker-1"
 SEGMENTS = ["..", "%2e%2e", "..%2fseen", "%2fetc%2fpasswd", "%00", "%ff", "9" * 19, "k0", "p999"]
@@ -150,7 +151,7 @@ def call(fuzz: Mutator, fleet: Fleet, name: str) -> tuple[str, str, bytes]:
 def request(fuzz: Mutator, fleet: Fleet, name: str) -> bytes:
     part = fuzz.choose(["body", "body", "path", "headers", "bytes"])
     method, path, body = call(fuzz, fleet, name)
-    headers = ["Host: node", f"Authorization: {fleet.api_key}"]
+    headers = ["Host: node", NUMBER_LINE.decode().strip(), f"Authorization: {fleet.api_key}"]
     if part == "path":
         segments = path.split("/")
         at = fuzz.below(len(segments))
@@ -306,7 +307,7 @@ def test_no_reply_harms_a_client(data: bytes) -> None:
         ]
     )
     status = fuzz.choose([200, 200, 101, 100, 204, 301, 404, 409, 503])
-    reply = fuzz.edit(b"HTTP/1.1 %d OK\r\nLocation: /\r\n%s" % (status, framed))
+    reply = fuzz.edit(b"HTTP/1.1 %d OK\r\nLocation: /\r\n%s" % (status, NUMBER_LINE + framed))
 
     async def answer(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         with contextlib.closing(writer):
@@ -378,7 +379,7 @@ def test_no_grant_harms_a_reader_or_leads_it_out_of_the_worker_s_folder(data: by
 
         def answer() -> None:
             with server.accept()[0] as link:
-                link.sendall(line + b"\nsound\n")
+                link.sendall(GREETING + b"\n" + line + b"\nsound\n")
 
         threading.Thread(target=answer, daemon=True).start()
         with (

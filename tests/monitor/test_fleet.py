@@ -91,7 +91,7 @@ def test_a_region_whose_relays_are_up_but_give_no_report_is_a_risk() -> None:
     found = healthy()
     found.regions[0].is_known = False
     assert at_risk(found, 1) == {"timely"}
-    assert list(unaware(found, [], [])) == [found.risks[0].detail]
+    assert list(unaware(found, [], 0)) == [found.risks[0].detail]
 
 
 def test_a_store_is_able_to_take_a_version_only_if_it_is_up_and_can_use_the_bucket() -> None:

@@ -33,7 +33,7 @@ def reasons(name: str, lost_workers: int = 0, **changes: Any) -> list[str]:
     nodes = [*fleet_status.etcd, *fleet_status.stores, *fleet_status.relays, *fleet_status.workers]
     for field, value in changes.items():
         setattr(next(node for node in nodes if node.name == name), field, value)
-    return [*unsettled(fleet_status, 9), *unaware(fleet_status, [], [7, 8], lost_workers)]
+    return [*unsettled(fleet_status, 9), *unaware(fleet_status, [], 7, lost_workers)]
 
 
 @pytest.mark.parametrize(
@@ -73,7 +73,7 @@ def test_a_trainer_with_an_old_file_is_waited_for_while_it_publishes(
     records = [
         VersionRecord(version=version, members_tag=tag) for version, tag in enumerate(tags, 8)
     ]
-    assert len(list(unaware(fleet_status, records, [7]))) == count
+    assert len(list(unaware(fleet_status, records, 7))) == count
 
 
 @pytest.mark.parametrize(("age_s", "count"), [(500, 1), (1900, 0)])
@@ -82,15 +82,14 @@ def test_a_trainer_with_long_steps_is_not_taken_for_gone_between_two(
 ) -> None:
     fleet_status = FleetStatus(head=HeadReport(9, None), head_age_s=age_s)
     records = [VersionRecord(version=it, members_tag=6, published_at=600.0 * it) for it in (8, 9)]
-    assert len(list(unaware(fleet_status, records, [7]))) == count
+    assert len(list(unaware(fleet_status, records, 7))) == count
 
 
-def test_neither_a_dead_worker_nor_an_earlier_release_is_in_the_way() -> None:
+def test_a_dead_worker_is_not_in_the_way() -> None:
     assert reasons("worker", state="unreachable", version=1) == []
     assert reasons("worker", state="stopped", version=1, members_tag=6) == []
     assert reasons("worker", lost_workers=1, state="unreachable", version=1, members_tag=6) == []
-    assert reasons("store", members_tag=None, oldest=0) == []
-    assert reasons("store", members_tag=8) == []
+    assert reasons("store", oldest=0) == []
 
 
 @pytest.mark.parametrize(("machines", "count"), [("abc", 0), ("aac", 1)])
@@ -100,12 +99,3 @@ def test_a_store_with_no_room_for_older_versions_may_leave_them_to_two_machines(
     stores = [StoreReport(name="store", machine=it, oldest=2, version=9) for it in machines]
     stores[-1].oldest, stores[-1].lacks_room_for_older = 5, True
     assert len(list(unsettled(FleetStatus(floor=2, stores=stores), 9))) == count
-
-
-@pytest.mark.parametrize(("place", "is_older"), [(None, True), ("", False)])
-def test_a_store_that_older_ones_give_no_second_opinion_has_them_upgraded(
-    place: str | None, is_older: bool
-) -> None:
-    new = StoreReport(name="new", needs_a_second=True, bucket_place="")
-    [reason] = unsettled(FleetStatus(stores=[new, StoreReport(name="b", bucket_place=place)]), 0)
-    assert ("upgrade b now" in reason) == is_older

@@ -10,6 +10,7 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
+from tests.net.stand_in import as_a_node
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable
 from weightrelay.net.client import Client
@@ -32,7 +33,7 @@ def test_the_connections_that_a_burst_opened_are_left_idle_to_expire() -> None:
         return web.Response()
 
     async def call() -> None:
-        async with RawTestServer(answer) as server, plain_client() as client:
+        async with RawTestServer(as_a_node(answer)) as server, plain_client() as client:
             get = partial(client.request, f"{server.host}:{server.port}", "GET", timeout_s=60)
             await asyncio.gather(*(get("/burst") for _ in range(4)))
             for _ in range(4):
@@ -77,7 +78,7 @@ def test_peers_whose_names_hang_in_dns_keep_no_other_node_from_being_reached(
         return web.Response(body=b"here")
 
     async def call() -> bytearray:
-        async with RawTestServer(answer) as server, plain_client() as client:
+        async with RawTestServer(as_a_node(answer)) as server, plain_client() as client:
             get, address = partial(client.request, method="GET", path="/"), f"Lab:{server.port}"
             if role is not Role.WORKER:
                 client.introduce(address, role)

@@ -6,6 +6,7 @@ from unittest.mock import patch
 
 import pytest
 
+from tests.net.stand_in import NUMBER_LINE
 from weightrelay.config import Cluster
 from weightrelay.errors import Unavailable
 from weightrelay.net.client import Client
@@ -17,7 +18,7 @@ def test_a_reply_whose_connection_is_closed_between_two_reads_is_unavailable() -
 
     async def send_half(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         await reader.readuntil(b"\r\n\r\n")
-        writer.write(b"HTTP/1.1 200 OK\r\nContent-Length: 8\r\n\r\nhalf")
+        writer.write(b"HTTP/1.1 200 OK\r\n" + NUMBER_LINE + b"Content-Length: 8\r\n\r\nhalf")
         await reader.read()
         writer.close()
 

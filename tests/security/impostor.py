@@ -11,6 +11,7 @@ from typing import Any, TypeVar
 
 from aiohttp import web
 
+from tests.net.stand_in import as_a_node
 from weightrelay.codec.piece import Item, PieceName
 from weightrelay.config import addresses_of, split_address
 from weightrelay.errors import WeightRelayError
@@ -100,7 +101,7 @@ class Impostor:
         client = Client(cluster, Keyring(cluster, Role.RELAY))
         self._client = await resources.enter_async_context(client)
         resources.push_async_callback(cancel, [asyncio.create_task(self._mirror_the_stores())])
-        server = web.Server(self._handle, handler_cancellation=True, access_log=None)
+        server = web.Server(as_a_node(self._handle), handler_cancellation=True, access_log=None)
         runner = web.ServerRunner(server, shutdown_timeout=0.1)
         await runner.setup()
         resources.push_async_callback(runner.cleanup)

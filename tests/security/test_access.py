@@ -27,6 +27,7 @@ from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.probe import Probe
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
+from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.manifest import Manifest
 
@@ -133,6 +134,7 @@ def credentials(local: LocalCluster, caller: str) -> tuple[ssl.SSLContext, dict[
 def reached(local: LocalCluster, address: str, caller: str, routes: list[str]) -> set[str]:
     """The routes whose handlers ran. Ours answer in JSON when they fail, and the router doesn't."""
     tls, headers = credentials(local, caller)
+    headers |= HEADERS
     found = set()
     with closing(Probe(address, tls).connect(30)) as connection:
         for route in routes:

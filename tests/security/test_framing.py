@@ -14,6 +14,7 @@ from aiohttp import web
 from hypothesis import given
 from hypothesis import strategies as st
 
+from tests.net.stand_in import NUMBER_LINE
 from tests.security.test_channels import Echo
 from weightrelay.config import Cluster, Node, StoreNode
 from weightrelay.errors import Corrupt, Unavailable
@@ -35,7 +36,7 @@ IDLE_FRAMES = {
     "fragments": b"\x02\x00\x00\x00\x80\x01\x90",
 }
 UPGRADE = b"Upgrade: websocket\r\nConnection: Upgrade\r\n"
-REPLY = b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n"
+REPLY = b"HTTP/1.1 200 OK\r\n" + NUMBER_LINE + b"Content-Length: 1\r\n\r\n"
 
 Script = Callable[[asyncio.StreamReader, asyncio.StreamWriter], Awaitable[None]]
 
@@ -72,6 +73,7 @@ def test_a_server_hangs_up_at_a_frame_that_is_no_whole_message(
     monkeypatch.setattr("weightrelay.runtime.logging.FORMAT.version", lambda: None)
     node, frames = Node(name="s", address="127.0.0.1:0"), IDLE_FRAMES[kind] + MESSAGE
     request = b"GET /echo HTTP/1.1\r\nHost: x\r\nSec-WebSocket-Version: 13\r\n" + UPGRADE
+    request += NUMBER_LINE
     request += b"Sec-WebSocket-Key: " + base64.b64encode(bytes(16)) + b"\r\n\r\n"
 
     async def run() -> None:
@@ -94,7 +96,7 @@ def test_a_client_hangs_up_at_a_frame_that_is_no_whole_message(kind: str) -> Non
     async def hostile(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         (key,) = re.findall(rb"Key: (\S+)", await reader.readuntil(b"\r\n\r\n"), re.IGNORECASE)
         accept = hashlib.sha1(key + b"258EAFA5-E914-47DA-95CA-C5AB0DC85B11").digest()
-        writer.write(b"HTTP/1.1 101 OK\r\n" + UPGRADE + b"Sec-WebSocket-Accept: ")
+        writer.write(b"HTTP/1.1 101 OK\r\n" + NUMBER_LINE + UPGRADE + b"Sec-WebSocket-Accept: ")
         writer.write(base64.b64encode(accept) + b"\r\n\r\n" + MESSAGE + IDLE_FRAMES[kind] + MESSAGE)
         await _all_until_it_hangs_up(reader)
 
@@ -184,7 +186,7 @@ def test_only_a_plain_body_is_parsed_in_large_parts(
     monkeypatch.setattr("weightrelay.runtime.logging.FORMAT.version", lambda: None)
     node, sink = Node(name="s", address="127.0.0.1:0"), Sink()
     body = random.Random(1).randbytes(100_000 if chunk_bytes == 1 else 1_000_000)
-    request = b"POST / HTTP/1.1\r\nHost: x\r\n"
+    request = b"POST / HTTP/1.1\r\nHost: x\r\n" + NUMBER_LINE
     if chunk_bytes:
         chunks = [body[at : at + chunk_bytes] for at in range(0, len(body) + 1, chunk_bytes)]
         request += b"Transfer-Encoding: chunked\r\n\r\n"
@@ -208,7 +210,11 @@ def test_only_a_plain_body_is_parsed_in_large_parts(
 def test_a_worker_or_a_relay_may_not_reply_in_chunks() -> None:
     async def hostile(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         await reader.readuntil(b"\r\n\r\n")
-        writer.write(b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n")
+        writer.write(
+            b"HTTP/1.1 200 OK\r\n"
+            + NUMBER_LINE
+            + b"Transfer-Encoding: chunked\r\n\r\n1\r\na\r\n0\r\n\r\n"
+        )
         await _all_until_it_hangs_up(reader)
 
     async def honest(client: Client, address: str) -> None:

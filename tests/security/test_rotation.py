@@ -26,6 +26,7 @@ from weightrelay.config import Settings, load_cluster
 from weightrelay.errors import Corrupt
 from weightrelay.local.probe import Probe
 from weightrelay.local.synth import Synth
+from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.keyring import Keyring, Role, tls_context
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Ping
@@ -81,7 +82,10 @@ def subscribed(address: str, tls: ssl.SSLContext) -> Iterator[threading.Event]:
 
     async def keep_pinging() -> None:
         url = f"wss://{address}/subscribe/worker"
-        async with aiohttp.ClientSession() as session, session.ws_connect(url, ssl=tls) as socket:
+        async with (
+            aiohttp.ClientSession(headers=HEADERS) as session,
+            session.ws_connect(url, ssl=tls) as socket,
+        ):
             with suppress(aiohttp.ClientError, OSError):
                 while (await socket.receive()).type is aiohttp.WSMsgType.BINARY:
                     began.set()

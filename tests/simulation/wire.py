@@ -18,6 +18,7 @@ from tests.simulation.fleet import MEMBERS, Fleet
 from tests.simulation.loop import Loop, settle
 from tests.simulation.world import Process
 from weightrelay.errors import Unavailable
+from weightrelay.net.compatibility import HEADERS
 from weightrelay.net.server import Service, _errors_as_statuses
 from weightrelay.protocol import messages
 
@@ -59,7 +60,7 @@ class Reply:
 
     status: int = 200
     body: bytes = b""
-    headers: object = None
+    headers: object = field(default_factory=HEADERS.copy)
 
     @property
     def content_length(self) -> int:

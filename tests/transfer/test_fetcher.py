@@ -12,6 +12,7 @@ import pytest
 from aiohttp import web
 from msgspec.structs import replace
 
+from tests.net.stand_in import as_a_node
 from weightrelay.codec.piece import MAX_PIECE_BYTES, Attempt, Item, PieceName
 from weightrelay.config import Cluster, Security, StoreNode
 from weightrelay.errors import Corrupt, Missing, Unavailable
@@ -100,7 +101,7 @@ async def two_stores(folder: Path) -> AsyncIterator[tuple[Fetcher[None], list[St
     stores, addresses = [Store(), Store()], []
     async with asyncio.timeout(60), contextlib.AsyncExitStack() as stack:
         for store in stores:
-            server = web.Server(store.handle, handler_cancellation=True)
+            server = web.Server(as_a_node(store.handle), handler_cancellation=True)
             listener = listening("127.0.0.1:0", Keyring(cluster, Role.STORE), server)
             addresses.append(f"127.0.0.1:{await stack.enter_async_context(listener)}")
         nodes = [StoreNode(name=f"s{n}", address=address) for n, address in enumerate(addresses)]

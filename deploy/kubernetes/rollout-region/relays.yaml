@@ -46,7 +46,7 @@ spec:
       terminationGracePeriodSeconds: 60  # above stop_timeout_s
       containers:
         - name: relay
-          image: weightrelay:0.1.0
+          image: weightrelay:0.2.0
           args: [relay, --name=$(POD), --data-root=/var/lib/weightrelay]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -29,7 +29,7 @@ spec:
       terminationGracePeriodSeconds: 60  # above stop_timeout_s
       containers:
         - name: worker
-          image: weightrelay:0.1.0  # With an [engine], one that has it too, and ask for its GPUs.
+          image: weightrelay:0.2.0  # With an [engine], one that has it too, and ask for its GPUs.
           args: [worker, --data-root=/var/lib/weightrelay]
           env:
             - {name: WEIGHTRELAY_REGION, value: eu}

@@ -25,7 +25,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: monitor
-          image: weightrelay:0.1.0
+          image: weightrelay:0.2.0
           args: [monitor, "--listen=0.0.0.0:7403"]
           ports: [{containerPort: 7403}]
           resources: {requests: {cpu: 500m, memory: 512Mi}}

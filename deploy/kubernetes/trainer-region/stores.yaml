@@ -45,7 +45,7 @@ spec:
       terminationGracePeriodSeconds: 60  # above stop_timeout_s
       containers:
         - name: store
-          image: weightrelay:0.1.0
+          image: weightrelay:0.2.0
           args: [store, --name=$(POD), --data-root=/var/lib/weightrelay]
           env:
             - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}

@@ -47,8 +47,7 @@ async def _settle(
                 version = fleet_status.head.version
             reasons = list(unsettled(fleet_status, version or 0))
             if checks_members:
-                tags = cluster.members_tag, cluster.addresses_tag
-                reasons += unaware(fleet_status, records, tags, lost_workers)
+                reasons += unaware(fleet_status, records, cluster.members_tag, lost_workers)
             if not reasons:
                 return version or 0
             if now_s() > deadline_s:

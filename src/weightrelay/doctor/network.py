@@ -13,6 +13,7 @@ from weightrelay.config import Cluster, Node, RegionNode, split_address
 from weightrelay.doctor.findings import Finding
 from weightrelay.errors import BadConfig, Declined, WeightRelayError
 from weightrelay.net.client import Client
+from weightrelay.net.compatibility import OtherRelease
 from weightrelay.net.filler import measure_bits_per_s
 from weightrelay.net.hedging import Sources
 from weightrelay.net.keyring import Role
@@ -62,6 +63,8 @@ async def check_peer(client: Client, peer: Node) -> Finding:
     began_s = now_s()
     try:
         await client.request(peer.address, "GET", "/readyz", timeout_s=_TIMEOUT_S)
+    except OtherRelease as error:
+        return Finding(peer.name, "fail", str(error), "see the upgrade steps in CHANGELOG.md")
     except Declined as error:
         return Finding(peer.name, "warn", f"unready: {error}", "see `weightrelay status`")
     except WeightRelayError as error:

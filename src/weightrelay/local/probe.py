@@ -10,6 +10,7 @@ from typing import Any
 
 from weightrelay.config import split_address
 from weightrelay.errors import Unavailable
+from weightrelay.net.compatibility import HEADERS
 
 
 @dataclass(frozen=True)
@@ -27,7 +28,9 @@ class Probe:
         method, data = ("GET", None) if body is None else ("POST", json.dumps(body))
         try:
             with closing(self.connect(timeout_s)) as connection:
-                connection.request(method, path, data, {"Content-Type": "application/json"})
+                connection.request(
+                    method, path, data, HEADERS | {"Content-Type": "application/json"}
+                )
                 reply = connection.getresponse()
                 answer = reply.read()
         except (OSError, http.client.HTTPException) as error:

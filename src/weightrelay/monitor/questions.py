@@ -93,11 +93,11 @@ class _WorkerStatus(msgspec.Struct):
     hash: str | None
     state: str
     reason: str | None
-    delay: str | None = None
-    staging: bool = False
-    connected_s: Natural = 0
-    members_tag: Natural | None = None
-    has_outdated_keys: bool = False
+    delay: str | None
+    staging: bool
+    connected_s: Natural
+    members_tag: Natural
+    has_outdated_keys: bool
 
 
 class Questions:
@@ -131,7 +131,7 @@ class Questions:
     async def reports(
         self, nodes: Sequence[N], path: str, kind: type[T], timeout_s: float = TIMEOUT_S
     ) -> dict[N, T]:
-        """From those that give one. A node of an earlier release doesn't."""
+        """From those that give one."""
 
         async def get(address: str) -> T:
             reply = await self._client.request(address, "GET", path, timeout_s=timeout_s)

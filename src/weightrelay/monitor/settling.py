@@ -1,6 +1,6 @@
 """Whether a cluster has got over the last change, so that the next machine may be taken away."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Iterator
 
 from weightrelay.monitor.fleet import FleetStatus, NodeReport, key_trouble
 from weightrelay.monitor.history import VersionRecord
@@ -23,8 +23,6 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         yield trouble
     oldest = max(fleet_status.floor, min(store.oldest for store in fleet_status.stores))
     machines_with_older = {it.machine for it in fleet_status.stores if it.oldest <= oldest}
-    older = [it.name for it in fleet_status.stores if it.state == "up" and it.bucket_place is None]
-    advice = f": upgrade {' and '.join(older)} now, without waiting" if older else ""
     for store in fleet_status.stores:
         if store.is_rotting:
             yield f"{store.name} has found damage on its disk, and is checking the rest"
@@ -33,7 +31,7 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
         elif store.oldest > oldest and len(machines_with_older) < COPIES:
             yield f"{store.name} has no room for the older versions, which one machine alone holds"
         if store.needs_a_second:
-            yield f"{store.name} can't yet vouch for the head without another store{advice}"
+            yield f"{store.name} can't yet vouch for the head without another store"
         if store.bucket_trouble:
             yield f"{store.name} can't use the bucket: {store.bucket_trouble}"
         elif fleet_status.bucket and (
@@ -47,26 +45,26 @@ def unsettled(fleet_status: FleetStatus, version: int) -> Iterator[str]:
 def unaware(
     fleet_status: FleetStatus,
     records: list[VersionRecord],
-    tags: Collection[int],
+    tag: int,
     lost_workers: int = 0,
 ) -> Iterator[str]:
-    """Those whom an edit of `cluster.toml` is not known to have reached. It has these `tags`.
+    """Those whom an edit of `cluster.toml` is not known to have reached. It has this `tag`.
 
     A silent worker may be running, and silent for that very reason. `lost_workers` may be left out.
     """
     workers = [it for it in fleet_status.workers if it.state not in ("stopped", "draining")]
     heard: list[NodeReport] = [it for it in workers if it.state not in _SILENT]
     for node in [*fleet_status.stores, *fleet_status.relays, *heard]:
-        if node.members_tag not in (None, *tags):
+        if node.members_tag not in (None, tag):
             yield f"{node.name} goes by a cluster.toml with other members"
     for region in fleet_status.regions:
         if not region.is_known:
             yield f"no relay of {region.name} says how its workers stand"
-    silent = [it for it in workers if it.state in _SILENT and it.members_tag not in tags]
+    silent = [it for it in workers if it.state in _SILENT and it.members_tag != tag]
     if len(silent) > lost_workers:
         advice = f"start it, or give --lost-workers {len(silent)}"
         yield from (f"{it.name} is silent, and may lack this file: {advice}" for it in silent)
-    if _tag_of_trainer(fleet_status, records) not in (None, *tags):
+    if _tag_of_trainer(fleet_status, records) not in (None, tag):
         yield "the trainer's last version went by other members, and it may still be running"
 
 

@@ -15,6 +15,7 @@ from weightrelay.config import Cluster, Node
 from weightrelay.errors import Corrupt, Unavailable
 from weightrelay.net import framing
 from weightrelay.net.channel import MAX_FRAME_BYTES, Channel, reset_on_close
+from weightrelay.net.compatibility import HEADERS, OtherRelease, check_reply
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.liveness import Liveness
 from weightrelay.net.membership import follow
@@ -60,7 +61,7 @@ class Client:
         self._pool = _ConnectionPool(make_socket, resolver)
         self._control_pool = _ConnectionPool(make_control_socket, resolver)
         self._pools = [self._pool, self._control_pool]
-        self._channel_session = _new_session(make_socket, resolver, middlewares=[_refuse_redirects])
+        self._channel_session = _new_session(make_socket, resolver, middlewares=[_check_upgrade])
         probe = partial(self.request, method="GET", path="/readyz" if needs_ready else "/healthz")
         self._liveness = Liveness(self._roles, probe)
         self._idle_connections: dict[str, list[BlockingConnection]] = {}
@@ -187,6 +188,8 @@ class Client:
                     server_hostname=peer.host_name if tls else None,
                 ) as response,
             ):
+                if peer is not Role.ETCD:
+                    check_reply(address, response.headers)
                 if response.status != 200:
                     raise error_in(address, response.status, await response.content.read(2048))
                 # Chunks can be made costly to parse, and only stores and etcd need them.
@@ -207,6 +210,11 @@ class Client:
             async with asyncio.timeout(timeout_s):
                 connection = await self._blocking_connection(address)
                 status, reply = await connection.send(method, path, body, limit_bytes)
+        try:
+            check_reply(address, connection.reply_headers)
+        except OtherRelease:
+            connection.close()
+            raise
         if status != 200:
             raise error_in(address, status, reply[:2048])
         self._idle_connections[address].append(connection)
@@ -334,14 +342,17 @@ def _roles_in(cluster: Cluster) -> dict[str, Role]:
     }
 
 
-async def _refuse_redirects(
+async def _check_upgrade(
     request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
 ) -> aiohttp.ClientResponse:
-    """`ws_connect` would follow one, to wherever a hostile node pleases."""
+    """`ws_connect` would follow a redirect, to wherever a hostile node pleases."""
     response = await send(request)
-    if 300 <= response.status < 400:
-        response.close()
-        raise ConnectionAbortedError("it redirects to another address")
+    with contextlib.ExitStack() as on_refusal:
+        on_refusal.callback(response.close)
+        if 300 <= response.status < 400:
+            raise ConnectionAbortedError("it redirects to another address")
+        check_reply(request.url.raw_authority, response.headers)
+        on_refusal.pop_all()
     return response
 
 
@@ -352,6 +363,7 @@ def _new_session(
 ) -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         middlewares=middlewares,
+        headers=HEADERS,
         connector=framing.connector(sockets, resolver),
         timeout=aiohttp.ClientTimeout(),
         skip_auto_headers=("User-Agent", "Accept", "Accept-Encoding", "Content-Type"),

@@ -9,6 +9,7 @@ import aiohttp
 from aiohttp import web
 
 from weightrelay.errors import Declined, Unavailable
+from weightrelay.net.compatibility import HEADERS, check_reply
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import cancel
@@ -53,11 +54,12 @@ async def measure_bits_per_s(
         tls = keys.client_context(peer)
         url, name = f"{'https' if tls else 'http'}://{address}/filler", peer.host_name
         async with (
-            aiohttp.ClientSession() as session,
+            aiohttp.ClientSession(headers=HEADERS) as session,
             session.get(url, ssl=tls or True, server_hostname=name if tls else None) as response,
         ):
+            check_reply(address, response.headers)
             if response.status != 200:
-                raise Declined("it is being measured by another host, or runs an older release")
+                raise Declined("it is being measured by another host")
             # In steps that grow with the speed, so that neither end of its range is coarse.
             while block := await response.content.read(max(4096, received_bytes >> 8)):
                 received_bytes += len(block)

@@ -14,7 +14,8 @@ from aiohttp.http import HttpProcessingError
 
 from weightrelay.config import Cluster, Node, is_loopback, split_address
 from weightrelay.errors import BadConfig, Corrupt, WeightRelayError
-from weightrelay.net.access import ANYONE, WATCHERS, Handler, Routes, guarded
+from weightrelay.net.access import ANYONE, API_KEY, WATCHERS, Handler, Routes, guarded
+from weightrelay.net.compatibility import add_number, for_this_protocol
 from weightrelay.net.framing import Caller
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.refusals import STATUS_OF, refusal
@@ -109,7 +110,7 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     app = web.Application(
         middlewares=[_expect_body, _errors_as_statuses], client_max_size=_SMALL_BODY_BYTES
     )
-    app.on_response_prepare.append(_drop_idle_headers)
+    app.on_response_prepare.extend([_drop_idle_headers, add_number])
     watchers = tuple(it for it in WATCHERS if (it, keys.role) != (Role.WORKER, Role.STORE))
     common: Routes = {
         (ANYONE,): [web.get("/healthz", healthz), web.get("/readyz", readyz)],
@@ -117,8 +118,10 @@ def make_app(node: Node, keys: Keyring, service: Service) -> web.Application:
     }
     for callers, routes in [*common.items(), *service.routes().items()]:
         for route in routes:
-            handler = guarded(keys, callers, cast(Handler, route.handler))
-            app.router.add_route(route.method, route.path, handler)
+            handler = cast(Handler, route.handler)
+            if not {ANYONE, API_KEY}.intersection(callers):
+                handler = for_this_protocol(handler)
+            app.router.add_route(route.method, route.path, guarded(keys, callers, handler))
     return app
 
 

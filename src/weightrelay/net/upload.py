@@ -14,6 +14,8 @@ import ssl
 import struct
 from concurrent.futures import ThreadPoolExecutor
 
+from weightrelay.net.compatibility import HEADERS
+
 # Otherwise the kernel would go on sending an abandoned upload to a node that is already behind.
 _RESET_ON_CLOSE = struct.pack("ii", True, 0)
 
@@ -42,6 +44,11 @@ class BlockingConnection:
         poll = select.poll()
         poll.register(self._socket, select.POLLRDHUP)
         return not poll.poll(0)
+
+    @property
+    def reply_headers(self) -> dict[str, str]:
+        """Of the last reply."""
+        return self._http.reply_headers
 
     async def send(self, method: str, path: str, body: bytes, limit: int) -> tuple[int, bytes]:
         """Returns the reply's status and its body, of at most `limit` bytes, or raises OSError."""
@@ -72,6 +79,7 @@ class _Connection(http.client.HTTPConnection):
     def __init__(self, connected: socket.socket, tls: ssl.SSLContext | None, host: str) -> None:
         super().__init__(host)
         self._connected, self._tls = connected, tls
+        self.reply_headers: dict[str, str] = {}
 
     def connect(self) -> None:
         self._connected.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, True)
@@ -89,11 +97,12 @@ class _Connection(http.client.HTTPConnection):
             self.connect()
         # Without the cork, each TLS record would end in a short packet.
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, True)
-        self.request(method, path, body)
+        self.request(method, path, body, HEADERS)
         self.sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CORK, False)
         with self.getresponse() as response:
             if response.length is None or response.length > limit:
                 raise ConnectionAbortedError("its reply is malformed, or too long")
+            self.reply_headers = dict(response.getheaders())
             return response.status, response.read()
 
     def release(self) -> None:

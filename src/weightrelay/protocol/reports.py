@@ -69,12 +69,10 @@ class Condition(_Record, frozen=True):
 
     @classmethod
     def of(cls, name: str, status: Mapping[str, Any], refusal: str | None) -> "Condition":
-        """From what its `/status` says. A worker of an earlier release says less."""
-        reason = "; ".join(filter(None, (refusal, status.get("delay"))))[:MAX_TEXT] or None
-        known = status["version"], status["hash"], status["state"], reason
-        staging, connected_s = status.get("staging", False), status.get("connected_s", 0)
-        tag, has_outdated_keys = status.get("members_tag"), status.get("has_outdated_keys", False)
-        return cls(name, *known, staging, connected_s, tag, has_outdated_keys)
+        """From what its `/status` says."""
+        reason = "; ".join(filter(None, (refusal, status["delay"])))[:MAX_TEXT] or None
+        rest = (status[it] for it in ("staging", "connected_s", "members_tag", "has_outdated_keys"))
+        return cls(name, status["version"], status["hash"], status["state"], reason, *rest)
 
 
 class Report(_Record, frozen=True):

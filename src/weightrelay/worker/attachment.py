@@ -7,8 +7,10 @@ tensors. So a thread unmaps each buffer once its file is gone, even if the progr
 
 import contextlib
 import os
+import pwd
 import select
 import socket
+import struct
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -23,16 +25,18 @@ import numpy.typing as npt
 
 from weightrelay.config import Cluster, load_cluster
 from weightrelay.errors import Corrupt, PinRevoked, Stale
+from weightrelay.release import PROTOCOL, mismatch
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.folder import files_in
 from weightrelay.weights.hashing import hash_chunk
 from weightrelay.weights.header import decode_header, header_size_bytes
-from weightrelay.weights.layout import WEIGHTS_FILE
-from weightrelay.worker.grants import SOUND, Grant, socket_path
+from weightrelay.worker.grants import SOUND, Grant, Greeting, socket_path
 from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, MappedFile, reading
 from weightrelay.worker.unlisted import default_name
 
 Tensors = Mapping[str, npt.NDArray[Any]]
+
+_PEER = struct.Struct("4xI4x")  # the user in Linux's `ucred`
 
 
 class Weights:
@@ -55,8 +59,7 @@ class Weights:
         Raises PinRevoked if one has gone, after a revocation or because someone deleted it.
         """
         try:
-            names = self._file_names
-            return files_in(self.folder, _listed_in(self.folder) if names is None else names)
+            return files_in(self.folder, self._file_names)
         except FileNotFoundError as error:
             raise PinRevoked(
                 f"{error.filename} of version {self.version} has been deleted: take a new pin"
@@ -132,6 +135,7 @@ class Attachment:
         self._name = worker_name
         self._folder = cluster.shm_dir(worker_name)
         self._timeout_s = cluster.settings.lease_s + 5
+        self._trusted_users = {0, os.geteuid(), _user_id(cluster.security.worker_user)}
 
     @contextlib.contextmanager
     def pin(self) -> Iterator[Weights]:
@@ -141,6 +145,7 @@ class Attachment:
             try:
                 with socket_path(self._folder) as path:
                     link.connect(path)
+                self._check_is_the_worker(link)
                 grant = msgspec.json.decode(_read_line(link), type=Grant)
                 if grant.refusal is not None:
                     raise Stale(f"{self._name} refuses: {grant.refusal}")
@@ -151,9 +156,7 @@ class Attachment:
                 )
                 weights = Weights(grant, file, tensors, link)
             except Corrupt as error:
-                raise Stale(
-                    f"{self._name} has yet to repair its buffer, or is an older release ({error})"
-                ) from None
+                raise Stale(f"{self._name} has yet to repair its buffer ({error})") from None
             except (OSError, UnicodeError, msgspec.DecodeError) as error:
                 raise Stale(
                     f"{self._name} is not answering on this host: start it ({error})"
@@ -164,10 +167,28 @@ class Attachment:
                     f"the pin on version {grant.version} was revoked: discard what was made from it"
                 )
 
+    def _check_is_the_worker(self, link: socket.socket) -> None:
+        """Anyone can write to /dev/shm, and whoever made the folder chooses the weights in it."""
+        (peer,) = _PEER.unpack(link.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _PEER.size))
+        if strangers := {peer, self._folder.lstat().st_uid} - self._trusted_users:
+            raise Stale(
+                f"{self._folder} is user {min(strangers)}'s: remove it, or if the worker runs as"
+                " that user, set worker_user under [security]"
+            )
+        protocol = msgspec.json.decode(_read_line(link), type=Greeting).protocol
+        if protocol != PROTOCOL:
+            raise Stale(mismatch("this program", self._name, protocol))
+
 
 def attach(config: str | Path, worker_name: str | None = None) -> Attachment:
     """Reaches a worker on this host: by default, one that joined without being given a name."""
     return Attachment(load_cluster(config), worker_name or default_name())
+
+
+def _user_id(user: str | int) -> int | None:
+    with contextlib.suppress(KeyError, ValueError):  # This host has no such user.
+        return user if isinstance(user, int) else pwd.getpwnam(user).pw_uid
+    return None
 
 
 def _map_buffer(path: Path, header_hash: bytes) -> _MappedBuffer:
@@ -212,9 +233,3 @@ def _left_in_time(link: socket.socket) -> bool:
         return _read_line(link) == SOUND
     except OSError:
         return False
-
-
-def _listed_in(folder: Path) -> list[str]:
-    """For an older worker, whose grant doesn't name the small files."""
-    names = (str(path.relative_to(folder)) for path in folder.rglob("*") if path.is_file())
-    return [name for name in names if name != WEIGHTS_FILE]

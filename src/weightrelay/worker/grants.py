@@ -1,7 +1,8 @@
 """What a worker and a reader on its host say to each other.
 
 A pin is a connection to the worker's socket, so a reader that dies lets go of it. The worker sends
-one line to grant or refuse it, and one more: `sound` if the reader hangs up in time, or `revoked`.
+three lines: its greeting, the grant or its refusal, and then `sound` if the reader hangs up in
+time, or `revoked`.
 
 It is apart from the reader's side, whose array types would double the time a worker takes to start.
 """
@@ -14,9 +15,21 @@ from typing import Annotated
 
 import msgspec
 
+from weightrelay.release import PROTOCOL, mismatch
+
 SOCKET = "socket"
 SOUND = b"sound\n"
 REVOKED = b"revoked\n"
+
+
+class Greeting(msgspec.Struct, frozen=True):
+    protocol: int | None = None
+
+
+# A reader that knows of no greeting takes it for the grant, and shows this refusal.
+GREETING = msgspec.json.encode(
+    {"protocol": PROTOCOL, "refusal": mismatch("the worker", "this program", None)}
+)
 
 
 class Grant(msgspec.Struct, frozen=True):
@@ -26,7 +39,7 @@ class Grant(msgspec.Struct, frozen=True):
     refusal: str | None = None
     labels: dict[str, str] = {}
     header_hash: bytes = b""  # of that file's header, which a reader parses only once
-    file_names: tuple[str, ...] | None = None  # of the small files. An older worker gives none.
+    file_names: tuple[str, ...] = ()  # of the small files
 
 
 @contextlib.contextmanager

@@ -10,7 +10,7 @@ import msgspec
 from weightrelay.errors import Stale
 from weightrelay.runtime.tasks import cancel
 from weightrelay.worker.buffers import Pin
-from weightrelay.worker.grants import REVOKED, SOCKET, SOUND, Grant, socket_path
+from weightrelay.worker.grants import GREETING, REVOKED, SOCKET, SOUND, Grant, socket_path
 from weightrelay.worker.serving.admission import Admission
 
 
@@ -23,6 +23,7 @@ async def serving_readers(
 
     async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         links.add(writer)
+        _tell(writer, GREETING + b"\n")
         # Cancelled at shutdown, where the closed socket tells the reader all that it needs.
         with contextlib.closing(writer), contextlib.suppress(asyncio.CancelledError):
             try:

@@ -1,0 +1,47 @@
+"""Nodes of two releases that can't work together refuse each other, and say why.
+
+Each request between nodes, and each reply, carries the protocol's number. Both ends check it, since
+an older end doesn't know what a newer one has changed. Routes that outsiders call need no number.
+"""
+
+from collections.abc import Mapping
+
+from aiohttp import web
+
+from weightrelay.errors import Declined
+from weightrelay.net.access import Handler
+from weightrelay.net.refusals import refusal
+from weightrelay.release import PROTOCOL, mismatch
+from weightrelay.runtime.logging import logger
+
+_HEADER = "Weightrelay"  # It is short, since a slow link carries it with every message.
+HEADERS = {_HEADER: str(PROTOCOL)}
+
+
+class OtherRelease(Declined):
+    """Callers turn to another node or try again, as the one that refused may soon be upgraded."""
+
+
+def check_reply(address: str, headers: Mapping[str, str]) -> None:
+    if headers.get(_HEADER) != HEADERS[_HEADER]:
+        raise OtherRelease(f"{address}: {mismatch('the caller', 'the server', _number(headers))}")
+
+
+def for_this_protocol(handler: Handler) -> Handler:
+    async def check(request: web.Request) -> web.StreamResponse:
+        if request.headers.get(_HEADER) == HEADERS[_HEADER]:
+            return await handler(request)
+        error = OtherRelease(mismatch("the server", "the caller", _number(request.headers)))
+        logger.warning("refusing %s: %s", request.remote, error)
+        return refusal(request, web.HTTPUpgradeRequired.status_code, error)
+
+    return check
+
+
+async def add_number(_: web.BaseRequest, response: web.StreamResponse) -> None:
+    response.headers.update(HEADERS)
+
+
+def _number(headers: Mapping[str, str]) -> int | None:
+    text = headers.get(_HEADER, "")
+    return int(text) if text.isdecimal() and len(text) < 10 else None
