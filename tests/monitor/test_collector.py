@@ -4,19 +4,15 @@ from typing import Any
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import Unavailable
 from weightrelay.monitor.collector import StatusCollector, make_readable
-from weightrelay.monitor.fleet import FleetStatus, RegionReport, RelayReport, StoreReport
+from weightrelay.monitor.fleet import FleetStatus, StoreReport
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import (
     MAX_TEXT,
-    Condition,
     Publication,
-    RegistryReport,
-    Row,
     Spread,
     Spreads,
 )
@@ -59,32 +55,3 @@ def test_versions_that_a_relay_invents_crowd_no_true_one_out_of_the_history(
     state = Mock(LogState, version=head) if head else Unavailable("etcd is out")
     collector._read_head = AsyncMock(side_effect=[state])
     assert [it.version for it in asyncio.run(collector.history(2, up_to))] == wanted
-
-
-_FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="H20: relays forget it")
-
-
-@pytest.mark.parametrize("asker", ["monitor", pytest.param("status", marks=_FORGOTTEN)])
-def test_a_worker_that_is_cut_off_is_shown_for_as_long_as_it_answers(asker: str) -> None:
-    relay = RegionNode(name="relay", region="eu", address="relay:1")
-    cluster = Cluster(cluster="test", etcd=[], stores=[], relays=[relay])
-    stale = Condition("w", 1, None, "stale", None, False, 0)
-
-    def start() -> Any:
-        return StatusCollector(cluster, Mock(cluster=cluster, url=str))
-
-    def states(collector: Any, rows: list[Row], said: object) -> list[str]:
-        collector._ask.status = AsyncMock(return_value=RelayReport(name="relay"))
-        collector._ask.reports = AsyncMock(return_value={relay: RegistryReport(rows, 999, 0, 0)})
-        collector._ask.condition, found = AsyncMock(return_value=said), FleetStatus()
-        asyncio.run(collector._collect_region(found, RegionReport(name="eu")))
-        return [worker.state for worker in found.workers]
-
-    collector = start()
-    assert states(
-        collector, [Row(replace(stale, state="serving"), "w:1", 899, None, None)], stale
-    ) == ["stale"]
-    for _ in range(2):
-        assert states(collector if asker == "monitor" else start(), [], stale) == ["stale"]
-    states(collector, [], Unavailable("it has gone"))
-    assert states(collector, [], stale) == []

@@ -1,18 +1,21 @@
 import asyncio
+from collections.abc import Iterator
 from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 from typing import Any, cast
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
 import pytest
 from msgspec.structs import replace
 
-from weightrelay.errors import Corrupt
+from weightrelay.codec.packing import unpack
+from weightrelay.errors import Corrupt, Unavailable
+from weightrelay.monitor.fleet import WorkerReport
 from weightrelay.monitor.roster import Roster
 from weightrelay.net.client import _SMALL_REPLY_BYTES
 from weightrelay.protocol import messages
-from weightrelay.protocol.reports import Condition, Report, Row, Spread
+from weightrelay.protocol.reports import Condition, RegistryReport, Report, Row, Spread
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.relay.registry import WorkerRegistry
 from weightrelay.relay.traffic import Traffic
@@ -71,17 +74,17 @@ def test_a_time_that_would_spoil_the_history_is_refused(ago_s: float) -> None:
         messages.decode(messages.encode(served("liar", 3, ago_s)), Report)
 
 
-def test_another_relay_s_row_is_given_once_it_is_silent_and_until_it_is_forgotten(
+def test_another_relay_s_row_is_given_once_it_is_silent_however_long(
     tmp_path: Path,
 ) -> None:
     registry = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
-    silences_s = {"heard": 0, "silent": 60, "stopped": 60, "forgotten": 900}
+    silences_s = {"heard": 0, "silent": 60, "stopped": 60, "cut off": 90_000}
     rows = [Row(served(it, 3, 0).condition, "w:1", s, None, None) for it, s in silences_s.items()]
     registry.take_copies(rows)
     registry.take_goodbye(replace(rows[2].condition, state="stopped"))
     registry.take_copies(registry._silent_copies()[:1])  # as the other would give it back
     given = [(it.condition.name, it.condition.state) for it in registry._silent_copies()]
-    assert given == [("silent", "serving"), ("stopped", "stopped")]
+    assert given == [("silent", "serving"), ("stopped", "stopped"), ("cut off", "serving")]
 
 
 def test_another_relay_s_lies_leave_the_report_readable_and_earlier_copies_in_it(
@@ -100,11 +103,112 @@ def test_another_relay_s_lies_leave_the_report_readable_and_earlier_copies_in_it
     assert len(cast(bytes, packed(given).body)) < _SMALL_REPLY_BYTES / 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="S10: no report is signed")
-def test_a_relay_repeats_no_worker_that_another_has_invented(tmp_path: Path) -> None:
-    registry = WorkerRegistry(tmp_path, cast(Any, None), Traffic())
-    registry.take_copies([Row(served("invented", 3, 0).condition, "w:1", 60, None, None)])
-    assert not registry._silent_copies()
+class Relays:
+    """Two registries on a clock that the test moves, and what `status` makes of them."""
+
+    def __init__(self, folder: Path, clock: Mock) -> None:
+        self._folder, self._clock = folder, clock
+        self.running: dict[str, WorkerRegistry] = {}
+        self.start("a", "b")
+
+    def start(self, *names: str) -> None:
+        watcher = SimpleNamespace(committed_at_s={}, state=SimpleNamespace(version=3))
+        for name in names:
+            (self._folder / name).mkdir(exist_ok=True)
+            self.running[name] = WorkerRegistry(self._folder / name, cast(Any, watcher), Traffic())
+
+    def hear(self, worker: str, address: str = "w:1") -> None:
+        with self.running["a"].attending(address, served(worker, 3, 0)):
+            self._clock.return_value += 1
+
+    def let_pass(self, time_s: float) -> None:
+        async def copy() -> None:
+            client = Mock(request=self._report)
+            for name, registry in self.running.items():
+                await registry.copy_from(client, [it for it in "ab" if it != name])
+
+        for step_s in (2, 2, time_s, 2):
+            self._clock.return_value += step_s
+            with patch("weightrelay.relay.registry._COPY_EVERY_S", 0):
+                asyncio.run(copy())
+
+    def shown(self, said: Condition | None = None) -> list[WorkerReport]:
+        replies = (memoryview(asyncio.run(self._report(name))) for name in self.running)
+        calls = [messages.decode(unpack(it, 1 << 30, ""), RegistryReport) for it in replies]
+        roster = Roster([], calls)
+        reports = (roster.report(name, said, lease_s=10) for name in roster.rows)
+        return [report for report in reports if report.state != "stopped"]
+
+    async def _report(self, name: str, *_: object, **__: object) -> bytes:
+        if name not in self.running:
+            raise Unavailable(f"{name} is down")
+        return cast(bytes, (await self.running[name].get_report(Mock(query={}))).body)
+
+
+@pytest.fixture
+def relays(tmp_path: Path) -> Iterator[Relays]:
+    with patch("weightrelay.relay.registry.now_s", return_value=100.0) as clock:
+        yield Relays(tmp_path, clock)
+
+
+def test_a_worker_that_is_cut_off_is_shown_for_good(relays: Relays) -> None:
+    stale = Condition("w", 1, None, "stale", None, False, 0)
+    relays.hear("w")
+    for restarted in ("", "a", "b", "ab"):
+        relays.start(*restarted)
+        relays.let_pass(1e6)
+        relays.hear("other", "other:1")
+        assert {it.name: it.state for it in relays.shown()}["w"] == "unreachable"
+        assert relays.shown(stale)[0].state == "stale"
+    assert not any(it.is_hearsay for it in relays.shown())
+
+
+@pytest.mark.parametrize("how", ["goodbye", "operator"])
+@pytest.mark.parametrize("away", ["", "a"])
+def test_a_worker_that_has_left_is_dropped_with_its_older_addresses(
+    relays: Relays, how: str, away: str
+) -> None:
+    relays.hear("w", "old:1")
+    relays.hear("w", "new:1")
+    relays.let_pass(60)
+    relays.running.pop(away, None)
+    if how == "goodbye":
+        relays.running["b"].take_goodbye(replace(served("w", 3, 0).condition, state="stopped"))
+    else:
+        relays.running["b"].forget({"w"})
+    relays.let_pass(1e6)
+    relays.start(*away)
+    for time_s in (0, 1e6):
+        relays.let_pass(time_s)
+        assert relays.shown() == []
+    assert not any(it._entries or it._copies for it in relays.running.values())
+    relays.start("a", "b")
+    assert relays.shown() == []
+
+
+def test_the_registry_is_bounded_and_those_that_left_make_room(relays: Relays) -> None:
+    with patch.multiple("weightrelay.relay.registry", MAX_WORKERS=10, _CROWDED=9):
+        relays.hear("cut off")
+        for number in range(30):
+            relays.hear(f"brief-{number}")
+            relays.running["a"].forget({f"brief-{number}"})
+            relays.let_pass(0)
+        assert [it.name for it in relays.shown()] == ["cut off"]
+        for number in range(30):
+            relays.hear(f"dead-{number}")
+            relays.let_pass(0)
+        assert all(max(len(it._entries), len(it._copies)) <= 10 for it in relays.running.values())
+
+
+def test_a_worker_that_another_relay_may_have_invented_is_shown_as_hearsay(relays: Relays) -> None:
+    relays.hear("true")
+    relays.running["b"].take_copies(
+        [Row(served("invented", 3, 0).condition, "w:2", 60, None, None)]
+    )
+    relays.let_pass(60)
+    shown = {it.name: (it.is_hearsay, "hearsay" in str(it.reason)) for it in relays.shown()}
+    assert shown == {"true": (False, False), "invented": (True, True)}
+    assert not any(it.is_hearsay for it in relays.shown(served("invented", 3, 0).condition))
 
 
 def test_a_relay_that_wakes_to_find_a_worker_gone_has_not_just_heard_from_it(
@@ -132,5 +236,5 @@ def test_a_goodbye_outweighs_the_row_of_a_relay_that_froze_just_before(
         assert other._silent_copies()
         clock.return_value = 130.5
         rows = [*other._silent_copies(), replace(row, silent_s=30)]
-    roster = Roster([], [cast(Any, SimpleNamespace(rows=rows, running_s=999))], {})
+    roster = Roster([], [cast(Any, SimpleNamespace(rows=rows, running_s=999))])
     assert roster.report("gone", None, lease_s=10).state == "stopped"

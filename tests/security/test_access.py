@@ -56,7 +56,7 @@ ROUTES = [
     *(*READS, *SUBSCRIBE.values(), *HEALTH, *WATCH, *WRITES, *DELETES),
     *(*REPORTS, "PUT /history", "POST /goodbye", "GET /room/1", "POST /room"),
     *("POST /head", "GET /notifications/0", "POST /replicate", "POST /rollout"),
-    *("POST /confirm", "GET /mark"),
+    *("POST /confirm", "GET /mark", "POST /forget"),
 ]
 UPGRADE = {
     "Connection": "upgrade",

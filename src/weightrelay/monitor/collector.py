@@ -33,7 +33,6 @@ from weightrelay.protocol.reports import (
     LogReport,
     Publication,
     RegistryReport,
-    Row,
     Spreads,
     printable,
 )
@@ -65,7 +64,6 @@ class StatusCollector:
         self._stores = Stores(cluster, client)
         self._ask = Questions(client)
         self._joined: dict[str, str] = {}  # the names of the workers in the registries, by address
-        self._cut_off: dict[str, dict[str, Row]] = {}  # by region, and then by name
 
     async def collect(self) -> FleetStatus:
         cluster, fleet_status, ages_s = self._client.cluster, FleetStatus(), dict[int, float]()
@@ -176,7 +174,7 @@ class StatusCollector:
         region.head_link_bytes = sum(call.head_link_bytes for call in calls.values())
         has_relay = any(status.state != "unreachable" for status in statuses)
         listed = [node for node in self._client.cluster.workers if node.region == region.name]
-        roster = Roster(listed, list(calls.values()), self._cut_off.get(region.name, {}))
+        roster = Roster(listed, list(calls.values()))
         workers = await self._workers(region.name, roster, has_relay)
         fleet_status.workers += workers
 
@@ -192,7 +190,6 @@ class StatusCollector:
         await map_bounded(
             list(roster.addresses) if is_small else roster.to_ask(has_relay), ask, width=256
         )
-        self._cut_off[region] = roster.cut_off(said)
         reports = []
         for name, address in roster.addresses.items():
             if roster.has_joined_as_another(name, said.get(name)):

@@ -83,6 +83,7 @@ class WorkerReport(NodeReport, kw_only=True):
     took_s: float | None = None  # from the commit of its version until it served it
     slowest: str | None = None  # what most of that time went on
     connected_s: int = 0  # since it joined, or was last cut off
+    is_hearsay: bool = False  # The relays that report it have only another relay's word for it.
 
     @property
     def is_following(self) -> bool:
@@ -263,7 +264,9 @@ def _risks_to_workers(fleet_status: FleetStatus) -> Iterator[Risk]:
     for promise, what, found in troubles:
         if workers := list(found):
             count = f"{len(workers)} workers are" if workers[1:] else "1 worker is"
-            yield Risk(promise, f"{count} {what}: {_names(workers)}")
+            hearsay = sum(worker.is_hearsay for worker in workers)
+            doubt = f" ({hearsay} by hearsay)" if hearsay else ""
+            yield Risk(promise, f"{count} {what}: {_names(workers)}{doubt}")
 
 
 def _names(nodes: Sequence[NodeReport]) -> str:

@@ -1,7 +1,7 @@
 """What is known of one region's workers: their relays' word, or failing that their own."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 
 from msgspec.structs import asdict
 
@@ -9,7 +9,7 @@ from weightrelay.config import Node
 from weightrelay.errors import WeightRelayError
 from weightrelay.monitor.fleet import JOINING_S, WORKER_STATES, WorkerReport
 from weightrelay.monitor.questions import OtherWorker
-from weightrelay.protocol.reports import SILENT_S, Condition, RegistryReport, Row
+from weightrelay.protocol.reports import SILENT_S, UNKNOWN_SILENCE_S, Condition, RegistryReport, Row
 
 _MOST_SILENT_ASKED = 64
 _ASKED_WITHOUT_RELAY = 4  # The region is probably cut off, so a sample will do.
@@ -18,12 +18,11 @@ _ASKED_WITHOUT_RELAY = 4  # The region is probably cut off, so a sample will do.
 class Roster:
     """The workers that are `listed` in the configuration, and those in the relays' registries."""
 
-    def __init__(
-        self, listed: Sequence[Node], calls: Sequence[RegistryReport], cut_off: dict[str, Row]
-    ) -> None:
-        """Those that were `cut_off` at the last look stay, though the relays forget them."""
+    def __init__(self, listed: Sequence[Node], calls: Sequence[RegistryReport]) -> None:
         self.listed = {node.name: node.address for node in listed}
-        self.rows = cut_off | _by_name([row for call in calls for row in call.rows])
+        rows = [row for call in calls for row in call.rows]
+        self.rows = _by_name(rows)
+        self._witnessed = {*self.listed, *(it.condition.name for it in rows if not it.is_hearsay)}
         self.addresses = self.listed | {name: row.address for name, row in self.rows.items()}
         self._relays_are_new = bool(calls) and all(call.running_s < JOINING_S for call in calls)
 
@@ -34,11 +33,6 @@ class Roster:
         unheard = [name for name in self.listed if name not in rows or _has_left(rows[name])]
         sample = unheard if has_relay else unheard[:_ASKED_WITHOUT_RELAY]
         return [*silent[-_MOST_SILENT_ASKED:], *sample]
-
-    def cut_off(self, said: Mapping[str, object]) -> dict[str, Row]:
-        """Those that are silent to their relays, and have answered for themselves."""
-        silent = ((name, row) for name, row in self.rows.items() if _is_silent(row))
-        return {name: row for name, row in silent if isinstance(said.get(name), Condition)}
 
     def has_joined_as_another(self, name: str, said: Condition | WeightRelayError | None) -> bool:
         """A unit starts a worker under its host's name, whatever the configuration lists it as."""
@@ -63,7 +57,12 @@ class Roster:
         limit_s = SILENT_S if said else lease_s
         if row and condition is row.condition and row.silent_s >= limit_s and not _has_left(row):
             report.state, report.staging = "unreachable", False
-            report.reason = f"silent for {row.silent_s} s" + (f": {said}" if said else "")
+            is_timed = row.silent_s < UNKNOWN_SILENCE_S
+            silence = f"for {row.silent_s} s" if is_timed else "since its relay restarted"
+            report.reason = f"silent {silence}" + (f": {said}" if said else "")
+        if not isinstance(said, Condition) and condition.name not in self._witnessed:
+            report.is_hearsay = True
+            report.reason = f"by hearsay, {report.reason or report.state}"
         return report
 
 

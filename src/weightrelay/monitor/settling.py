@@ -62,8 +62,10 @@ def unaware(
             yield f"no relay of {region.name} says how its workers stand"
     silent = [it for it in workers if it.state in _SILENT and it.members_tag != tag]
     if len(silent) > lost_workers:
-        advice = f"start it, or give --lost-workers {len(silent)}"
-        yield from (f"{it.name} is silent, and may lack this file: {advice}" for it in silent)
+        advice = f"start it, forget it, or give --lost-workers {len(silent)}"
+        for worker in silent:
+            doubt = " by hearsay" if worker.is_hearsay else ""
+            yield f"{worker.name} is silent{doubt}, and may lack this file: {advice}"
     if _tag_of_trainer(fleet_status, records) not in (None, tag):
         yield "the trainer's last version went by other members, and it may still be running"
 

@@ -22,6 +22,7 @@ NO_MAJORITY = "it answers, but has no majority"
 HISTORY_VERSIONS = 1000  # a day, at one every 90 s
 OPEN_VERSIONS = 64  # that are still being timed, for workers that have fallen behind
 SILENT_S = 2.0  # A worker always has a question waiting at its relay, or is about to.
+UNKNOWN_SILENCE_S = 10**9  # of a worker that a relay remembers only from before its own restart
 
 Word = Annotated[str, msgspec.Meta(max_length=MAX_WORD)]
 Text = Annotated[str, msgspec.Meta(max_length=MAX_TEXT)]
@@ -93,6 +94,7 @@ class Row(_Record, frozen=True):
     silent_s: Natural
     took_s: Seconds | None  # from its version's commit until it served it
     slowest: Text | None  # the stage that most of that went on
+    is_hearsay: bool = False  # This relay has only another's word that there is such a worker.
 
 
 class RegistryReport(_Record, frozen=True):

@@ -1,22 +1,27 @@
 """The workers that ask this relay for the head, what they say of themselves, and from that, how
-long each version took to reach them. It remembers those that fall silent.
+long each version took to reach them.
+
+A worker that has fallen silent may be cut off and still running. So it is remembered, across
+restarts too, until it says goodbye, comes back at another address, or an operator forgets it.
 
 A worker asks only one relay at a time, and a silent one can't ask another. So each relay keeps a
-copy of the others' rows, or stopping a relay would erase all trace of its silent workers.
+copy of the others' rows, or stopping a relay would erase all trace of its silent workers. No report
+is signed, so a copy is given as hearsay.
 """
 
 import asyncio
 import contextlib
 import math
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from weightrelay.codec import packing
-from weightrelay.errors import WeightRelayError
+from weightrelay.errors import Corrupt, WeightRelayError
 from weightrelay.net.client import Client
 from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND
@@ -25,6 +30,7 @@ from weightrelay.protocol.reports import (
     MAX_TEXT,
     OPEN_VERSIONS,
     SILENT_S,
+    UNKNOWN_SILENCE_S,
     Condition,
     RegistryReport,
     Report,
@@ -39,9 +45,12 @@ from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.threads import in_thread
+from weightrelay.runtime.writing import replace_file
 from weightrelay.storage.history import VersionHistory, check_asker, packed
 
-_FORGET_S = 900.0
+_LINGER_S = 900.0  # for a goodbye to reach every relay, before its worker's rows are dropped
+_CROWDED = MAX_WORKERS * 9 // 10  # From this many rows on, those that have left go at once.
 _COPY_EVERY_S = 2.0
 _VOUCHED_S = 2 * _COPY_EVERY_S + 1  # While a copy is newer, its own relay is there to speak for it.
 # Half of the longest reply that is read, so another relay's lies can't make this one's unreadable.
@@ -83,7 +92,13 @@ class WorkerRegistry:
         self._began_at_s = now_s()
         # By name and address, since either may be reused. The longest silent come first.
         self._entries: dict[tuple[str, str], _Entry] = {}
-        self._copies: dict[tuple[str, str], tuple[Row, float]] = {}  # with when each was last heard
+        self._path = folder / "workers"
+        self._saved = self._read_saved()
+        # With when each was last heard. Any row that another relay has is newer than a saved one.
+        self._copies = {
+            _key(row): (row, self._began_at_s - UNKNOWN_SILENCE_S) for row in self._saved
+        }
+        self._missed_a_sibling_at_s = -math.inf
         # Times here are on this relay's clock, since its idea of when the commit was may improve.
         # Those in the history's copies count from the commit.
         self._open = Recent[int, Spread](OPEN_VERSIONS)
@@ -125,21 +140,29 @@ class WorkerRegistry:
 
     async def copy_from(self, client: Client, siblings: list[str]) -> None:
         for sibling in siblings:
-            with contextlib.suppress(WeightRelayError):
+            try:
                 reply = await client.request(sibling, "GET", "/report", timeout_s=_COPY_EVERY_S)
                 data = packing.unpack(memoryview(reply), MAX_REPORT_BYTES, "a relay's report")
                 self.take_copies(messages.decode(data, RegistryReport).rows)
+            except WeightRelayError:
+                self._missed_a_sibling_at_s = now_s()
+        self._drop_those_that_left()
+        await self._save()
         await asyncio.sleep(_COPY_EVERY_S)
 
     def take_copies(self, rows: list[Row]) -> None:
-        """Rounding makes a copy older, so one that goes to and fro is still forgotten."""
+        """Rounding makes a copy older, so one that goes to and fro never passes for news. An old
+        goodbye is taken only for a worker that is known here, or it would never be dropped."""
         now = now_s()
-        self._copies = {key: it for key, it in self._copies.items() if now - it[1] < _FORGET_S}
+        names = {name for name, _ in (*self._entries, *self._copies)}
         for row in rows:
-            key, heard_at_s = (row.condition.name, row.address), now - row.silent_s - 1
+            key, heard_at_s = _key(row), now - row.silent_s - 1
             known = self._copies.get(key)
+            if _has_left(row.condition) and row.silent_s > _VOUCHED_S and key[0] not in names:
+                continue
             if heard_at_s > known[1] if known else len(self._copies) < MAX_WORKERS:
-                self._copies[key] = _bare(row), heard_at_s
+                is_hearsay = key not in self._entries and (known is None or known[0].is_hearsay)
+                self._copies[key] = replace(_bare(row), is_hearsay=is_hearsay), heard_at_s
 
     def has_fresh_worker(self) -> bool:
         oldest = max(self._watcher.state.version - MAX_BEHIND, 1)
@@ -157,6 +180,19 @@ class WorkerRegistry:
             if name == condition.name:
                 entry.condition, entry.heard_at_s = condition, now_s()
                 return
+
+    def forget(self, names: Collection[str]) -> None:
+        """As if each had said goodbye. One that is running puts that right by its next question."""
+        for key, (row, _) in self._copies.items():
+            if key[0] in names:
+                self._copies[key] = replace(row, condition=_stopped(row.condition)), now_s()
+        for (name, _), entry in self._entries.items():
+            if name in names:
+                entry.condition, entry.heard_at_s = _stopped(entry.condition), now_s()
+
+    async def post_forget(self, request: web.Request) -> web.Response:
+        self.forget(messages.decode(await request.read(), set[str]))
+        return web.Response()
 
     async def get_report(self, request: web.Request) -> web.Response:
         """With `?all`, also the newest copies, whose own relay may have stopped just now."""
@@ -182,7 +218,8 @@ class WorkerRegistry:
     def _take(self, address: str, report: Report) -> _Entry:
         now, condition = now_s(), report.condition
         known = self._entries.pop((condition.name, address), None)
-        self._make_room()
+        if len(self._entries) >= MAX_WORKERS:
+            del self._entries[next(iter(self._entries))]
         entry = known or _Entry(report, now, condition, address, heard_at_s=now)
         self._entries[condition.name, address] = entry
         counted_version = max(report.told_version, known.condition.version if known else 0)
@@ -194,20 +231,59 @@ class WorkerRegistry:
             self._note_served(entry, counted_version)
         return entry
 
-    def _make_room(self) -> None:
-        while self._entries:
-            key, oldest = next(iter(self._entries.items()))
-            if len(self._entries) < MAX_WORKERS and oldest.silent_s < _FORGET_S:
-                return
-            del self._entries[key]
+    def _drop_those_that_left(self) -> None:
+        """Those whose name's newest row is a goodbye, or is from another address."""
+        now = now_s()
+        known = self._newest_rows()
+        last_of = {it[0].condition.name: it for it in sorted(known.values(), key=_recency)}
+        is_crowded = max(len(self._entries), len(self._copies)) >= _CROWDED
+        for key, (row, heard_at_s) in known.items():
+            last, last_at_s = last_of[key[0]]
+            if not _has_left(last.condition):
+                is_over = row is not last and now - heard_at_s > _LINGER_S
+            elif row is not last:
+                is_over = now - heard_at_s > _VOUCHED_S
+            else:  # A relay that is out of reach must still learn of it, when it comes back.
+                since_s = max(last_at_s, self._missed_a_sibling_at_s)
+                is_over = is_crowded or now - since_s > _LINGER_S
+            own = self._entries.get(key)
+            # Its own row is older than the goodbye, and another relay would copy it back.
+            is_outdated = own and _has_left(row.condition) and not _has_left(own.condition)
+            if is_over or (is_outdated and now - heard_at_s > _VOUCHED_S):
+                self._entries.pop(key, None)
+            if is_over:
+                self._copies.pop(key, None)
+
+    def _newest_rows(self) -> dict[tuple[str, str], tuple[Row, float]]:
+        """Of each worker, its own row or the copy, and when it was last heard."""
+        now, known = now_s(), dict(self._copies)
+        for key, entry in self._entries.items():
+            own = Row(entry.condition, entry.address, 0, None, None), now - entry.silent_s
+            known[key] = max(own, known.get(key, own), key=_recency)
+        return known
+
+    def _read_saved(self) -> list[Row]:
+        with contextlib.suppress(Corrupt, OSError):
+            return messages.unseal(self._path.read_bytes(), list[Row], str(self._path))
+        return []
+
+    async def _save(self) -> None:
+        """Only when workers have come or gone. A disk that fails is complained of elsewhere."""
+        kept = [row for row, _ in self._newest_rows().values() if not _has_left(row.condition)]
+        if set(map(_key, kept)) != set(map(_key, self._saved)):
+            data = messages.seal(list(map(_bare, kept)))
+            with contextlib.suppress(OSError):
+                write = partial(replace_file, self._path, data, durable=False)
+                await in_thread(None, write)
+                self._saved = kept
 
     def _silent_copies(self, least_s: float = _VOUCHED_S) -> list[Row]:
         """Those for whom no relay may be speaking, unless this one has heard from them since."""
         now, rows, room_bytes = now_s(), [], _COPIES_BYTES
         for key, (row, heard_at_s) in self._copies.items():
             own_s = self._entries[key].silent_s if key in self._entries else math.inf
-            is_due = least_s <= now - heard_at_s or row.condition.state == "stopped"
-            if is_due and now - heard_at_s < min(own_s, _FORGET_S):
+            is_due = least_s <= now - heard_at_s or _has_left(row.condition)
+            if is_due and now - heard_at_s < own_s:
                 room_bytes -= len(messages.encode(row))
                 if room_bytes < 0:
                     break
@@ -256,6 +332,24 @@ class WorkerRegistry:
             for times in (spread.relay_s, spread.worker_s)
         )
         self.history.put(replace(spread, relay_s=relay_s, worker_s=worker_s))
+
+
+def _key(row: Row) -> tuple[str, str]:
+    return row.condition.name, row.address
+
+
+def _has_left(condition: Condition) -> bool:
+    return condition.state == "stopped"
+
+
+def _recency(known: tuple[Row, float]) -> float:
+    """Rounding may have made a goodbye's copy older than the last question before it."""
+    row, heard_at_s = known
+    return heard_at_s + SILENT_S * _has_left(row.condition)
+
+
+def _stopped(condition: Condition) -> Condition:
+    return replace(condition, state="stopped", reason=None)
 
 
 def _bare(row: Row) -> Row:
