@@ -92,6 +92,7 @@ def test_a_policy_that_is_unclear_is_refused() -> None:
     for wrapper, words in [
         (holding(a=tiny_model(), b=tiny_model()), "holds the models a, b"),
         (holding(reward_model=tiny_model()), "holds the models reward_model"),
+        (holding(sft=tiny_model().requires_grad_(False), actor_critic=tiny_model()), "is frozen"),
         (holding(lm=tiny_model(), projector=head), "it has projector.weight"),
         (holding(trunk=tiny_model().model, v_head=head), "it has v_head.weight"),
     ]:

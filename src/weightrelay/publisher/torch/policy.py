@@ -39,6 +39,9 @@ def find_policy(root: Any) -> Policy:
     if len(set(candidates.values())) != 1:
         raise _unclear(root, f"it holds the models {some_of(list(models))}")
     path, model = next(iter(candidates.items()))
+    rivals = (it for it in models.values() if it.can_generate() and _is_trained(it))
+    if any(it is not model for it in rivals) and not _is_trained(model):  # The names mislead.
+        raise _unclear(root, f"{path!r} is frozen, and another model in it is trained")
     while path and _only_wraps(modules, path):
         path = path.rpartition(".")[0]
     others = _tensors_outside(root, modules[path]) if path else []
@@ -56,6 +59,10 @@ def is_from_transformers(model: Any) -> bool:
     if "transformers.modeling_utils" not in sys.modules:
         return False
     return isinstance(model, sys.modules["transformers.modeling_utils"].PreTrainedModel)
+
+
+def _is_trained(model: Any) -> bool:
+    return any(parameter.requires_grad for parameter in model.parameters())
 
 
 def _outermost_models(modules: dict[str, Any]) -> dict[str, Any]:
