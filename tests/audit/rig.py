@@ -121,6 +121,7 @@ class Rig:
         self.c.hosts["trainer-2"] = Host("trainer-2", "trainer")
         self.regions, self.config = self.c.regions, str(self.c.config_path)
         self.ids, self.recipes, self.head, self.has = itertools.count(1), [], 0, {}
+        self.last_rollback = None  # until its hold is lifted
         self.off, self.blocks, self.tasks, self.children, self.mounted = set(), [], set(), [], set()
         self.began, self.blocking, self.stopping, self.reader = now(), asyncio.Lock(), set(), None
 
@@ -291,6 +292,12 @@ class Rig:
 
     async def new_trainer(self, host="trainer", ranks=1):
         trainer = await self.start_trainer(host, ranks)
+        if self.last_rollback:
+            if self.last_rollback["code"] == 0 and await self.open_trainer(trainer):
+                raise RuntimeError("a restarted trainer could undo the rollback")
+            while (await self.cli("unhold"))["code"]:
+                await sleep(2)
+            self.last_rollback = None
         while not await self.open_trainer(trainer):
             await sleep(2)
         return trainer
@@ -432,6 +439,8 @@ class Rig:
                 "size": int((found[3] or "0").replace(",", "")),
             }
             self.head = max(self.head, event["tag"])
+        if command == "rollback":
+            self.last_rollback = event
         if command == "status" and out.startswith("{"):
             status = json.loads(out)
             event |= {

@@ -5,6 +5,7 @@ import os
 import shutil
 import subprocess
 import sys
+import tomllib
 from collections.abc import Callable, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from itertools import islice
@@ -13,6 +14,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 import numpy.typing as npt
+import tomli_w
 
 import weightrelay
 from tests.waiting import wait_until
@@ -165,6 +167,14 @@ def flip_byte(path: Path, offset: int) -> None:
         byte = file.read(1)[0]
         file.seek(offset)
         file.write(bytes([byte ^ 0x10]))
+
+
+def set_machines(config: Path) -> None:
+    """Has the stores of a file from `init` count as three machines, though they share a kernel."""
+    table = tomllib.loads(config.read_text())
+    for store in table["stores"]:
+        store["machine"] = store["name"]
+    config.write_text(tomli_w.dumps(table))
 
 
 def cli(*arguments: object) -> subprocess.CompletedProcess[str]:

@@ -156,11 +156,18 @@ def test_with_room_for_two_keyframes_the_older_chain_gives_way_to_each_compactio
     assert_a_new_worker_gets(trainer, head)
 
 
-def test_the_older_chain_gives_way_to_a_publish(launch: Launch, train: Train) -> None:
+def test_the_last_versions_give_way_to_a_publish_only_when_asked(
+    launch: Launch, train: Train
+) -> None:
     local = launch(settings=limited(2.6))
     trainer = train(local)
     trainer.publish(4)
     wait_until(lambda: any("compacted a keyframe" in local.log_path(s).read_text() for s in STORES))
+    config, out = ("--config", local.config_path), local.dir / "out"
+    with pytest.raises(NoSpace, match="weightrelay prune"):
+        trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
+    assert cli("export", "--version", 2, "-o", out, *config).returncode == 0
+    assert cli("prune", *config).stdout == "versions 4 to 4 are kept\n"
     version = trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
     trainer.history[version.number] = trainer.history[4]
     trainer.assert_served(5)
@@ -326,7 +333,7 @@ def test_a_smaller_store_leaves_the_older_versions_to_two_others_and_keeps_up(
     assert out.read_bytes().endswith(trainer.history[1].tobytes())
 
 
-def test_a_rollback_makes_room_by_releasing_what_is_older_than_the_chain_that_it_reads(
+def test_pruning_for_a_rollback_releases_only_what_is_older_than_the_chain_that_it_reads(
     launch: Launch, train: Train
 ) -> None:
     local = launch(regions=0, settings=limited(20, keyframe_every=20))
@@ -341,6 +348,8 @@ def test_a_rollback_makes_room_by_releasing_what_is_older_than_the_chain_that_it
     assert cli("wait", "--timeout", 30, "--config", local.config_path).returncode == 0
     set_limit(local, STORES, max(local.status(it)["disk_bytes"] for it in STORES) / KEYFRAME_BYTES)
 
+    assert "weightrelay prune" in cli("rollback", 3, "--config", local.config_path).stderr
+    assert cli("prune", "--config", local.config_path).stdout == "versions 3 to 4 are kept\n"
     rolled_back = cli("rollback", 3, "--config", local.config_path)
     assert noisy[1] in rolled_back.stdout, rolled_back.stderr
 

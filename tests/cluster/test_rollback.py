@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+import weightrelay
 from tests.cluster.kit import QUICK, Train, assert_one_clear_line, cli, flatten, served_by
 from tests.conftest import Launch
 from weightrelay.errors import Fenced
@@ -38,7 +39,40 @@ def test_old_weights_and_files_come_back_across_layouts_and_the_trainer_is_fence
     assert {name: (folder / name).read_bytes() for name in files} == files
     assert served_by(local, "us-worker-1", 5) == (5, bits)
 
+    config = "--config", local.config_path
+    for _ in range(2):
+        with pytest.raises(Fenced, match="after_rollback=5"):
+            trainer.restart()
+        assert_one_clear_line(cli("publish", folder, *config), "--after-rollback 5")
+        assert cli("restore", *config).returncode == 0
+    assert "lifted" in cli("unhold", *config).stdout
     trainer.restart()
     resumed = trainer.publish()
     assert not resumed.keyframe
     trainer.assert_served(resumed.number)
+
+
+def test_a_rollback_reaches_past_a_keyframe_until_the_versions_there_are_pruned(
+    launch: Launch, train: Train
+) -> None:
+    local = launch(settings=QUICK)
+    trainer, config = train(local), ("--config", local.config_path)
+    good = trainer.publish(2)
+    trainer.synth.step()
+    trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
+    trainer.publish()
+    assert good.hash in cli("rollback", 2, *config).stdout
+    local.wait_for_version(5)
+    assert served_by(local, "us-worker-1", 5) == (5, trainer.history[2].tobytes())
+
+    with weightrelay.Publisher(local.config_path, after_rollback=5) as publisher:
+        assert publisher.publish(trainer.synth.tensors).number == 6
+    assert good.hash in cli("rollback", 2, *config).stdout
+    with pytest.raises(Fenced, match="after_rollback=7"):
+        weightrelay.Publisher(local.config_path, after_rollback=5)
+    assert cli("export", "--version", 1, "-o", local.dir / "first", *config).returncode == 0
+    assert "version 8" in cli("publish", local.dir / "first", "--after-rollback=7", *config).stdout
+
+    assert "versions 1 to 8" in cli("prune", "--keep", 7, *config).stdout
+    assert "versions 3 to 8" in cli("prune", *config).stdout
+    assert_one_clear_line(cli("rollback", 2, *config), "(3 to 8)")

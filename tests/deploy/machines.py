@@ -15,7 +15,7 @@ from pathlib import Path
 
 import tomli_w
 
-from tests.cluster.kit import cli
+from tests.cluster.kit import cli, set_machines
 from tests.deploy.box import DEPLOY
 from tests.deploy.documents import snippets
 from weightrelay.config import Cluster, load_cluster, split_address
@@ -48,6 +48,7 @@ class Site:
         counts = {"--etcd=": 3, "--store=": 3, "--relay=eu=": 2, "--worker=eu=": 3}
         hosts = [flag + self.new_host() for flag, count in counts.items() for _ in range(count)]
         assert cli("init", "--dir", self.desk, "--name=lab", *hosts).returncode == 0
+        set_machines(self.desk / "cluster.toml")
         with (self.desk / "cluster.toml").open("a") as file:
             file.write("\n" + tomli_w.dumps({"settings": SETTINGS}))
 

@@ -26,8 +26,9 @@ from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState, check_follows
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
+from weightrelay.storage.blobs import BlobStore, key_of
 from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
-from weightrelay.storage.disk import BlobStore, DiskBlobStore, key_of
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
 

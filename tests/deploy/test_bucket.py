@@ -21,7 +21,7 @@ from tests.waiting import wait_until
 from weightrelay.codec import envelope
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Settings
-from weightrelay.errors import BadLog, Fenced, NoSpace
+from weightrelay.errors import BadLog, Fenced, Forbidden, Missing, NoSpace, Unavailable
 from weightrelay.local import s3
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.net.client import Client
@@ -29,8 +29,8 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.publisher.restore import restore
 from weightrelay.publisher.session import Session
-from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks
-from weightrelay.storage.disk import key_of
+from weightrelay.storage.blobs import key_of
+from weightrelay.storage.bucket import Bucket, BucketBlobStore, BucketHighWaterMarks, try_bucket
 from weightrelay.storage.stores import Stores
 
 STORES = ("store-1", "store-2", "store-3")
@@ -228,6 +228,54 @@ def test_with_no_signed_mark_a_keyframe_is_restored_though_a_store_has_the_older
     assert restored.stdout.split()[-2:] == ["4", head.hash], restored.stderr
 
 
+def test_a_name_alone_does_not_give_up_the_published_versions_for_a_keyframe(lab: Lab) -> None:
+    lab.trainer.publish(2)
+    lab.trainer.synth.step()
+    with patch.object(Session, "finish", side_effect=Fenced("dead")), pytest.raises(Fenced):
+        lab.trainer.publisher.publish(lab.trainer.synth.tensors, keyframe=True)
+    lab.lose(*STORES, *MEMBERS)
+    lab.damage_marks("")
+    lab.bucket.put(f"seen/{0:019}-{900:019}{THIRD_COMMITTED}", b"rot")
+    lab.start(*MEMBERS, *STORES)
+    refused = cli("restore", "--config", lab.local.config_path)
+    assert "gives up versions 1 to 2" in " ".join(refused.stderr.split()), refused.stdout
+
+
+@pytest.mark.parametrize("are_marks_damaged", [False, True])
+def test_a_rollback_s_hold_outlasts_the_loss_of_all_but_the_bucket(
+    lab: Lab, are_marks_damaged: bool
+) -> None:
+    good, config = lab.trainer.publish(), ("--config", lab.local.config_path)
+    lab.trainer.publish()
+    assert cli("rollback", good.number, *config).returncode == 0
+    lab.lose(*STORES, *MEMBERS)
+    lab.damage_marks(*[""] * are_marks_damaged)
+    lab.start(*MEMBERS, *STORES)
+    restored = cli("restore", *config)
+    assert restored.stdout.split()[-1:] == [good.hash], restored.stderr
+    with pytest.raises(Fenced, match="after_rollback=3"):
+        lab.trainer.restart()
+
+
+def test_a_bucket_that_has_gone_is_not_taken_for_a_lost_object(lab: Lab) -> None:
+    cluster = lab.local.cluster
+    assert cluster.bucket
+    gone = Bucket(replace(cluster, bucket=replace(cluster.bucket, url="s3://no-such-bucket")))
+    with pytest.raises(Unavailable, match="does not exist"):
+        gone.get("trials/key")
+    with pytest.raises(Missing):
+        lab.bucket.get("trials/key")
+
+
+def test_a_trial_finds_a_bucket_that_won_t_say_what_is_missing(lab: Lab) -> None:
+    try_bucket(lab.local.cluster)
+    with (
+        patch.object(Bucket, "size_bytes", side_effect=Forbidden("403")),
+        pytest.raises(Forbidden, match="s3:ListBucket"),
+    ):
+        try_bucket(lab.local.cluster)
+
+
 def test_an_empty_bucket_is_no_witness(lab: Lab) -> None:
     """One machine is lost, with a store and the bucket. Of the rest, one lagged and one is off."""
     local, config = lab.local, ("--config", lab.local.config_path)
@@ -259,7 +307,9 @@ def test_a_restore_skips_a_number_of_which_only_a_damaged_mark_tells(lab: Lab) -
     lab.start(*MEMBERS, *STORES)
 
     lab.wait_for_stores("reason", "gone backwards")
-    restored = cli("restore", "--config", lab.local.config_path)
+    refused = cli("restore", "--config", lab.local.config_path)
+    assert "gives up every version after 2" in " ".join(refused.stderr.split()), refused.stdout
+    restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
     assert restored.stdout.split()[-2:] == ["4", older.hash], restored.stderr
     wait_until(lambda: rollout(lab.local, WORKER).json.get("version") == 4, "the worker")
 
@@ -403,7 +453,8 @@ def test_one_restore_overcomes_a_mark_that_no_store_made(lab: Lab) -> None:
     head = lab.trainer.publish(2)
     lab.bucket.put(f"seen/{0:019}-{0:019}-{1000:019}", b"rot")
     lab.wait_for_stores("reason", "gone backwards")
-    restored = cli("restore", "--config", lab.local.config_path)
+    assert "if a mark is true" in cli("restore", "--config", lab.local.config_path).stderr
+    restored = cli("restore", "--accept-loss", "--config", lab.local.config_path)
     assert restored.stdout.split()[-2:] == ["1001", head.hash], restored.stderr
     lab.trainer.restart()
     lab.trainer.assert_served(lab.trainer.publish().number)
@@ -414,8 +465,9 @@ def test_a_false_mark_cannot_make_a_restore_use_up_the_numbers(lab: Lab, version
     lab.trainer.publish(2)
     lab.bucket.put(key := f"seen/{0:019}-{0:019}-{version:019}", b"rot")
     lab.wait_for_stores("reason", "gone backwards")
-    refused = cli("restore", "--config", lab.local.config_path)
-    assert refused.returncode and str(version) in refused.stderr
+    for flags in [], ["--accept-loss"]:
+        refused = cli("restore", *flags, "--config", lab.local.config_path)
+        assert refused.returncode and str(version) in refused.stderr
     lab.bucket.delete([key])
     lab.wait_for_stores("state", "up")
     assert lab.trainer.publish().number == 3

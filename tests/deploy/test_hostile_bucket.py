@@ -8,8 +8,8 @@ from tests.security.test_forgery import OWN_KEY, zeroed
 from tests.waiting import wait_until
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.manifest import Manifest
+from weightrelay.storage.blobs import key_of
 from weightrelay.storage.bucket import BucketBlobStore, BucketHighWaterMarks
-from weightrelay.storage.disk import key_of
 
 __all__ = ["lab"]
 

@@ -12,7 +12,7 @@ import pytest
 import yaml
 
 import weightrelay
-from tests.cluster.kit import cli, send
+from tests.cluster.kit import cli, send, set_machines
 from tests.deploy.box import DEPLOY, ROOT, USER, Box, needs_root, owned_folder
 from tests.deploy.programs import program
 from tests.waiting import wait_until
@@ -128,6 +128,7 @@ def test_the_pods_make_a_cluster_that_serves(
     for name in ("curl", "tini"):
         program(name)
     _init_as_the_readme_says(lab := tmp_path / "lab")
+    set_machines(lab / "cluster.toml")
     workloads = {
         f"{each['metadata']['name']}-{number + 1}": each
         for each in WORKLOADS

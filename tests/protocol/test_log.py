@@ -2,7 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Fenced, Unavailable
+from weightrelay.errors import BadLog, Fenced, Missing, Unavailable
 from weightrelay.protocol.catchup import choose_keyframe
 from weightrelay.protocol.log import (
     Keyframe,
@@ -12,12 +12,15 @@ from weightrelay.protocol.log import (
     check_follows,
     commit,
     commit_prepared,
+    expire_ended_chains,
     finish_restore,
+    lift_hold,
     prepare,
     record_keyframe,
     release_older_chain,
     supersede_compaction,
     take_fence,
+    version_to_compact,
 )
 from weightrelay.protocol.manifest import Entry
 from weightrelay.protocol.retention import is_garbage, is_superseded
@@ -141,17 +144,17 @@ def test_a_pinned_chain_is_not_released_until_the_next_commit_or_fence() -> None
         released = release_older_chain(state, state.keyframes[-1])
         return record_keyframe(state, keyframe).floor, released.floor
 
-    pinned = take_fence(named, 8, 15.0, pinned=1)
+    pinned = take_fence(named, 8, 15.0, rolling_back_to=2)
     assert floors(pinned) == (1, 1)
-    assert floors(take_fence(pinned, 9, 15.0)) == (3, 3)
+    assert floors(take_fence(pinned, 9, 15.0, after_rollback=6)) == (3, 3)
     assert floors(commit(pinned, 8, entry(6, fence=2), entry(5))) == (3, 3)
-    newer_is_pinned = record_keyframe(take_fence(named, 8, 15.0, pinned=3), keyframe)
+    newer_is_pinned = record_keyframe(take_fence(named, 8, 15.0, rolling_back_to=4), keyframe)
     assert release_older_chain(newer_is_pinned, keyframe).floor == 3
 
 
 def test_what_is_older_than_the_pinned_keyframe_may_be_released() -> None:
     keyframes = tuple(Keyframe(entry(it), KEYFRAME_BYTES, compacted=True) for it in (1, 3, 5))
-    pinned = take_fence(replace(log_of(5), keyframes=keyframes), 8, 15.0, pinned=3)
+    pinned = take_fence(replace(log_of(5), keyframes=keyframes), 8, 15.0, rolling_back_to=3)
     assert release_older_chain(pinned, keyframes[2]) == pinned
     assert release_older_chain(pinned, keyframes[1]).keyframes == keyframes[1:]
 
@@ -188,3 +191,50 @@ def test_numbers_that_a_restore_has_skipped_do_not_count_as_versions() -> None:
             keyframe = Keyframe(entry(version), KEYFRAME_BYTES, compacted=True)
             state = record_keyframe(state, keyframe, every)
         assert (state.floor == 1) == (version < first + every)
+
+
+def test_a_rollback_holds_from_its_fence_on_and_only_its_own_number_lifts_that() -> None:
+    begun = take_fence(log_of(3), 8, 15.0, rolling_back_to=2)
+    done = commit(begun, 8, entry(4, fence=2), entry(3))
+    again = take_fence(done, 9, 15.0, rolling_back_to=2)
+    for state, hold in (begun, 4), (done, 4), (again, 5):
+        for wrong in None, 2, hold - 1:
+            with pytest.raises(Fenced, match=f"after_rollback={hold}"):
+                take_fence(state, 10, 15.0, after_rollback=wrong)
+        lifted = take_fence(state, 10, 15.0, after_rollback=hold)
+        for free in lifted, lift_hold(state):
+            assert take_fence(free, 11, 15.0).fence_holder == 11
+
+
+def test_a_keyframe_from_the_trainer_keeps_the_versions_before_it() -> None:
+    state = commit(log_of(6, compacted=(4,)), TOKEN, entry(7), None)
+    assert (state.oldest_kept, state.floor) == (1, 7)
+    assert [state.find(it)[1].version for it in range(1, 8)] == [1, 1, 1, 4, 4, 4, 7]
+    assert not any(is_garbage(entry(it).attempt, state, None) for it in range(1, 8))
+    assert not is_superseded(entry(4).attempt, state)
+    assert choose_keyframe(state, entry(6)) == state.keyframes[0]
+    with pytest.raises(Missing, match="1 to 7"):
+        state.find(8)
+
+
+def test_a_trainer_that_sends_only_keyframes_has_the_last_versions_kept_and_no_more() -> None:
+    state, every = log_of(1), 5
+    for version in range(2, 20):
+        state = expire_ended_chains(commit(state, TOKEN, entry(version), None), every)
+        assert state.oldest_kept == max(version - every + 1, 1)
+
+
+def test_no_release_takes_one_of_the_last_versions() -> None:
+    state = commit(log_of(6, compacted=(4,)), TOKEN, entry(7), None)
+    _, middle, newest = state.kept_keyframes
+    assert release_older_chain(state, middle, versions=5) == state
+    assert release_older_chain(state, middle, versions=4).oldest_kept == 4
+    assert release_older_chain(state, newest, versions=2) == state
+    assert release_older_chain(state, newest, versions=1).ended == ()
+
+
+@pytest.mark.parametrize(("head", "due"), [(20, None), (21, 21), (30, 21), (40, 21), (55, 36)])
+def test_a_late_compaction_needs_room_for_no_more_deltas(head: int, due: int | None) -> None:
+    state = log_of(head)
+    light = replace(state, keyframes=(replace(state.keyframes[0], size_bytes=1 << 30),))
+    assert version_to_compact(light, every=20) == due

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from tests.cluster.kit import cli
+from tests.cluster.kit import cli, set_machines
 from tests.waiting import wait_until
 from weightrelay.config import Node, Settings, load_cluster, split_address
 from weightrelay.local import etcd
@@ -34,6 +34,7 @@ class Lab:
             f"--worker=eu={subnet}.7",
         ]
         assert cli("init", "--dir", self.vault, "--name=lab", *hosts).returncode == 0
+        set_machines(self.vault / "cluster.toml")
         self.cluster = cluster = load_cluster(self.vault / "cluster.toml")
         self.members = [
             etcd.Member(name, at, f"{split_address(at)[0]}:2380", folder / name / "data", keys)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.catchup import Step
-from weightrelay.protocol.log import LogState
+from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 
 _MAX_BEHIND = 3
@@ -43,7 +43,7 @@ class Ledger:
         self._in_use: set[Entry] = set()  # returned by `publish`, or activated
         self._erased: set[Entry] = set()  # commits that went with a lost log
         self.log_is_lost = False
-        self.kept_versions = 1  # that no compaction may release
+        self.kept_versions = 1  # that nothing may release unasked
         self.disk_harmed_s = -math.inf
         self.returned_s: dict[int, float] = {}
 
@@ -54,8 +54,18 @@ class Ledger:
         """What the head is made from."""
         if self.state.head is None:
             return []
-        keyframe, steps = self.state.keyframes[keyframe_index], []
-        entry: Entry | None = self.state.head
+        return self._steps(self.state.keyframes[keyframe_index], self.state.head)
+
+    def ended(self) -> list[Step]:
+        """What the versions before the trainer's last keyframe are made from."""
+        routes = (
+            self._steps(it, chain.head) for chain in self.state.ended for it in chain.keyframes
+        )
+        return list(dict.fromkeys(step for route in routes for step in route))
+
+    def _steps(self, keyframe: Keyframe, head: Entry) -> list[Step]:
+        steps: list[Step] = []
+        entry: Entry | None = head
         while entry and entry.version > keyframe.version:
             steps.append(Step(self.manifest(entry.attempt)))
             entry = steps[-1].manifest.base
@@ -97,6 +107,11 @@ class Ledger:
         )
         if new.compacting and new.compacting != old.compacting:
             self._compaction_began_s = self._world.now_s
+        self._require(
+            restored
+            or new.oldest_kept <= max(old.oldest_kept, new.version - self.kept_versions + 1, 1),
+            "1: one of the last versions was released",
+        )
         if restored:
             self._check_restore(old, new)
         elif new.head != old.head:
@@ -104,11 +119,6 @@ class Ledger:
         elif new.keyframes != old.keyframes:
             self.counts["compactions"] += 1
             self._keyframe_recorded_s = self._world.now_s
-            self._require(
-                new.floor <= max(old.floor, new.version - self.kept_versions + 1)
-                or len(new.keyframes) == 1,  # The disks are short of room.
-                "1: a compaction released one of the last versions",
-            )
             self._check_copies(self.chain()[:1], self._compaction_began_s)
 
     def log_lost(self, backup: LogState) -> None:
@@ -158,14 +168,15 @@ class Ledger:
         self.counts["deletions"] += 1
         may_give_up = is_small and all(map(self._copies, self.chain()[:1]))
         chain = self.chain(-1 if self.log_is_lost or may_give_up else 0)
-        kept = {step.manifest.attempt for step in chain}
+        ended = [] if self.log_is_lost or may_give_up else self.ended()
+        kept = {step.manifest.attempt for step in [*ended, *chain]}
         self._require(attempt not in kept, f"1: {store} deleted {attempt}, which is still kept")
 
     def left_to_others(self, attempt: Attempt, full_s: float) -> None:
         """A store has deleted it, after finding itself full at that time. If the log keeps it, two
         others must have vouched for it since."""
         if not self.log_is_lost:
-            steps = [it for it in self.chain(0) if it.manifest.attempt == attempt]
+            steps = [it for it in [*self.ended(), *self.chain(0)] if it.manifest.attempt == attempt]
             self._check_copies(steps, full_s)
 
     def _draw(self, entry: Entry) -> str:
@@ -192,7 +203,7 @@ class Ledger:
             "1: a restore lost a published version",
         )
         self._require(
-            new.floor <= old.floor or new.floor > old.version,  # or it is the trainer's keyframe
+            new.oldest_kept <= old.oldest_kept or not old.head,
             "1: a restore released versions that were kept",
         )
         self._committed[new.version] = new.head

@@ -36,7 +36,7 @@ from tests.simulation.loop import Loop
 from tests.simulation.wire import Pool, Reply, Request, Server, Socket, Wire, accept, serve
 from tests.simulation.world import World
 from weightrelay.codec import envelope
-from weightrelay.codec.chunk import Decoding, decode_chunks
+from weightrelay.codec.chunk import Decoding, decode_chains
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode, find_node
 from weightrelay.errors import Corrupt, Fenced, Stale, Uncertain, WeightRelayError
@@ -65,6 +65,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.writing import write_file
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.store.node import Store
 from weightrelay.worker.buffers import Buffer, Pin
 from weightrelay.worker.node import Worker
@@ -118,17 +119,18 @@ class RealFleet(Fleet):
     def _crashed(self, trace: str) -> None:
         self.world.require(False, f"crash: {self.world.current.name}: {trace}")
 
-    def _decode_alone(self, jobs: Iterable[Decoding]) -> list[bool]:
+    def _decode_alone(self, chains: list[list[Decoding]]) -> list[bytes | None]:
         """A thread's work is one step here, so two threads can't mix their writes as real ones
         would. It is therefore a violation that both had the same chunk to write at one time."""
-        jobs, name, now = list(jobs), self.world.current.name, self.world.events
+        jobs = [job for chain in chains for job in chain]
+        name, now = self.world.current.name, self.world.events
         loop = self._wire.loops[name]
         for _, _, out, _ in jobs if name in self.workers else ():
             chunk = loop, np.frombuffer(out, np.uint8).ctypes.data
             has_rival = loop.job_began < self._written_in.get(chunk, 0) < now
             self.world.require(not has_rival, f"2: two threads of {name} write one chunk at once")
             self._written_in[chunk] = now
-        return decode_chunks(jobs)
+        return decode_chains(chains)
 
     def _stand_ins(self) -> dict[str, object]:
         remove, serials = DiskBlobStore.remove, itertools.count()
@@ -142,8 +144,8 @@ class RealFleet(Fleet):
             if name in STORES and was_full and not is_small:
                 self.ledger.left_to_others(attempt, self._full_s[name])
 
-        def free_under_limit(blobs: DiskBlobStore) -> int:
-            return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - blobs.used_bytes
+        def free_under_limit(files: DiskFiles) -> int:
+            return self.limits_bytes.get(self.world.current.name, AMPLE_BYTES) - files.used_bytes
 
         def open_unless_unreadable(path: str, mode: str) -> object:
             if self.world.current.name in self.unreadable and Path(path).exists():
@@ -175,13 +177,15 @@ class RealFleet(Fleet):
             "os.fsync": self._disks.fsync,
             "os.unlink": self._disks.forgetting(os.unlink),
             "os.rename": self._disks.forgetting(os.rename),
+            "weightrelay.store.node.boot_id": lambda: self.boot_id(self.world.current.name),
+            "weightrelay.publisher.rollback.Keyring": lambda _, role: self._keys(role),
             "weightrelay.publisher.restore.Keyring": lambda _, role: self._keys(role),
             "weightrelay.storage.disk.DiskBlobStore.remove": watched_remove,
-            "weightrelay.storage.disk.DiskBlobStore._free_under_limit": free_under_limit,
-            "weightrelay.storage.disk.write_file": write_unless_full,
+            "weightrelay.storage.disk_files.DiskFiles._free_under_limit": free_under_limit,
+            "weightrelay.storage.disk_files.write_file": write_unless_full,
             "weightrelay.runtime.threads.DaemonThread.call": lambda _, *job: in_thread(None, *job),
-            "weightrelay.storage.rebuild.decode_chunks": self._decode_alone,
-            "weightrelay.storage.disk.open": open_unless_unreadable,
+            "weightrelay.storage.rebuild.decode_chains": self._decode_alone,
+            "weightrelay.storage.damage.open": open_unless_unreadable,
             # So that a tiny model still has several pieces.
             "weightrelay.codec.piece.MAX_SPAN_CHUNKS": 2,
             # So that neither the machine nor addresses in memory can change a run.
@@ -227,6 +231,9 @@ class RealFleet(Fleet):
             verify_trainer=partial(self.verify, "trainer"),
         )
         return cast(Keyring, keys)
+
+    def boot_id(self, store: str) -> str:
+        return store
 
     def _folder(self, name: str) -> Path:
         return self._root / "data" / name

@@ -320,7 +320,10 @@ class Schedule:
         # Every version that is kept, but for those that a store short of room may have given up.
         count = len(state.keyframes) if fleet.repairs_all and not fleet.limits_bytes else 0
         older = [step for index in range(count) for step in self._ledger.chain(index)]
-        room = len(self._ledger.chain(0)) + 1  # and for one attempt that might still commit
+        ended = self._ledger.ended()
+        older += ended if count else []
+        kept = {step.manifest.attempt for step in [*ended, *self._ledger.chain(0)]}
+        room = len(kept) + 1  # and for one attempt that might still commit
         return (
             state.version - state.keyframes[-1].version < fleet.shape.keyframe_every
             and all(fleet.copies(step) == len(STORES) for step in self._ledger.chain())

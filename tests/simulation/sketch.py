@@ -246,6 +246,11 @@ class Store(Node):
             return
         head = await named_manifest(self.supply, state.head)
         chain = {m.attempt for m in await manifests_after(self.supply, state.floor - 1, head)}
+        for ended in state.ended:  # Its stores don't copy those, and so may lack the manifests.
+            entry: Entry | None = ended.head
+            while entry and entry.version >= ended.floor:
+                chain.add(entry.attempt)
+                entry = self.ledger.manifest(entry.attempt).base
         await self.sleep(self.rng.random() ** 4)  # The log may move on before anything is deleted.
         if any(retention.is_garbage(attempt, state, chain) for attempt, _ in self.disk.held):
             await self.on_two_stores(Store.read_log)
@@ -487,12 +492,14 @@ class Operator(Node):
         labels = {**old.labels, "restored_from": str(old.version)}
         manifest = _manifest(attempt, old.entry, old.layout, old.chunk_hashes, 10, labels)
         await self.upload(manifest, keyframe)
-        oldest = log.last_seen(disk.seen for disk in disks).keyframes[:1]
+        last = log.last_seen(disk.seen for disk in disks)
+        oldest = last.keyframes[:1]
         kept = (
             *(k for k in oldest if keyframe.compacted and k.version < keyframe.version),
             keyframe,
         )
-        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, kept))
+        ended = last.chains_before(kept[0].version)
+        await self.change(lambda s: log.finish_restore(s, token, manifest.entry, kept, ended))
         self.fleet.kill(self.name)
         await self.sleep(0)
 

@@ -11,12 +11,14 @@ from unittest.mock import AsyncMock, patch
 
 import pytest
 
-from tests.simulation.fleet import AMPLE_BYTES, STORES, TRAINERS
+from tests.simulation.fleet import AMPLE_BYTES, OPERATOR, STORES, TRAINERS
 from tests.simulation.roles import RealFleet
 from tests.simulation.test_scenarios import play
 from tests.simulation.world import Trouble
 from weightrelay.codec.piece import Attempt, PieceName, encode_piece
+from weightrelay.config import Cluster
 from weightrelay.errors import Missing, NoSpace
+from weightrelay.net.client import Client
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.cache import PieceCache
@@ -141,6 +143,18 @@ def _publishes_again(fleet: RealFleet) -> bool:
     return fleet.world.run_until(lambda: max(fleet.ledger.returned_s) > head, 300)
 
 
+def _prune(fleet: RealFleet) -> None:
+    """As `weightrelay prune` does. Until then, the ledger fails any release of these versions."""
+
+    async def prune(cluster: Cluster) -> None:
+        await Stores(cluster, Client(cluster, fleet._keys("trainer"))).prune(1)
+
+    fleet.ledger.kept_versions = 1
+    with patch("tests.simulation.roles.restore", prune):
+        fleet.start(OPERATOR)
+        assert fleet.world.run_until(lambda: not fleet.processes[OPERATOR].alive, 120)
+
+
 def _lose_a_store_while_another_is_full(fleet: RealFleet, lacks: str) -> bool:
     _stop_with_an_older_chain(fleet)
     lost, _, full = STORES
@@ -160,11 +174,13 @@ def _lose_a_store_while_another_is_full(fleet: RealFleet, lacks: str) -> bool:
         fleet.replace_disk(lost, None)
         fleet.ledger.disk_harmed_s = fleet.world.now_s
         fleet.start(full)
+        assert not _publishes_again(fleet)
+        _prune(fleet)
         return _publishes_again(fleet)
 
 
 @pytest.mark.parametrize("lacks", ["the head", "the newer keyframe"])
-def test_the_older_chain_gives_way_on_a_full_store_that_has_fallen_behind(lacks: str) -> None:
+def test_the_older_chain_can_be_pruned_on_a_full_store_that_has_fallen_behind(lacks: str) -> None:
     assert play(partial(_lose_a_store_while_another_is_full, lacks=lacks))
 
 
@@ -330,10 +346,13 @@ def _copies_once_a_second_store_is_full(fleet: RealFleet) -> int:
         _restart_full_and_lacking_the_head(fleet, store)
         fleet.world.run(30)
         fleet.limits_bytes[store] = fleet.used_bytes(store) + 100
+    assert len(fleet.ledger.state.keyframes) == 2 and _fewest_copies(fleet) == 2
+    _prune(fleet)
+    fleet.world.run(30)
     return _fewest_copies(fleet)
 
 
-def test_the_older_chain_is_released_once_a_second_store_has_no_room_for_the_head() -> None:
+def test_the_older_chain_is_released_only_on_request_once_a_second_store_is_full() -> None:
     assert play(_copies_once_a_second_store_is_full) == 3
 
 

@@ -22,8 +22,9 @@ from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory
 from weightrelay.runtime.writing import write_file
+from weightrelay.storage.blobs import key_of
 from weightrelay.storage.cache import PieceCache
-from weightrelay.storage.disk import DiskBlobStore, key_of
+from weightrelay.storage.disk import DiskBlobStore
 from weightrelay.store.durable import DurableDisk, take_stock
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
@@ -81,7 +82,7 @@ def folder(tmp_path: Path) -> Path:
 
 
 def reads_fail(code: int = errno.EIO) -> contextlib.AbstractContextManager[object]:
-    return patch("weightrelay.storage.disk.open", side_effect=OSError(code, "it has failed"))
+    return patch("weightrelay.storage.damage.open", side_effect=OSError(code, "it has failed"))
 
 
 def reads_give_zeros() -> contextlib.AbstractContextManager[object]:
@@ -89,7 +90,7 @@ def reads_give_zeros() -> contextlib.AbstractContextManager[object]:
         def read(self, size: int | None = -1) -> bytes:
             return bytes(len(super().read(size)))
 
-    return patch("weightrelay.storage.disk.open", Zeros)
+    return patch("weightrelay.storage.damage.open", Zeros)
 
 
 @pytest.mark.parametrize("restarts", [False, True])
@@ -104,7 +105,7 @@ def test_the_last_copy_outlasts_a_passing_fault_of_the_disk(
     store = Store(folder) if restarts else store
     assert asyncio.run(store.serve(FIRST)) == FILES[FIRST]
     asyncio.run(store.cache.scrub())
-    assert all(map(store.counts, FILES)) and store.blobs.used_bytes == FULL_BYTES
+    assert all(map(store.counts, FILES)) and store.blobs.files.used_bytes == FULL_BYTES
 
 
 def test_a_file_that_cannot_be_read_is_not_said_to_be_missing(folder: Path) -> None:
@@ -138,7 +139,7 @@ def test_the_scrub_finds_what_is_no_copy_and_a_full_disk_takes_a_good_one(
     asyncio.run(store.cache.scrub())
     assert [it for it in FILES if not store.counts(it)] == [item]
     assert asyncio.run(store.serve(item)) == FILES[item]
-    assert store.counts(item) and store.blobs.used_bytes == FULL_BYTES
+    assert store.counts(item) and store.blobs.files.used_bytes == FULL_BYTES
     assert len(list(store.path(item).parent.iterdir())) == len(FILES)
 
 
@@ -165,7 +166,7 @@ def test_a_piece_is_announced_though_its_sender_hung_up_during_the_write(tmp_pat
         has_hung_up.set()
         await asyncio.wait([sending])
 
-    with patch("weightrelay.storage.disk.write_file", write_slowly):
+    with patch("weightrelay.storage.disk_files.write_file", write_slowly):
         asyncio.run(send_and_hang_up())
     assert store.counts(FIRST)
 
@@ -177,7 +178,7 @@ def test_what_a_power_cut_has_emptied_is_not_held_after_the_start(
     Store(folder).path(FIRST).write_bytes(left)
     blobs = DiskBlobStore(folder, FULL_BYTES, durable=durable)
     assert blobs.missing_items(Step(MANIFEST)) == [FIRST]
-    assert blobs.used_bytes == FULL_BYTES - len(FILES[FIRST])
+    assert blobs.files.used_bytes == FULL_BYTES - len(FILES[FIRST])
 
 
 def test_a_damaged_file_lends_its_room_to_its_own_repair(folder: Path) -> None:

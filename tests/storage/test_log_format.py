@@ -10,21 +10,20 @@ import msgspec
 import pytest
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Unavailable
+from weightrelay.errors import BadLog, Corrupt, Missing, Unavailable
 from weightrelay.log.etcd import Log, decode_state
 from weightrelay.protocol.log import (
     Keyframe,
     LogState,
     Prepared,
-    check_follows,
-    supersede_compaction,
 )
 from weightrelay.protocol.manifest import Entry
 
 HEAD = Entry(Attempt(1, 1, 5), "hash", b"", 9)
 FIRST = LogState("lab", 0, 2, 1, 7, HEAD, (Keyframe(HEAD, 9, False),), HEAD, lease_s=15.0)
-STATE = msgspec.structs.replace(FIRST, pinned=1, given_up=1)
-FIELDS_OF_THE_FIRST = 13  # or 11, before `pinned` and `given_up`
+STATE = msgspec.structs.replace(FIRST, pinned=1, hold=2, ended=FIRST.chains)
+ENTRY = '[[1,1,5],"hash","",9]'
+NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
 
 
 def written(state: LogState) -> list[Any]:
@@ -35,37 +34,45 @@ def written(state: LogState) -> list[Any]:
     return list(json.loads(base64.b64decode(put["value"])))
 
 
-def test_records_of_both_formats_are_read() -> None:
-    entry = '[[1,1,5],"hash","",9]'
-    first = f'["lab",0,2,1,7,{entry},[[{entry},9,false]],{entry},false,15.0,0.0]'
+def test_records_of_the_first_format_and_of_this_one_are_read() -> None:
+    first = f'["lab",0,2,1,7,{ENTRY},[[{ENTRY},9,false]],{ENTRY},false,15.0,0.0]'
     assert decode_state(first.encode()) == FIRST
     assert decode_state(json.dumps(written(STATE)).encode()) == STATE
 
 
-@pytest.mark.parametrize("count", [11, FIELDS_OF_THE_FIRST])
-def test_a_node_of_the_first_format_refuses_the_log_and_says_why(count: int) -> None:
-    fields = json.dumps(written(STATE)[:count])
-    as_it_reads = msgspec.json.decode(fields, type=LogState)
-    with pytest.raises(BadLog, match="upgrade weightrelay"):
-        check_follows(as_it_reads, LogState("lab"))
-    assert supersede_compaction(as_it_reads) == as_it_reads  # It tries that without a check.
+@pytest.mark.parametrize(("number", "prepared"), [(2, "null"), (3, f"[{ENTRY},false]")])
+def test_records_of_the_second_and_third_formats_are_read(number: int, prepared: str) -> None:
+    state = f'["lab",0,2,1,7,{ENTRY},[[{ENTRY},9,false]],{ENTRY},false,15.0,0.0,1,1,0,{prepared}]'
+    record = (
+        f'["{NOTICE}",0,0,0,0,null,[],null,true,0,0,null,0,{{"format":{number},"state":{state}}}]'
+    )
+    assert decode_state(record.encode()) == msgspec.structs.replace(
+        FIRST, pinned=1, given_up=1, prepared=Prepared(HEAD, False) if number == 3 else None
+    )
 
 
-def test_what_a_restore_of_the_first_format_leaves_is_not_believed() -> None:
-    with pytest.raises(BadLog, match="malformed"):
-        decode_state(json.dumps(written(STATE)[:FIELDS_OF_THE_FIRST]).encode())
+def test_a_node_of_the_third_format_finds_what_makes_it_say_to_upgrade() -> None:
+    first, *_, last = written(STATE)
+    assert first == NOTICE and last["format"] > 3
 
 
-def test_a_node_of_the_second_format_is_kept_out_only_while_a_version_is_prepared() -> None:
-    prepared = msgspec.structs.replace(STATE, prepared=Prepared(HEAD, is_keyframe=False))
-    assert [written(it)[-1]["format"] for it in (STATE, prepared)] == [2, 3]
-    assert decode_state(json.dumps(written(prepared)).encode()) == prepared
+@pytest.mark.parametrize(
+    ("error", "advice"),
+    [
+        (Missing("a: HTTP 404"), "JSON gateway"),
+        (Corrupt("a: etcdserver: user name is empty"), "has roles"),
+    ],
+)
+def test_an_etcd_that_can_t_be_used_is_not_said_to_be_down(error: Exception, advice: str) -> None:
+    client = Mock(cluster=Mock(etcd=["a", "b", "c"]), ask=AsyncMock(side_effect=error))
+    with pytest.raises(Unavailable, match=f"^etcd can't be used.*{advice}"):
+        asyncio.run(Log(Mock(cluster="lab"), client).read())
 
 
 def test_a_later_format_is_refused() -> None:
     *fields, _ = written(STATE)
     with pytest.raises(BadLog, match="upgrade weightrelay"):
-        decode_state(json.dumps([*fields, {"format": 4, "state": "anything"}]).encode())
+        decode_state(json.dumps([*fields, {"format": 5, "state": "anything"}]).encode())
 
 
 def test_lone_members_that_ran_with_the_same_defaults_are_no_cluster() -> None:

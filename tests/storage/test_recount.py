@@ -16,6 +16,6 @@ def test_a_recount_misses_no_file_that_is_renamed_meanwhile(tmp_path: Path) -> N
         blobs.discard(name)
         return 0
 
-    with patch("weightrelay.storage.disk._size_of", miss_it):
-        blobs.recount()
-    assert blobs.used_bytes == 1000
+    with patch("weightrelay.storage.disk_files._size_of", miss_it):
+        blobs.files.recount()
+    assert blobs.files.used_bytes == 1000

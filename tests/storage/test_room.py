@@ -13,6 +13,7 @@ from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest, PieceInfo
 from weightrelay.storage.cache import PieceCache
 from weightrelay.storage.disk import DiskBlobStore
+from weightrelay.storage.disk_files import DiskFiles
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.hashing import HASH_BYTES
 from weightrelay.weights.layout import CHUNK_BYTES, Layout, Tensor
@@ -27,37 +28,58 @@ OWN_DELTA, NEXT_DELTA = PieceName(ATTEMPT, 0), PieceName(Attempt(2, 1, 1), 0)
 
 
 @pytest.fixture
-def blobs(tmp_path: Path) -> DiskBlobStore:
+def blobs(tmp_path: Path, request: pytest.FixtureRequest) -> DiskBlobStore:
     """With 900 bytes free, and 300 of those taken by the first half of a keyframe."""
-    blobs = DiskBlobStore(tmp_path, 1000, durable=True)
+    blobs = DiskBlobStore(tmp_path, 1000, durable=getattr(request, "param", "store") == "store")
     blobs.put(OWN_DELTA, bytes(100))
-    blobs.reserve(STEP, 600)
-    blobs.put_reserved(FIRST, bytes(300))
+    blobs.reservations.reserve(STEP, 600)
+    blobs.reservations.put(FIRST, bytes(300))
     return blobs
 
 
 def assert_only_the_keyframe_is_gone(blobs: DiskBlobStore) -> None:
     assert blobs.items(ATTEMPT) == [OWN_DELTA]
     with pytest.raises(NoSpace):
-        blobs.reserve(STEP, 600)  # Or it would be made and deleted for ever.
+        blobs.reservations.reserve(STEP, 600)  # Or it would be made and deleted for ever.
 
 
-def test_an_unfinished_keyframe_gives_way_to_a_required_write(blobs: DiskBlobStore) -> None:
-    blobs.put(NEXT_DELTA, bytes(900))
-    assert (blobs.used_bytes, blobs.free_bytes()) == (1000, 0)
+on_a_relay = pytest.mark.parametrize("blobs", ["relay"], indirect=True)
+
+
+def test_on_a_store_a_delta_waits_for_an_unfinished_keyframe(blobs: DiskBlobStore) -> None:
+    with pytest.raises(NoSpace, match="let the compaction"):
+        blobs.put(NEXT_DELTA, bytes(290))
+    blobs.put(NEXT_DELTA, bytes(280))
+    blobs.reservations.put(LAST, bytes(310))  # It is a little larger than was guessed.
+    blobs.put(PieceName(NEXT_DELTA.attempt, 1), bytes(10))
+    assert not blobs.missing_pieces(STEP)
+
+
+def test_a_store_s_unfinished_keyframe_gives_way_to_what_it_is_made_of(
+    blobs: DiskBlobStore,
+) -> None:
+    blobs.put(PieceName(Attempt(0, 1, 1), 0), bytes(900))
     assert_only_the_keyframe_is_gone(blobs)
 
 
+@on_a_relay
+def test_an_unfinished_keyframe_gives_way_to_a_required_write(blobs: DiskBlobStore) -> None:
+    blobs.put(NEXT_DELTA, bytes(900))
+    assert (blobs.files.used_bytes, blobs.files.free_bytes()) == (1000, 0)
+    assert_only_the_keyframe_is_gone(blobs)
+
+
+@on_a_relay
 def test_a_keyframe_is_deleted_once_the_rest_of_it_no_longer_fits(blobs: DiskBlobStore) -> None:
     blobs.put(NEXT_DELTA, bytes(400))
     with pytest.raises(NoSpace, match="compaction needs"):
-        blobs.put_reserved(LAST, bytes(1))
+        blobs.reservations.put(LAST, bytes(1))
     assert_only_the_keyframe_is_gone(blobs)
 
 
 def test_a_keyframe_that_outgrows_the_disk_is_not_begun_again(blobs: DiskBlobStore) -> None:
     with pytest.raises(NoSpace):
-        blobs.put_reserved(LAST, bytes(590))
+        blobs.reservations.put(LAST, bytes(610))
     assert_only_the_keyframe_is_gone(blobs)
 
 
@@ -65,54 +87,57 @@ def test_what_a_crash_left_of_a_keyframe_is_deleted_if_the_rest_does_not_fit(
     blobs: DiskBlobStore, tmp_path: Path
 ) -> None:
     restarted = DiskBlobStore(tmp_path, 1000, durable=True)
-    restarted.reserve(STEP, 600)
+    restarted.reservations.reserve(STEP, 600)
     assert restarted.holds(FIRST)
     restarted = DiskBlobStore(tmp_path, 600, durable=True)
     with pytest.raises(NoSpace):
-        restarted.reserve(STEP, 600)
+        restarted.reservations.reserve(STEP, 600)
     assert_only_the_keyframe_is_gone(restarted)
 
 
 def test_a_finished_keyframe_stays_since_the_store_may_have_vouched_for_it(
     blobs: DiskBlobStore,
 ) -> None:
-    blobs.put_reserved(LAST, bytes(300))
+    blobs.reservations.put(LAST, bytes(300))
     with pytest.raises(NoSpace, match="disk_limit_bytes"):
         blobs.put(NEXT_DELTA, bytes(400))
     assert not blobs.missing_pieces(STEP)
 
 
 def test_a_reservation_counts_against_other_optional_work(blobs: DiskBlobStore) -> None:
-    assert blobs.free_bytes() == 600
-    assert (blobs.shortfall_bytes(250), blobs.shortfall_bytes(260)) == (0, 10)
+    assert blobs.files.free_bytes() == 600
+    assert (blobs.reservations.shortfall_bytes(250), blobs.reservations.shortfall_bytes(260)) == (
+        0,
+        10,
+    )
 
 
 def test_a_keyframe_that_has_run_into_a_quota_is_not_begun_again(blobs: DiskBlobStore) -> None:
     over_quota = Mock(side_effect=OSError(errno.EDQUOT, "over quota"))
-    with patch("weightrelay.storage.disk.write_file", over_quota):
+    with patch("weightrelay.storage.disk_files.write_file", over_quota):
         with pytest.raises(NoSpace):
-            blobs.put_reserved(LAST, bytes(300))
+            blobs.reservations.put(LAST, bytes(300))
         assert_only_the_keyframe_is_gone(blobs)
 
 
 def test_it_is_begun_again_once_the_quota_has_room_for_all_of_it(blobs: DiskBlobStore) -> None:
     over_quota = Mock(side_effect=OSError(errno.EDQUOT, "over quota"))
-    with patch("weightrelay.storage.disk.write_file", over_quota), pytest.raises(NoSpace):
-        blobs.put_reserved(LAST, bytes(300))
+    with patch("weightrelay.storage.disk_files.write_file", over_quota), pytest.raises(NoSpace):
+        blobs.reservations.put(LAST, bytes(300))
     with patch("os.posix_fallocate", over_quota), pytest.raises(NoSpace, match="quota"):
-        blobs.reserve(STEP, 600)
+        blobs.reservations.reserve(STEP, 600)
     assert over_quota.call_args.args[1:] == (0, 600)
-    blobs.reserve(STEP, 600)
-    blobs.put_reserved(FIRST, bytes(300))
+    blobs.reservations.reserve(STEP, 600)
+    blobs.reservations.put(FIRST, bytes(300))
 
 
 def test_what_could_not_be_deleted_still_counts(blobs: DiskBlobStore) -> None:
     read_only = Mock(side_effect=OSError(errno.EROFS, "read-only"))
     with patch("os.rename", read_only), patch("os.unlink", read_only):
         blobs.remove(ATTEMPT)
-    assert blobs.used_bytes == 400
+    assert blobs.files.used_bytes == 400
     blobs.remove(ATTEMPT)
-    assert blobs.used_bytes == 0
+    assert blobs.files.used_bytes == 0
 
 
 @pytest.mark.xfail(strict=True, raises=NoSpace, reason="H15: each node keeps its own accounts")
@@ -121,10 +146,10 @@ def test_an_unfinished_keyframe_gives_way_to_another_node_on_its_file_system(
 ) -> None:
     other = DiskBlobStore(tmp_path / "other", 1000, durable=True)
 
-    def free_bytes(_: DiskBlobStore) -> int:
-        return 1000 - blobs.used_bytes - other.used_bytes
+    def free_bytes(_: DiskFiles) -> int:
+        return 1000 - blobs.files.used_bytes - other.files.used_bytes
 
-    with patch.object(DiskBlobStore, "_free_on_file_system", free_bytes):
+    with patch.object(DiskFiles, "_free_on_file_system", free_bytes):
         other.put(NEXT_DELTA, bytes(900))
 
 
@@ -132,7 +157,7 @@ def test_a_keyframe_that_is_recorded_in_mid_write_does_not_make_the_disk_seem_fu
     blobs: DiskBlobStore,
 ) -> None:
     older = Keyframe(Entry(Attempt(0, 1, 1), "", b"", 0), 600, compacted=False)
-    states, put_reserved = [LogState("test", keyframes=(older,))], blobs.put_reserved
+    states, put_reserved = [LogState("test", keyframes=(older,))], blobs.reservations.put
     cache = PieceCache(blobs, Mock(), Mock(), lambda: states[-1], may_compact=lambda *_: False)
 
     def overtaken(name: PieceName, data: bytes) -> None:
@@ -141,6 +166,6 @@ def test_a_keyframe_that_is_recorded_in_mid_write_does_not_make_the_disk_seem_fu
         cache._keep(FIRST, bytes(300))  # as another thread would
         put_reserved(name, data)
 
-    with patch.object(blobs, "put_reserved", overtaken):
+    with patch.object(blobs.reservations, "put", overtaken):
         cache._keep(LAST, bytes(300))
     assert not blobs.missing_pieces(STEP)

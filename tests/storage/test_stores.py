@@ -7,10 +7,10 @@ import pytest
 
 from weightrelay.config import Cluster, StoreNode
 from weightrelay.errors import NoSpace, Unavailable
-from weightrelay.storage.stores import Stores
+from weightrelay.storage.stores import Answerer, Stores, count_machines
 
 
-@pytest.mark.parametrize(("is_back", "tries"), [(False, 1), (True, 2)])
+@pytest.mark.parametrize(("is_back", "tries"), [(False, 1), (True, 3)])
 def test_a_dead_store_is_not_waited_for_again_after_room_has_been_made(
     is_back: bool, tries: int
 ) -> None:
@@ -20,12 +20,33 @@ def test_a_dead_store_is_not_waited_for_again_after_room_has_been_made(
     client = Mock(cluster=cluster, transfer=AsyncMock(return_value=b""))
     client.is_suspect = lambda address: address == "dead:1" and not is_back
 
-    async def write(address: str) -> str:
+    async def write(address: str) -> Answerer:
         asked.append(address)
         if address != "well:1":
             raise NoSpace("it is full") if address == "full:1" else Unavailable("it is silent")
-        return "well"
+        return Answerer("well")
 
     with pytest.raises(NoSpace, match="it is silent"):
         asyncio.run(Stores(cluster, client)._on_two_making_room(write))
-    assert (asked.count("full:1"), asked.count("dead:1")) == (2, tries)
+    assert (asked.count("full:1"), asked.count("dead:1")) == (3, tries)
+
+
+@pytest.mark.parametrize(
+    ("machines", "boot_ids", "count"),
+    [
+        ("   ", "xyz", 3),
+        ("   ", "xxy", 2),
+        ("   ", "xxx", 1),
+        ("a  ", "xxx", 1),
+        ("abc", "xxx", 3),
+        ("aab", "xyz", 2),
+    ],
+)
+def test_stores_under_one_kernel_are_one_machine_unless_each_is_given_its_own(
+    machines: str, boot_ids: str, count: int
+) -> None:
+    stores = [
+        StoreNode(name=f"s{n}", address=f"s{n}:1", machine=it.strip() or None)
+        for n, it in enumerate(machines)
+    ]
+    assert count_machines(dict(zip(stores, boot_ids, strict=True))) == count

@@ -33,6 +33,9 @@ def run(
         bool, typer.Option("--keep-files", help="Carry the last version's files in any case.")
     ] = False,
     known_hash: KnownHash = None,
+    after_rollback: Annotated[
+        int | None, typer.Option(help="Lift the hold of the rollback that printed this number.")
+    ] = None,
 ) -> None:
     """Publish weights as the next version. This fences off any other publisher."""
     if keep_files and not files:
@@ -48,7 +51,7 @@ def run(
     with TensorFiles(path) as weights, showing_progress():
         check_finished(weights, known_hash)
         asyncio.run(check_without_fencing(load_cluster(config), OnDisk(weights), options))
-        with Publisher(config) as publisher:
+        with Publisher(config, after_rollback=after_rollback) as publisher:
             version = publisher.publish(
                 weights,
                 step=step,

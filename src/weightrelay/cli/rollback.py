@@ -6,6 +6,7 @@ import typer
 from weightrelay.cli.bar import showing_progress
 from weightrelay.cli.options import Config
 from weightrelay.config import load_cluster
+from weightrelay.protocol.log import hold_advice
 from weightrelay.publisher.rollback import roll_back
 from weightrelay.runtime.threads import core_count
 
@@ -17,7 +18,7 @@ def run(
         int | None, typer.Option(min=1, help="Each takes about 0.3 GB. By default, up to 16.")
     ] = None,
 ) -> None:
-    """Publish an earlier version's weights and files again. This fences off the trainer."""
+    """Publish an earlier version's weights and files again. This stops all other publishing."""
     threads = threads or min(16, core_count())
     with showing_progress():
         manifest = asyncio.run(roll_back(load_cluster(config), version, threads))
@@ -25,4 +26,4 @@ def run(
         f"published version {version} again as version {manifest.version} {manifest.hash}:"
         f" a delta of {manifest.size_bytes:,} bytes"
     )
-    print("the trainer is fenced off: it must load a good checkpoint before it publishes again")
+    print(f"no trainer can publish now, nor after a restart: {hold_advice(manifest.version)}")

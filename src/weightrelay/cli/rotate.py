@@ -14,7 +14,7 @@ from weightrelay.monitor.fleet import key_trouble
 from weightrelay.net.authority import Authority
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role, is_signed_by
-from weightrelay.storage.chain import manifests_after, named_manifest
+from weightrelay.storage.chain import manifests_of
 from weightrelay.storage.history import STATUS_READERS
 from weightrelay.storage.stores import Stores
 
@@ -101,14 +101,11 @@ async def _check_chain(cluster: Cluster, authority: Authority) -> None:
     async with Client(cluster, Keyring(cluster, Role.OPERATOR)) as client:
         stores = Stores(cluster, client)
         state = await stores.read_head()
-        if state.head is None:
-            return
-        head = await named_manifest(stores.supply, state.head)
-        chain = await manifests_after(stores.supply, state.floor - 1, head)
+        kept = [it for chain in state.chains for it in await manifests_of(stores.supply, chain)]
     key = authority.newest_trainer_key()
-    for manifest in reversed(chain):
+    for manifest in reversed(kept):
         if not is_signed_by([key], manifest.sealed.body_hash, manifest.sealed.signature):
             raise BadConfig(
                 f"version {manifest.version} is still kept, and an old key signed it:"
-                " wait until it expires, or publish with --keyframe"
+                " wait until it expires, or publish with --keyframe and run `weightrelay prune`"
             )

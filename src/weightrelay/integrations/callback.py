@@ -46,12 +46,13 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         new_layout: bool = False,
         keep_files: bool = False,
         threads: int | None = None,
+        after_rollback: int | None = None,
     ) -> None:
         if every < 1:
             raise BadConfig(f"can't publish every {every} steps: give 1 or more")
         self._version: Version | None = None
         self._policy = policy
-        self._config, self._threads = config, threads
+        self._config, self._threads, self._after_rollback = config, threads, after_rollback
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
         self._dtype, self._given_files = dtype, files
         self._new_layout, self._keep_files = new_layout, keep_files
@@ -93,7 +94,9 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         has_group = args.world_size > 1 and torch.distributed.is_initialized()
         self._device = args.device if has_group else None
-        self._publisher = Publisher(self._config, ranks=ranks, threads=self._threads)
+        self._publisher = Publisher(
+            self._config, ranks=ranks, threads=self._threads, after_rollback=self._after_rollback
+        )
         self._version = None  # It was of an earlier run.
         while self._version is None:  # Rollouts can't begin without it, so a failure is retried.
             self._submit(model, state.global_step, _publish_first)

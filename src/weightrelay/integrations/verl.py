@@ -45,12 +45,14 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
         # publisher/previous.py explains these two, from journal/mistakes.md.
         new_layout: bool = False,
         keep_files: bool = False,
+        after_rollback: int | None = None,
         is_master: bool = False,
     ) -> None:
         """verl gives `bucket_size` and `is_master`, which we have no use for."""
         self._config, self._dtype, self._timeout_s = config, dtype, timeout_s
         self._files, self._new_layout, self._keep_files = files, new_layout, keep_files
         self._worker = worker.format(hostname=socket.gethostname())
+        self._after_rollback = after_rollback
         self._publisher: Publisher | None = None
         self._attachment: Attachment | None = None
         self._update = ""
@@ -76,7 +78,9 @@ class RelayCheckpointEngine(CheckpointEngine):  # type: ignore[misc]
     ) -> dict[str, float]:
         ranks = Ranks.from_env()
         if self._publisher is None:
-            self._publisher = await asyncio.to_thread(Publisher, self._config, ranks=ranks)
+            self._publisher = await asyncio.to_thread(
+                Publisher, self._config, ranks=ranks, after_rollback=self._after_rollback
+            )
         version = await asyncio.to_thread(
             self._publisher.publish,
             _own_share(weights, ranks),

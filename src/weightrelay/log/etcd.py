@@ -20,7 +20,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 
 from weightrelay.config import Cluster
-from weightrelay.errors import BadLog, Unavailable, WeightRelayError
+from weightrelay.errors import BadLog, Missing, Unavailable, WeightRelayError
 from weightrelay.net.client import Client, Post, PostWithHeaders
 from weightrelay.net.hedging import Sources
 from weightrelay.protocol.log import RESTORE_ADVICE, LogState
@@ -34,12 +34,24 @@ _HEDGE_S = 0.25
 _TIMEOUT_S = 2.0
 _HISTORY_VERSIONS = 10_000
 _STRAY = "it may be of another cluster, as too few members name the same: empty it, and add it"
-# The third is written only while a version is prepared, which a node of the second would drop.
-_FORMAT, _FORMAT_BEFORE = 3, 2
-# A node of the first format reads up to thirteen fields of a record, and would act on them though
-# it ignores the rest. So those are a log that it refuses, under a name that tells its operator why.
+_FORMAT = 4
+# The record opens with this, which tells it from the first format: that was the bare state.
 _NOTICE = "(one in a newer format: upgrade weightrelay on the node that says this)"
-_STAND_IN = [_NOTICE, 0, 0, 0, 0, None, [], None, True, 0, 0, None, 0]
+_NO_MAJORITY = "etcd has no majority in reach, or is full; start its members"
+_NO_GATEWAY = (
+    "it doesn't serve etcd's JSON gateway at this address: set enable-grpc-gateway, and list the"
+    " port of --listen-client-http-urls if it has one"
+)
+_HAS_ROLES = (
+    "it has roles, and weightrelay can't log in: use an etcd without `auth enable`, guarded by"
+    " client certificates"
+)
+# What etcd says to a caller that names no user, or has only a certificate to name one.
+_NO_USER = re.compile("user name is empty|CommonName of client|permission denied")
+
+
+class _Unfit(Unavailable):
+    """A member runs, and is set up in a way that weightrelay can't use."""
 
 
 class _Pair(msgspec.Struct):
@@ -172,8 +184,7 @@ class Log:
         return (await self._call("kv/range", {"key": self._key(key)}, _Range)).kvs
 
     async def _swap(self, revision: str, old: LogState, new: LogState) -> bool:
-        record = {"format": _FORMAT if new.prepared else _FORMAT_BEFORE, "state": new}
-        writes = [self._put("state", [*_STAND_IN, record])]
+        writes = [self._put("state", [_NOTICE, {"format": _FORMAT, "state": new}])]
         if new.head != old.head:
             expired = {
                 "key": self._key(_history_key(0)),
@@ -188,10 +199,16 @@ class Log:
         return (await self._call("kv/txn", transaction, _Transaction)).succeeded
 
     async def _call(self, verb: str, arguments: object, kind: type[T]) -> T:
+        unfit: list[str] = []
+
         async def ask(address: str) -> T:
             if self._is_lagging(address):
                 raise Unavailable(f"{address}: no answer in time")
-            answer = await self._ask(address, verb, arguments, kind)
+            try:
+                answer = await self._ask(address, verb, arguments, kind)
+            except _Unfit as error:
+                unfit.append(f"etcd can't be used: {error}")
+                raise
             if not self._is_among_most(address):
                 await self._compare_with_the_others(address)
             return answer
@@ -199,9 +216,7 @@ class Log:
         try:
             return await self._members.hedged(ask, hedge_s=_HEDGE_S)
         except Unavailable as error:
-            raise Unavailable(
-                f"etcd has no majority in reach, or is full; start its members ({error})"
-            ) from None
+            raise Unavailable(unfit[0] if unfit else f"{_NO_MAJORITY} ({error})") from None
 
     async def _ask(
         self,
@@ -306,7 +321,11 @@ async def _call(post: Post, verb: str, arguments: object, kind: type[V]) -> V:
     try:
         reply = await post(f"/v3/{verb}", json.dumps(arguments).encode())
         return msgspec.json.decode(reply, type=kind, strict=False)  # Its numbers come as text.
+    except Missing as error:
+        raise _Unfit(f"{error}: {_NO_GATEWAY}") from None
     except (WeightRelayError, ValueError, RecursionError, msgspec.DecodeError) as error:
+        if _NO_USER.search(str(error)):
+            raise _Unfit(f"{error}: {_HAS_ROLES}") from None
         raise Unavailable(str(error)) from None  # etcd's statuses don't mean what ours do.
 
 
@@ -319,7 +338,7 @@ def _history_key(version: int) -> str:
 
 
 def decode_state(value: bytes) -> LogState:
-    """In this format, or in the first, which was the bare state."""
+    """In any format so far. Later ones only add fields to the state, at its end."""
     if (fields := _decode(value, list[msgspec.Raw])) and _decode(fields[0], str) == _NOTICE:
         record = _decode(fields[-1], _Record)
         if record.format > _FORMAT:

@@ -124,7 +124,7 @@ class StatusCollector:
         reports = list(by_store.values())
         if isinstance(state, LogState):
             fleet_status.head = HeadReport(state.version, state.head.hash if state.head else None)
-            fleet_status.floor = state.floor
+            fleet_status.floor = state.oldest_kept
         else:
             fleet_status.log_error = str(state)
             if last := max(reports, key=lambda report: report.head, default=None):

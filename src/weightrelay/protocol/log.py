@@ -6,12 +6,13 @@ already shows it, it returns that state. A change that timed out is settled by a
 """
 
 from collections.abc import Iterable
+from operator import attrgetter
 from typing import Annotated
 
 import msgspec
 
 from weightrelay.codec.piece import Attempt
-from weightrelay.errors import BadLog, Corrupt, Fenced, Unavailable
+from weightrelay.errors import BadLog, Corrupt, Fenced, Missing, Unavailable
 from weightrelay.protocol.manifest import Entry, Natural
 
 RESTORE_ADVICE = "run `weightrelay restore`"
@@ -30,6 +31,17 @@ class Keyframe(msgspec.Struct, frozen=True, array_like=True):
         return self.entry.version
 
 
+class Chain(msgspec.Struct, frozen=True, array_like=True):
+    """The versions from its first keyframe to its head, each a delta on the one before."""
+
+    keyframes: Annotated[tuple[Keyframe, ...], msgspec.Meta(min_length=1)]  # oldest first
+    head: Entry
+
+    @property
+    def floor(self) -> int:
+        return self.keyframes[0].version
+
+
 class Prepared(msgspec.Struct, frozen=True, array_like=True):
     """A commit that is decided, and waits only for the bucket to have a mark of that."""
 
@@ -44,7 +56,7 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     fence: Natural = 0
     fence_holder: Natural = 0  # a random token, by which a publisher knows the fence as its own
     head: Entry | None = None
-    # Oldest first. There are usually two: see `record_keyframe`.
+    # Those of the head's chain, oldest first. There are usually two: see `record_keyframe`.
     keyframes: tuple[Keyframe, ...] = ()
     compacting: Entry | None = None  # the version that the stores are making a keyframe of
     restoring: bool = False
@@ -58,6 +70,11 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
     given_up: Natural = 0
     restored: Natural = 0  # the version that the last restore made. Numbers before it have gaps.
     prepared: Prepared | None = None
+    # The version that a rollback makes. Until this hold is lifted, no publisher gets the fence.
+    hold: Natural = 0
+    # The chains that the trainer's keyframes have ended, oldest first. They are kept only for
+    # rollbacks and exports, so relays and workers never look at them.
+    ended: tuple[Chain, ...] = ()
 
     def __post_init__(self) -> None:
         if (self.head or self.compacting) and not self.keyframes:
@@ -73,17 +90,44 @@ class LogState(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def floor(self) -> int:
-        """The oldest version that can still be rebuilt."""
+        """The oldest version of the head's chain."""
         return self.keyframes[0].version if self.keyframes else 0
 
     @property
-    def is_older_chain_pinned(self) -> bool:
-        return any(keyframe.version == self.pinned for keyframe in self.keyframes[:-1])
+    def chains(self) -> tuple[Chain, ...]:
+        """All that are kept, oldest first."""
+        return (*self.ended, Chain(self.keyframes, self.head)) if self.head else ()
 
     @property
-    def oldest_needed(self) -> Keyframe:
-        """What is before this keyframe may go if room is short: a rollback's, or the newest."""
-        return next((it for it in self.keyframes if it.version == self.pinned), self.keyframes[-1])
+    def kept_keyframes(self) -> list[Keyframe]:
+        return [*(it for chain in self.ended for it in chain.keyframes), *self.keyframes]
+
+    @property
+    def oldest_kept(self) -> int:
+        """The oldest version that can still be rebuilt."""
+        return self.ended[0].floor if self.ended else self.floor
+
+    @property
+    def is_older_chain_pinned(self) -> bool:
+        return any(keyframe.version == self.pinned for keyframe in self.kept_keyframes[:-1])
+
+    def chains_before(self, version: int) -> tuple[Chain, ...]:
+        return tuple(chain for chain in self.chains if chain.head.version < version)
+
+    def find(self, version: int) -> tuple[Chain, Keyframe]:
+        """A kept version's chain, and the newest keyframe that it can be built from."""
+        for chain in self.chains:
+            for keyframe in reversed(chain.keyframes):
+                if keyframe.version <= version <= chain.head.version:
+                    return chain, keyframe
+        kept = f"{self.oldest_kept} to {self.version}" if self.head else "none yet"
+        raise Missing(f"there is no version {version}: choose one that is kept ({kept})")
+
+    def oldest_needed(self, versions: int) -> Keyframe:
+        """The keyframe from which this many of the last versions, and a rollback's, are built."""
+        oldest = min(self.version - versions + 1, self.pinned or self.version)
+        kept = self.kept_keyframes
+        return next((it for it in reversed(kept) if it.version <= oldest), kept[0])
 
     def is_after(self, other: "LogState") -> bool:
         """Two heads share a revision if the log lost another change, and a commit made it up."""
@@ -100,9 +144,15 @@ def take_fence(
     lease_s: float,
     *,
     replacing: int | None = None,
-    pinned: int | None = None,
+    rolling_back_to: int | None = None,
+    after_rollback: int | None = None,
 ) -> LogState:
-    """Ends every attempt made so far. With `replacing`, only if that token still holds it."""
+    """Ends every attempt made so far. With `replacing`, only if that token still holds it.
+
+    A rollback's hold begins here and not at its commit, since this is what ends the trainer, whose
+    restart would take the fence back. It has a new number each time, so that an `after_rollback`
+    that is left in a trainer's script can't lift a later one.
+    """
     if state.fence_holder == token:
         return state
     if state.restoring:
@@ -114,6 +164,8 @@ def take_fence(
             f"version {state.prepared.entry.version} is being committed, which the stores do as"
             " soon as the bucket takes their mark"
         )
+    if rolling_back_to is None:
+        check_not_held(state, after_rollback)
     former_s = max(state.former_lease_s, state.lease_s if state.lease_s > lease_s else 0.0)
     return _changed(
         state,
@@ -121,12 +173,31 @@ def take_fence(
         fence_holder=token,
         lease_s=lease_s,
         former_lease_s=former_s,
-        pinned=pinned,
+        pinned=None if rolling_back_to is None else state.find(rolling_back_to)[1].version,
+        hold=0 if rolling_back_to is None else state.version + 1,
+    )
+
+
+def lift_hold(state: LogState) -> LogState:
+    return _changed(state, hold=0) if state.hold else state
+
+
+def check_not_held(state: LogState, after_rollback: int | None = None) -> None:
+    if state.hold not in (0, after_rollback):
+        advice = hold_advice(state.hold)
+        raise Fenced(f"a rollback has stopped publishing, so that no restart undoes it: {advice}")
+
+
+def hold_advice(hold: int) -> str:
+    return (
+        f"load a good checkpoint, and then say after_rollback={hold} (--after-rollback {hold}), or"
+        " run `weightrelay unhold`"
     )
 
 
 def check_fence(state: LogState, token: int) -> None:
     if state.fence_holder != token:
+        check_not_held(state)
         raise Fenced("another publisher has taken over this cluster: stop one of the two")
 
 
@@ -170,42 +241,79 @@ def _check_may_commit(state: LogState, token: int, entry: Entry, base: Entry | N
 def _committed(state: LogState, entry: Entry, *, is_keyframe: bool) -> LogState:
     if is_keyframe:
         keyframe = Keyframe(entry, entry.total_bytes, compacted=False)
-        state = msgspec.structs.replace(state, keyframes=(keyframe,), compacting=None)
+        state = msgspec.structs.replace(
+            state, ended=state.chains, keyframes=(keyframe,), compacting=None
+        )
     return _changed(state, head=entry, former_lease_s=0.0, pinned=None, prepared=None)
 
 
-def begin_compaction(state: LogState, every: int) -> LogState:
-    """Names the head as the next keyframe once the chain is long, or outweighs a keyframe."""
+def version_to_compact(state: LogState, every: int) -> int | None:
+    """One is due once the chain is long, or outweighs a keyframe.
+
+    Stores that are late don't take the head. The older chain stays until the new keyframe gives
+    the last `every` versions, so a disk would need room for that many more deltas as they are late.
+    """
     if state.head is None or state.compacting is not None or state.version <= state.given_up:
-        return state
+        return None
     newest = state.keyframes[-1]
     chain_bytes = state.head.total_bytes - newest.entry.total_bytes
     if state.version - newest.version < every and chain_bytes < max(newest.size_bytes, 1):
+        return None
+    due = max(newest.version + every, state.version - every + 1, state.given_up + 1)
+    return min(due, state.version)
+
+
+def begin_compaction(state: LogState, every: int, entry: Entry | None = None) -> LogState:
+    """Names a committed version as the next keyframe, if one is due. By default it is the head."""
+    entry = entry or state.head
+    if entry is None or version_to_compact(state, every) is None:
         return state
-    return _changed(state, compacting=state.head)
+    if entry.version <= max(state.keyframes[-1].version, state.given_up):
+        return state
+    return _changed(state, compacting=entry)
 
 
 def record_keyframe(state: LogState, keyframe: Keyframe, every: int = 1) -> LogState:
-    """Only once two machines hold it and the chain after it: this releases an older chain.
-
-    The keyframe before it stays for whoever is still fetching that. Large deltas are compacted
-    sooner than `every` versions, and they are what a rollback is for. So older keyframes stay too,
-    as far back as the last `every` versions need. Only the oldest ever go: readers learn from the
-    floor alone that their keyframe has.
-    """
+    """Only once two machines hold it and the chain after it: this releases an older chain."""
     if state.compacting != keyframe.entry or state.is_older_chain_pinned:
         return state
-    kept = [*state.keyframes, keyframe]
-    while len(kept) > 2 and max(kept[1].version, state.restored) <= state.version - every + 1:
-        del kept[0]
-    return _changed(state, keyframes=tuple(kept), compacting=None)
+    state = _changed(state, keyframes=(*state.keyframes, keyframe), compacting=None)
+    return _from(state, _oldest_to_keep(state, every))
 
 
-def release_older_chain(state: LogState, kept: Keyframe) -> LogState:
-    """For disks that are short of room, once two machines hold `kept`. All before that goes."""
-    if kept not in state.keyframes[1:] or kept != state.oldest_needed:
+def expire_ended_chains(state: LogState, every: int) -> LogState:
+    """A trainer that sends many keyframes leaves no compaction to release the old ones."""
+    if not state.ended:
         return state
-    return _changed(state, keyframes=state.keyframes[state.keyframes.index(kept) :])
+    return release_older_chain(state, _oldest_to_keep(state, every), every)
+
+
+def _oldest_to_keep(state: LogState, every: int) -> Keyframe:
+    """While disks have room. The keyframe before the newest stays for whoever is still fetching
+    that. Large deltas are compacted sooner than `every` versions, and they are what a rollback is
+    for. So older keyframes stay too, as far back as the last `every` versions need.
+    """
+    kept = state.kept_keyframes
+    if state.restored > state.version - every + 1:  # Numbers that it skipped are no versions.
+        return kept[0]
+    return min(state.oldest_needed(every), kept[-2], key=attrgetter("version"))
+
+
+def release_older_chain(state: LogState, kept: Keyframe, versions: int = 1) -> LogState:
+    """Releases all before `kept`, unless this many of the last versions, or a rollback, need it."""
+    if kept not in state.kept_keyframes[1:] or kept.version > state.oldest_needed(versions).version:
+        return state
+    return _changed(_from(state, kept))
+
+
+def _from(state: LogState, oldest: Keyframe) -> LogState:
+    """Only the oldest ever go: readers learn from the floor alone that their keyframe has."""
+    *ended, current = (
+        Chain(tuple(it for it in chain.keyframes if it.version >= oldest.version), chain.head)
+        for chain in state.chains
+        if chain.head.version >= oldest.version
+    )
+    return msgspec.structs.replace(state, ended=tuple(ended), keyframes=current.keyframes)
 
 
 def supersede_compaction(state: LogState) -> LogState:
@@ -256,14 +364,19 @@ def best_to_restore(attempts: Iterable[Attempt], seen: Iterable[LogState]) -> li
 
 
 def finish_restore(
-    state: LogState, token: int, entry: Entry, keyframes: tuple[Keyframe, ...]
+    state: LogState,
+    token: int,
+    entry: Entry,
+    keyframes: tuple[Keyframe, ...],
+    ended: tuple[Chain, ...] = (),
+    hold: int = 0,
 ) -> LogState:
     if state.head == entry:
         return state
     if state.fence_holder != token:
         raise Fenced("another restore has taken over: let it finish")
     state = msgspec.structs.replace(state, restoring=False, restored=entry.version)
-    return _changed(state, head=entry, keyframes=keyframes, compacting=None)
+    return _changed(state, head=entry, keyframes=keyframes, compacting=None, ended=ended, hold=hold)
 
 
 def check_cluster(state: LogState, cluster: str) -> None:

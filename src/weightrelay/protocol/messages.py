@@ -28,6 +28,7 @@ class Progress(msgspec.Struct, frozen=True, array_like=True):
     missing_pieces: int
     store: str = ""  # the name of the one that answers
     has_bucket: bool = False
+    boot_id: str = ""  # See `Answerer` in `storage/stores.py`.
 
 
 class Inventory(msgspec.Struct, frozen=True, array_like=True):
@@ -43,7 +44,6 @@ class Inventory(msgspec.Struct, frozen=True, array_like=True):
     marked_epoch: int = 0
     caught_up: bool = False  # If not, `seen` may be short of what it saw before it lost its disk.
     signed_mark: LogState | None = None  # the bucket's newest that a store is known to have made
-    signed: list[Attempt] = []  # those whose manifest it holds, with the trainer's signature
 
 
 class Mark(msgspec.Struct, frozen=True, array_like=True):
@@ -53,6 +53,7 @@ class Mark(msgspec.Struct, frozen=True, array_like=True):
     seen: LogState
     caught_up: bool
     is_confirmed: bool = False  # It knows that two stores have saved the head of `seen`.
+    boot_id: str = ""
 
 
 def encode(message: object) -> bytes:

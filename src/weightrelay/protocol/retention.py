@@ -8,15 +8,15 @@ from weightrelay.protocol.manifest import Manifest
 
 
 def is_garbage(attempt: Attempt, state: LogState, chain: Container[Attempt] | None) -> bool:
-    """`chain` holds the attempts from the floor to the head, or is None if they aren't known."""
+    """`chain` holds the attempts of all the kept versions, or is None if they aren't known."""
     if attempt.version > state.version:
         return attempt.fence < state.fence  # It can no longer commit.
-    return attempt.version < state.floor or (chain is not None and attempt not in chain)
+    return attempt.version < state.oldest_kept or (chain is not None and attempt not in chain)
 
 
 def is_superseded(attempt: Attempt, state: LogState) -> bool:
     """Whether a keyframe compacted from this version is unrecorded, and can never be recorded."""
-    named = [*(keyframe.entry for keyframe in state.keyframes), *filter(None, [state.compacting])]
+    named = [*(it.entry for it in state.kept_keyframes), *filter(None, [state.compacting])]
     is_named = any(entry.attempt == attempt for entry in named)
     if is_named or not named:
         return False
@@ -25,7 +25,7 @@ def is_superseded(attempt: Attempt, state: LogState) -> bool:
 
 def compaction_bytes(state: LogState, manifest: Manifest) -> int:
     """The size of this version's keyframe, if it is recorded, or else a guess from the newest."""
-    for keyframe in state.keyframes:
+    for keyframe in state.kept_keyframes:
         if keyframe.entry == manifest.entry:
             return keyframe.size_bytes
     return min([manifest.layout.size_bytes, *(it.size_bytes for it in state.keyframes[-1:])])
@@ -33,11 +33,12 @@ def compaction_bytes(state: LogState, manifest: Manifest) -> int:
 
 def older_chain_bytes(state: LogState) -> int:
     """What the head doesn't need: the older keyframes, and the deltas up to the newest."""
-    if len(state.keyframes) < 2:
+    if not state.keyframes:
         return 0
-    *older, newest = state.keyframes
-    deltas_bytes = newest.entry.total_bytes - older[0].entry.total_bytes
-    return sum(keyframe.size_bytes for keyframe in older) + deltas_bytes
+    ends = [(chain.keyframes[0].entry, chain.head) for chain in state.ended]
+    ends.append((state.keyframes[0].entry, state.keyframes[-1].entry))
+    deltas_bytes = sum(last.total_bytes - first.total_bytes for first, last in ends)
+    return sum(keyframe.size_bytes for keyframe in state.kept_keyframes[:-1]) + deltas_bytes
 
 
 def is_sent(state: LogState, version: int, send_every: int) -> bool:

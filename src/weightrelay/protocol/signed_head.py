@@ -51,6 +51,7 @@ class SignedHead(msgspec.Struct, frozen=True, array_like=True, omit_defaults=Tru
     ages_s: Ages = {}  # of the last few versions: unsigned, and only for reports
     store: str = ""  # its name, for an asker that counts stores
     is_confirmed: bool = True
+    boot_id: str = ""  # likewise for an asker that counts stores
 
 
 class HeadAnswer(msgspec.Struct, frozen=True, array_like=True):

@@ -107,8 +107,15 @@ class Publisher:
     """
 
     def __init__(
-        self, config: str | Path, *, ranks: Ranks = ALONE, threads: int | None = None
+        self,
+        config: str | Path,
+        *,
+        ranks: Ranks = ALONE,
+        threads: int | None = None,
+        after_rollback: int | None = None,
     ) -> None:
+        """After a rollback it raises Fenced, unless `after_rollback` is the number that the
+        rollback printed. Say that only once the trainer has loaded a good checkpoint."""
         self._cluster = load_cluster(config)
         self._resources = contextlib.AsyncExitStack()
         self._one_at_a_time = asyncio.Lock()
@@ -125,7 +132,7 @@ class Publisher:
         ).start()
         _PUBLISHERS.add(self)
         try:
-            self._job(partial(self._open, ranks, threads or _threads(ranks))).run()
+            self._job(partial(self._open, ranks, threads or _threads(ranks), after_rollback)).run()
         except BaseException:
             self.close()
             raise
@@ -323,7 +330,7 @@ class Publisher:
             finally:
                 self._calling.release()
 
-    async def _open(self, ranks: Ranks, threads: int) -> None:
+    async def _open(self, ranks: Ranks, threads: int, after_rollback: int | None) -> None:
         cluster, enter = self._cluster, self._resources.enter_async_context
         self._keys = Keyring(cluster, Role.TRAINER)
         client = await enter(Client(cluster, self._keys))
@@ -332,7 +339,7 @@ class Publisher:
         role = Leader if ranks.rank == LEADER else Follower
         self._role: Leader | Follower = role(cluster, client, threads, self._group)
         self._resources.push_async_callback(self._role.close)
-        await self._role.open()
+        await self._role.open(after_rollback)
 
     def _call(
         self,

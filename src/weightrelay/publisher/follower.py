@@ -34,7 +34,7 @@ class Follower:
         self._share = Share(self._stores, group, client.keys.sign, threads, timeout_s)
         self._has_uploaded = False  # Until then, rank 0 can't commit.
 
-    async def open(self) -> None:
+    async def open(self, _after_rollback: int | None) -> None:
         """The log is rank 0's business."""
 
     async def close(self) -> None:

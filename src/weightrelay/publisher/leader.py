@@ -59,8 +59,8 @@ class Leader:
         self._plans: dict[bool, Plan] = {}  # for those holdings: a delta's and a keyframe's
         self._last: tuple[str | None, Entry] | None = None  # this one's last commit, and its step
 
-    async def open(self) -> None:
-        await self._session.open()
+    async def open(self, after_rollback: int | None = None) -> None:
+        await self._session.open(after_rollback)
 
     async def close(self) -> None:
         await self._session.close()
@@ -89,7 +89,7 @@ class Leader:
         return await self._attempt(state, tensors, options, keyframe=True)
 
     async def _check_is_lost(self, head: Entry | None, error: Missing) -> None:
-        """A keyframe releases every version before it. So one that nobody asked for is sent only
+        """A keyframe is slow to cross the links. So one that nobody asked for is sent only
         once every store has said that it can't get the head's chain."""
         if head and not await self._session.stores.have_all_lost(head.attempt):
             raise Unavailable(f"{error}; version {head.version} is still held, so publish again")

@@ -143,7 +143,7 @@ class Previous:
             if isinstance(error, Unavailable) and not (options.new_layout and options.keyframe):
                 raise Unavailable(
                     f"can't check this against version {head.version} ({error}): publish again, or"
-                    " give up every kept version with keyframe=True and new_layout=True"
+                    " go on unchecked with keyframe=True and new_layout=True"
                     " (--keyframe --new-layout)"
                 ) from None
             logger.warning(

@@ -13,6 +13,7 @@ import math
 import secrets
 from contextlib import AsyncExitStack
 from dataclasses import dataclass, field, replace
+from functools import partial
 from typing import NamedTuple
 
 from weightrelay.codec import envelope
@@ -39,6 +40,7 @@ from weightrelay.protocol.log import (
 from weightrelay.protocol.manifest import Manifest, PieceInfo
 from weightrelay.protocol.messages import Inventory, Replicate
 from weightrelay.protocol.retention import is_garbage, is_superseded
+from weightrelay.publisher.rollback import ROLLED_BACK_TO
 from weightrelay.runtime import progress
 from weightrelay.runtime.retries import retry
 from weightrelay.runtime.tasks import cancel
@@ -129,15 +131,9 @@ class _Survey:
 
     @property
     def highest_committed(self) -> int:
-        """Perhaps: disks may be old ones, and a mark's name may be false. It counts if the trainer
-        signed a manifest of that number, or a store saw it prepared, but only as a reason to
-        refuse."""
-        signed = {it for each in self.inventories.values() for it in each.signed}
-        is_borne_out = any(it.version == self.marked_version for it in signed & self.live_attempts)
-        named = [
-            it.decided_version for it in self.seen if it.decided_version <= self.marked_version
-        ]
-        return max(self.last.version, self.marked_version if is_borne_out else 0, *named)
+        """Perhaps: disks may be old ones, and a mark's name may be false. It looks just like what
+        is left of a lost head, so it counts, but only as a reason to refuse."""
+        return max(self.last.version, self.marked_version)
 
     @property
     def highest_published(self) -> float:
@@ -159,6 +155,13 @@ class _Survey:
         """Whether it has a rival for a number of which only a mark's name tells."""
         has_rival = any(it.version == attempt.version for it in self.live_attempts - {attempt})
         return has_rival and self.last.version < attempt.version <= self.highest_committed
+
+    def released_unknowingly(self, choice: _Choice) -> list[int]:
+        """The whole versions before its keyframe of which no state tells. To keep them takes a
+        state, and if that keyframe never committed, one of them is the head."""
+        whole = {it for each in self.inventories.values() for it in each.whole}
+        between = range(self.last.version + 1, choice.keyframes[0].version)
+        return sorted(it.version for it in whole & self.live_attempts if it.version in between)
 
     def refusal(self, accept_loss: bool) -> WeightRelayError | None:
         if len({store.failure_domain for store in self.silences}) > 1:
@@ -216,10 +219,12 @@ async def restore(cluster: Cluster, *, accept_loss: bool = False) -> Manifest:
         manifest = await _upload_again(stores, newest, source, attempt, client.keys.sign)
         await stores.replicate(Replicate(attempt, keyframes[-1], epoch=state.epoch))
         entry = manifest.entry
-        await retry(
-            lambda: log.change(lambda state: finish_restore(state, token, entry, keyframes)),
-            timeout_s,
+        ended = survey.last.chains_before(keyframes[0].version)
+        hold = _hold_after(newest, survey.last)
+        finish = partial(
+            finish_restore, token=token, entry=entry, keyframes=keyframes, ended=ended, hold=hold
         )
+        await retry(lambda: log.change(finish), timeout_s)
         await stores.confirm(entry, timeout_s)
         await stores.replicate(Replicate(attempt))  # One of the two may have been lost since.
         return manifest
@@ -265,6 +270,11 @@ async def _plan(
         raise Missing(
             f"version {version} was attempted more than once, and no signed mark tells which was"
             f" committed: {survey.way_on('that one, unless it is the latest that is whole')}"
+        )
+    if (released := survey.released_unknowingly(choice)) and not accept_loss:
+        raise Missing(
+            f"no signed mark tells that the keyframe of version {choice.keyframes[0].version} was"
+            f" committed: {survey.way_on(f'versions {released[0]} to {released[-1]} for it')}"
         )
     return survey, choice
 
@@ -335,7 +345,7 @@ async def _newest_whole(client: Client, survey: _Survey, but_version: int = 0) -
         if kept := await _keyframes_to_keep(supply, manifest, whole, keyframes, last):
             if kept[0].version <= survey.highest_published:
                 return _Choice(manifest, kept)
-            # To commit a keyframe would release every version, so it is the last resort.
+            # A keyframe that may have failed, as one of the wrong weights does, is the last resort.
             if kept[0].version <= survey.marked_version:
                 named = named or _Choice(manifest, kept)
             unpublished = unpublished or _Choice(manifest, kept)
@@ -365,6 +375,12 @@ async def _keyframes_to_keep(
         if base.version <= last.version < manifest.version and base != last.head:
             return oldest  # It goes round the head, as an unfinished `--accept-loss` does.
         manifest = await named_manifest(supply, base)
+
+
+def _hold_after(restored: Manifest, last: LogState) -> int:
+    """If the stores remember no state as late as a rollback's version, its label tells of it."""
+    is_unseen_rollback = restored.version > last.version and ROLLED_BACK_TO in restored.labels
+    return restored.version if is_unseen_rollback else last.hold
 
 
 def _source_of(manifest: Manifest, last: LogState) -> str:

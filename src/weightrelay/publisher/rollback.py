@@ -8,10 +8,12 @@ from weightrelay.codec import envelope
 from weightrelay.codec.chunk import UNCHANGED, encode_chunk
 from weightrelay.codec.piece import Attempt, plan_delta_pieces
 from weightrelay.config import Cluster
+from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol.announcements import PendingVersion
 from weightrelay.protocol.catchup import Route
+from weightrelay.protocol.log import LogState, check_follows, check_not_held, lift_hold
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.packer import Packer
 from weightrelay.publisher.session import Session
@@ -24,12 +26,14 @@ from weightrelay.storage.rebuild import Rebuilder, Slot
 from weightrelay.storage.stores import Stores
 from weightrelay.weights.layout import Chunk
 
+ROLLED_BACK_TO = "rolled_back_to"  # a label of the version that a rollback makes
+
 
 async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
-    """Fences off the trainer, and returns the new version's manifest."""
+    """Fences off the trainer, bars its restarts, and returns the new version's manifest."""
     timeout_s = cluster.settings.publish_timeout_s
     async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
-        session = Session(cluster, client, keeping=version)
+        session = Session(cluster, client, rolling_back_to=version)
         stack.push_async_callback(session.close)
         stores = session.stores
         # Looked for first, so that a mistyped number fences nobody.
@@ -37,13 +41,32 @@ async def roll_back(cluster: Cluster, version: int, threads: int) -> Manifest:
         await session.open()
         state = await session.begin()
         good, to_good = await find_kept(stores.supply, state, version)
-        head, _ = await find_kept(stores.supply, state, state.version)
-        to_head = await find_route(stores.supply, good, head)
+        head, to_head = await find_kept(stores.supply, state, state.version)
+        if version >= state.floor:
+            to_head = await find_route(stores.supply, good, head)
         undo = _Undo(stores, client.keys.sign, threads, timeout_s, good, to_good, head, to_head)
         async with session.attempting(state) as attempt:
             manifest = await undo.upload(attempt)
         await session.finish(state, manifest)
         return manifest
+
+
+async def unhold(cluster: Cluster) -> int:
+    """Lifts a rollback's hold. Returns its number, or 0 if there was none."""
+    timeout_s = cluster.settings.publish_timeout_s
+    async with Client(cluster, Keyring(cluster, Role.TRAINER)) as client, AsyncExitStack() as stack:
+        log, stores = Log(cluster, client), Stores(cluster, client)
+        stack.push_async_callback(stores.close)
+        seen = await stores.quorum_read(timeout_s)
+
+        def lift(state: LogState) -> LogState:
+            check_follows(state, seen)
+            check_not_held(state, seen.hold)  # A rollback that has begun since is another matter.
+            return lift_hold(state)
+
+        await retry(lambda: log.change(lift), timeout_s)
+        await stores.quorum_read(timeout_s)  # Or a restore would bring the hold back.
+        return seen.hold
 
 
 @dataclass(frozen=True)
@@ -57,7 +80,7 @@ class _Undo:
     good: Manifest
     to_good: Route  # from a keyframe
     head: Manifest
-    to_head: Route  # from `good`
+    to_head: Route  # from `good`, or from a keyframe if `good` is of a chain that has ended
 
     async def upload(self, attempt: Attempt) -> Manifest:
         good, head, runs = self.good, self.head, plan_delta_pieces(self.good.layout)
@@ -73,7 +96,7 @@ class _Undo:
         self.stores.announce(PendingVersion(attempt, pending_base, len(runs)))
         with ThreadPoolExecutor(self.threads) as pool:
             await map_bounded(range(len(runs)), put, width=self.threads)
-        labels = {**good.labels, "rolled_back_to": str(good.version)}
+        labels = {**good.labels, ROLLED_BACK_TO: str(good.version)}
         pieces = [packer.stored[index] for index in sorted(packer.stored)]
         manifest = Manifest.make(
             attempt, head.entry, good.layout, good.chunk_hashes, pieces, labels, self.sign

@@ -18,7 +18,6 @@ from weightrelay.errors import BadLog, Fenced, Unavailable, Uncertain, WeightRel
 from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol import log as changes
-from weightrelay.protocol.catchup import newest_keyframe
 from weightrelay.protocol.freshness import earliest_commit_s
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Manifest
@@ -33,9 +32,11 @@ _BRIEFLY_S = 2.0
 
 
 class Session:
-    def __init__(self, cluster: Cluster, client: Client, keeping: int | None = None) -> None:
-        """The version that it is `keeping` can be read until its commit, or another's fence."""
-        self._keeping = keeping
+    def __init__(
+        self, cluster: Cluster, client: Client, rolling_back_to: int | None = None
+    ) -> None:
+        """A rollback's version can be read until its commit, or another's fence."""
+        self._rolling_back_to = rolling_back_to
         self.stores = Stores(cluster, client)
         self._lease_s = cluster.settings.lease_s
         self._timeout_s = cluster.settings.publish_timeout_s
@@ -50,9 +51,10 @@ class Session:
         self._ended_s: dict[str, float] = {}  # each stage of this publish
         self.ranks_tags: set[int] = set()  # the `members_tag` of each rank of the trainer
 
-    async def open(self) -> None:
+    async def open(self, after_rollback: int | None = None) -> None:
+        """Raises Fenced while a rollback's hold lasts, unless it is the one of that number."""
         await self._quorum_read()
-        await self._take_fence(self._timeout_s)
+        await self._take_fence(self._timeout_s, after_rollback)
 
     async def close(self) -> None:
         await self.stores.close()
@@ -110,15 +112,19 @@ class Session:
     async def _quorum_read(self) -> None:
         self._seen = self._seen.or_later(await self.stores.quorum_read(self._timeout_s))
 
-    async def _take_fence(self, timeout_s: float) -> None:
+    async def _take_fence(self, timeout_s: float, after_rollback: int | None = None) -> None:
         """`_next_token` changes only on success, so a try that timed out is known if it landed."""
 
         def take(state: LogState) -> LogState:
             # In a log that has gone back, a new fence would make published versions garbage.
             changes.check_follows(state, self._seen)
-            pinned = newest_keyframe(state, self._keeping).version if self._keeping else None
             return changes.take_fence(
-                state, self._next_token, self._lease_s, replacing=self._token, pinned=pinned
+                state,
+                self._next_token,
+                self._lease_s,
+                replacing=self._token,
+                rolling_back_to=self._rolling_back_to,
+                after_rollback=after_rollback,
             )
 
         await retry(lambda: self._log.change(take), timeout_s)

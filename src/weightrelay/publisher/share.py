@@ -75,7 +75,7 @@ class Share:
             except Unavailable as error:
                 raise Unavailable(
                     f"can't fetch version {head.version} to code against ({error}): publish again,"
-                    " or give up every kept version with keyframe=True (--keyframe)"
+                    " or send all the weights with keyframe=True (--keyframe)"
                 ) from None
         return Ready()
 

@@ -108,8 +108,8 @@ class Relay:
             "state": "up" if ready else "unready",
             "region": self._node.region,
             "version": self._watcher.state.version,
-            "disk_bytes": self._cache.blobs.used_bytes,
-            "disk_free_bytes": self._cache.blobs.free_bytes(),
+            "disk_bytes": self._cache.blobs.files.used_bytes,
+            "disk_free_bytes": self._cache.blobs.files.free_bytes(),
             "members_tag": self._client.cluster.members_tag,
             "has_outdated_keys": self._client.keys.is_outdated,
         }

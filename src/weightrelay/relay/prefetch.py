@@ -11,6 +11,8 @@ import contextlib
 from collections.abc import Awaitable, Callable
 from functools import partial
 
+from msgspec.structs import replace
+
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.config import Settings
 from weightrelay.errors import Missing, NoSpace, Unavailable, WeightRelayError
@@ -78,7 +80,8 @@ class Prefetcher:
         )
 
     def kept_state(self) -> LogState:
-        return self._keyframes.added_to(self._watcher.state)
+        """Without the chains that have ended, which no worker can build the head from."""
+        return self._keyframes.added_to(replace(self._watcher.state, ended=()))
 
     def fetch_pending_version(self, pending: PendingVersion) -> bool:
         """Returns whether it is new. Every store tells a subscriber of its last pending version,

@@ -24,15 +24,14 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import LogState
 from weightrelay.runtime import metrics
 from weightrelay.runtime.logging import logger
+from weightrelay.storage.blobs import MANIFEST, BlobStore, key_of
 from weightrelay.storage.checks import is_misnamed
-from weightrelay.storage.disk import MANIFEST, BlobStore, key_of
 
 # A request that hangs must leave `publish` the time to try it again.
 _TIMEOUT_SHARE = 1 / 3
 _SILENCES = {"Timeout": "no answer in time", "Connect": "no connection"}
 _MARKS_KEPT = 8
-# The release before left out the version.
-_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})(?:-([0-9]{19})(-prepared)?)?")
+_MARK_KEY = re.compile(r"seen/(0[0-9]{18})-(0[0-9]{18})-([0-9]{19})(-prepared)?")
 
 
 class Bucket:
@@ -63,6 +62,8 @@ class Bucket:
             return bytes(self._store.get(key).bytes())
 
     def size_bytes(self, key: str) -> int:
+        """An answer to HEAD has no body, so a bucket that has gone is Missing too. The upload that
+        follows tells the two apart."""
         with self._asking(Missing):
             return self._store.head(key)["size"]
 
@@ -103,6 +104,8 @@ class Bucket:
             if re.search(r"status code: 40[13]", text):
                 advice = "check the stores' AWS credentials and clocks"
                 raise Forbidden(f"the bucket {self.url} refuses ({reason}): {advice}") from None
+            if reason.startswith("NoSuchBucket"):  # No object of it may be taken for lost.
+                raise Unavailable(f"the bucket {self.url} does not exist ({reason})") from None
             kind = if_not_found if isinstance(error, FileNotFoundError) else Unavailable
             raise kind(f"the bucket {self.url} fails: {reason}") from None
 
@@ -249,13 +252,13 @@ def _mark_key(state: LogState) -> str:
 
 
 def _decided_version(name: re.Match[str]) -> int:
-    return int(name[3] or 0) + bool(name[4])
+    return int(name[3]) + bool(name[4])
 
 
 def _has_reached(seen: LogState, key: str) -> bool:
     """A log that has gone back makes up its revisions with new fences, but can't commit."""
     name = _MARK_KEY.fullmatch(key)
-    if not (name and name[3]):
+    if not name:
         return False
     return seen.decided_version >= _decided_version(name) and _mark_key(seen) >= key
 
@@ -270,3 +273,15 @@ def try_bucket(cluster: Cluster) -> None:
         bucket.delete([f"trials/{name}"])
     if not shown or name in bucket.sizes_in("trials"):
         raise BadConfig(f"{bucket.url} doesn't show a change at once: use another kind of bucket")
+    try:  # Each upload begins so.
+        bucket.size_bytes(f"trials/{name}")
+    except Missing:
+        return
+    except Forbidden:
+        raise Forbidden(
+            f"{bucket.url} won't say that a key is missing: allow the stores s3:ListBucket on the"
+            " whole bucket"
+        ) from None
+    raise BadConfig(
+        f"{bucket.url} still has an object that was deleted: use another kind of bucket"
+    )

@@ -17,21 +17,23 @@ from typing import TypeVar
 from aiohttp import web
 
 from weightrelay.codec.piece import Attempt, Item, Piece, PieceName, attempt_of
-from weightrelay.errors import Corrupt, Missing, NoSpace
+from weightrelay.errors import Corrupt, Missing, NoSpace, Unavailable
 from weightrelay.net.filler import Filler
 from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.announcements import ItemSet, Series
-from weightrelay.protocol.catchup import Route, Step, newest_keyframe, trace
+from weightrelay.protocol.catchup import Route, Step, trace
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import compaction_bytes, is_garbage, is_superseded
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import SingleFlight, gather_or_cancel
 from weightrelay.runtime.threads import in_thread
-from weightrelay.storage.chain import find_route, manifests_after, named_manifest
+from weightrelay.storage.blobs import BlobStore
+from weightrelay.storage.chain import find_route, manifests_of
 from weightrelay.storage.checks import open_manifest, open_piece, open_signed_piece, prove_piece
 from weightrelay.storage.compaction import Compactor, keyframe_before, pieces_under
-from weightrelay.storage.disk import BLOCK_BYTES, BlobStore, DiskBlobStore, Unreadable
+from weightrelay.storage.damage import BLOCK_BYTES, Unreadable
+from weightrelay.storage.disk import DiskBlobStore
 
 T = TypeVar("T")
 
@@ -52,7 +54,7 @@ async def scrub(
             began_s = now_s()
             with contextlib.suppress(Missing, Unreadable):
                 await read(item)
-            if not (isinstance(blobs, DiskBlobStore) and blobs.rot.is_suspected):
+            if not (isinstance(blobs, DiskBlobStore) and blobs.damage.rot.is_suspected):
                 await asyncio.sleep(min(1.0, (now_s() - began_s) / _SCRUB_DUTY))
 
 
@@ -116,7 +118,7 @@ class PieceCache:
 
     async def manifest(self, attempt: Attempt) -> Manifest:
         if attempt not in self._manifests:
-            if attempt.version < self._state().floor:
+            if attempt.version < self._state().oldest_kept:
                 raise Missing(f"version {attempt.version} is no longer kept")
             load = partial(self._load, attempt, partial(self._open_manifest, attempt))
             try:
@@ -200,7 +202,7 @@ class PieceCache:
             if spilled := self._spilled(item):
                 blocks, left_bytes = _in_blocks(spilled), len(spilled)
             else:
-                blocks, left_bytes = self.blobs.blocks(item), self.blobs.length(item)
+                blocks, left_bytes = self.blobs.damage.blocks(item), self.blobs.length(item)
             with contextlib.closing(blocks):
                 is_last = False
                 while not is_last:  # Even a file of no bytes is read, which finds it damaged.
@@ -220,7 +222,7 @@ class PieceCache:
         """Sets room aside for a step, if it is optional here. Raises NoSpace."""
         if step.compacted and self._is_optional(step.piece(0)):
             size_bytes = compaction_bytes(self._state(), step.manifest)
-            await in_thread(None, self.blobs.reserve, step, size_bytes)
+            await in_thread(None, self.blobs.reservations.reserve, step, size_bytes)
 
     async def compact_again(self, step: Step, name: PieceName) -> None:
         """A piece that no other node supplies, if the keyframe before it is held here.
@@ -235,15 +237,27 @@ class PieceCache:
         await self.remove(lambda attempt: is_garbage(attempt, state, None))
         await in_thread(None, self._remove_superseded, state)
         self._prune()
-        if chain := await self.chain(state):
-            await self.remove(lambda attempt: is_garbage(attempt, state, chain))
+        if state.head:
+            await self.remove(await self.find_garbage(state))
 
     async def chain(self, state: LogState) -> set[Attempt] | None:
         """The attempts from the floor to the head, if there is one."""
         if state.head is None:
             return None
-        head = await named_manifest(self, state.head)
-        return {m.attempt for m in await manifests_after(self, state.floor - 1, head)}
+        return {manifest.attempt for manifest in await manifests_of(self, state.chains[-1])}
+
+    async def find_garbage(self, state: LogState) -> Callable[[Attempt], bool]:
+        """A keyframe may have ended a chain because that was broken. If its manifests can't be had,
+        all that may be of it stays."""
+        kept, unknown = await self.chain(state) or set(), list[range]()
+        for chain in state.ended:
+            try:
+                kept.update(manifest.attempt for manifest in await manifests_of(self, chain))
+            except (Missing, Corrupt, Unavailable):
+                unknown.append(range(chain.floor, chain.head.version + 1))
+        return lambda it: (
+            is_garbage(it, state, kept) and not any(it.version in span for span in unknown)
+        )
 
     async def scrub(self) -> None:
         await scrub(self.blobs, None, self.is_intact)
@@ -251,7 +265,7 @@ class PieceCache:
     async def is_intact(self, item: Item) -> bool:
         def read_through() -> None:
             if self.blobs.holds(item) or self.blobs.recover(item):
-                for _ in self.blobs.blocks(item):  # This drops the file, if it has rotted.
+                for _ in self.blobs.damage.blocks(item):  # This drops the file, if it has rotted.
                     pass
 
         with contextlib.suppress(Missing, Unreadable):
@@ -283,9 +297,9 @@ class PieceCache:
         blobs = self.blobs
         for attempt in blobs.attempts():
             if is_superseded(attempt, state) and (
-                blobs.is_reserved(attempt) or self.held[Series(attempt, compacted=True)]
+                attempt in blobs.reservations or self.held[Series(attempt, compacted=True)]
             ):
-                blobs.remove_compacted(attempt)
+                blobs.reservations.give_up(attempt)
 
     def _is_optional(self, name: PieceName) -> bool:
         """A relay needs no compacted keyframe. A store needs one once the log has recorded it."""
@@ -311,7 +325,7 @@ class PieceCache:
     async def _recover_or_fetch(self, item: Item, size_bytes: int, upstream: Upstream) -> None:
         """While a file that can't be read may be the item, it is not said to be Missing."""
         unreadable = None
-        if self.blobs.is_set_aside(item):
+        if self.blobs.damage.is_set_aside(item):
             try:
                 await self._on_file(item, partial(self.blobs.recover, item))
             except Unreadable as error:
@@ -337,7 +351,7 @@ class PieceCache:
         """The log may record its keyframe meanwhile, which ends the reservation. NoSpace would then
         tell a repair that the disk is full."""
         try:
-            self.blobs.put_reserved(name, data)
+            self.blobs.reservations.put(name, data)
         except NoSpace:
             if self._is_optional(name):
                 raise
@@ -359,7 +373,7 @@ class PieceCache:
             if isinstance(item, Attempt):  # Or the keys here are wrong, and it is the last copy.
                 raise
             await self._on_file(item, partial(self.blobs.discard, item))
-            if self.blobs.is_set_aside(item):  # Reading it again would only bring it back.
+            if self.blobs.damage.is_set_aside(item):  # Reading it again would only bring it back.
                 await self._upstream(item, 0)
         except (Missing, Unreadable):  # If it was held, the read has just dropped it as damaged.
             if not was_held:
@@ -368,7 +382,7 @@ class PieceCache:
 
     async def _compact(self, step: Step, name: PieceName, is_lost: bool = False) -> bool:
         """Returns whether the piece could be made here. Either way, room is set aside for it."""
-        if not self.blobs.is_reserved(name.attempt):
+        if name.attempt not in self.blobs.reservations:
             # A relay that has no room passes the piece on, and keeps none.
             with contextlib.suppress(*([NoSpace] if self._spill else [])):
                 await self.reserve(step)
@@ -398,7 +412,7 @@ class PieceCache:
         index = int(request.match_info["index"])
         if index >= manifest.layout.chunk_count:
             raise Missing(f"version {manifest.version} has no chunk {index}")
-        route = await find_route(self, newest_keyframe(self._state(), manifest.version), manifest)
+        route = await find_route(self, self._state().find(manifest.version)[1], manifest)
         _, moves = trace(route, manifest.layout.chunks[index].key, ())
         names = [move.step.piece(number) for move in moves for number in move.piece_indexes]
         await gather_or_cancel(*(self.obtain(name, self._repair_upstream) for name in names))

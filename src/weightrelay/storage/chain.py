@@ -4,8 +4,8 @@ from typing import Protocol
 
 from weightrelay.codec.piece import Attempt, Piece
 from weightrelay.errors import Corrupt, Missing, WrongBase
-from weightrelay.protocol.catchup import Route, Step, newest_keyframe
-from weightrelay.protocol.log import Keyframe, LogState
+from weightrelay.protocol.catchup import Route, Step
+from weightrelay.protocol.log import Chain, Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 
 
@@ -33,6 +33,11 @@ async def manifests_after(supply: Supply, version: int, target: Manifest) -> lis
     return chain[::-1]
 
 
+async def manifests_of(supply: Supply, chain: Chain) -> list[Manifest]:
+    """Oldest first."""
+    return await manifests_after(supply, chain.floor - 1, await named_manifest(supply, chain.head))
+
+
 async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifest) -> Route:
     """From a keyframe, or from a version that is held."""
     chain = await manifests_after(supply, start.version, target)
@@ -48,9 +53,8 @@ async def find_route(supply: Supply, start: Keyframe | Manifest, target: Manifes
 
 async def find_kept(supply: Supply, state: LogState, version: int) -> tuple[Manifest, Route]:
     """A version, and the way to it from a keyframe. Raises Missing if it is not kept."""
-    keyframe = newest_keyframe(state, version)
-    assert state.head is not None
-    target = await named_manifest(supply, state.head)
+    chain, keyframe = state.find(version)
+    target = await named_manifest(supply, chain.head)
     while target.base and target.version > version:
         target = await named_manifest(supply, target.base)
     if target.version != version:

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from itertools import pairwise
 
 from weightrelay.codec.chunk import encode_chunk
 from weightrelay.codec.piece import PieceName, encode_piece
@@ -19,6 +20,10 @@ COMPACTION_THREADS = min(4, core_count())
 
 def keyframe_before(state: LogState, entry: Entry) -> Keyframe | None:
     """The one to compact `entry` from, if the log names that as a keyframe or for compaction."""
+    for chain in state.ended:
+        for older, newer in pairwise(chain.keyframes):
+            if newer.entry == entry:
+                return older
     later = [*(keyframe.entry for keyframe in state.keyframes[1:]), state.compacting]
     return state.keyframes[later.index(entry)] if entry in later else None
 

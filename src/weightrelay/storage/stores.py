@@ -2,6 +2,8 @@
 
 Two addresses may lead to one store, so an answer counts for the store that it names. One that
 names none is taken to be the store that was asked.
+
+Two host names may lead to one machine, so the answers that count copies also name its kernel.
 """
 
 import asyncio
@@ -9,9 +11,10 @@ import contextlib
 import math
 import secrets
 from collections import deque
-from collections.abc import Awaitable, Callable, Collection
-from functools import reduce
-from typing import Any
+from collections.abc import Awaitable, Callable, Collection, Mapping
+from functools import partial, reduce
+from itertools import combinations, starmap
+from typing import Any, NamedTuple
 
 from msgspec.structs import replace
 
@@ -59,6 +62,18 @@ _STRAGGLING_BYTES = 32 << 20
 _STRAGGLER_MIN_BYTES = 1 << 20
 
 
+class Answerer(NamedTuple):
+    store: str
+    boot_id: str = ""  # of its machine's kernel. Answers that vouch for nothing leave it out.
+
+    @classmethod
+    def named_in(cls, reply: bytearray) -> "Answerer":
+        return cls(reply.decode(errors="replace"))
+
+
+_Work = Callable[[str], Awaitable[Answerer]]  # given a store's address
+
+
 class Stores:
     def __init__(self, cluster: Cluster, client: Client) -> None:
         self._client = client
@@ -82,9 +97,9 @@ class Stores:
         tag, *others = ranks_tags or [self._client.cluster.members_tag]
         body = messages.encode(replace(publication, members_tag=MIXED_MEMBERS if others else tag))
 
-        async def tell(at: str) -> str:
+        async def tell(at: str) -> Answerer:
             told = self._client.request(at, "PUT", "/history", body, timeout_s=_READ_TIMEOUT_S)
-            return (await told).decode(errors="replace")
+            return Answerer.named_in(await told)
 
         self._recording = asyncio.ensure_future(self._on_two(tell))
         self._let_straggle(self._recording, 0)
@@ -97,9 +112,9 @@ class Stores:
         return messages.decode(plain, list[Publication])
 
     async def put(self, item: Item, data: bytes) -> None:
-        async def write(address: str) -> str:
-            name = await self._client.transfer(address, "PUT", path_of(item), data)
-            return name.decode(errors="replace")
+        async def write(address: str) -> Answerer:
+            reply = await self._client.transfer(address, "PUT", path_of(item), data)
+            return Answerer.named_in(reply)
 
         await self._on_two_making_room(
             lambda at: retry(lambda: write(at), self._timeout_s), len(data)
@@ -112,9 +127,9 @@ class Stores:
         """
         answers: list[Progress] = []
 
-        async def ask(address: str) -> str:
+        async def ask(address: str) -> Answerer:
             answers.append(progress := await self._replicate_on(address, wish))
-            return progress.store
+            return Answerer(progress.store, progress.boot_id)
 
         await (self._on_two if wish.keyframe else self._on_two_making_room)(ask)
         return any(progress.has_bucket for progress in answers)
@@ -122,12 +137,12 @@ class Stores:
     async def replicate_on_others(self, wish: Replicate, *, but: str) -> None:
         """On two machines, without the store of that name."""
 
-        async def ask(address: str) -> str:
+        async def ask(address: str) -> Answerer:
             stores = self._client.cluster.stores
             is_own = any(it.address == address and it.name == but for it in stores)
-            if is_own or (name := (await self._replicate_on(address, wish)).store) == but:
+            if is_own or (progress := await self._replicate_on(address, wish)).store == but:
                 raise Unavailable(f"{but} does not count")
-            return name
+            return Answerer(progress.store, progress.boot_id)
 
         await self._on_two(ask)
 
@@ -146,24 +161,28 @@ class Stores:
     async def check_room(self, size_bytes: int) -> None:
         """Raises NoSpace unless two machines can take this much optional work."""
 
-        async def ask(at: str) -> str:
+        async def ask(at: str) -> Answerer:
             asked = self._client.request(
                 at, "GET", f"/room/{size_bytes}", timeout_s=_READ_TIMEOUT_S
             )
-            return (await asked).decode(errors="replace")
+            return Answerer.named_in(await asked)
 
         await self._on_two(ask)
+
+    async def prune(self, versions: int) -> None:
+        """Has the log release all that this many of the last versions don't need."""
+        await self._tell_two("POST", f"/prune/{versions}")
 
     async def quorum_read(self, timeout_s: float) -> LogState:
         """Has two machines read the log. They remember it, and refuse one that has gone back."""
         states: list[LogState] = []
 
-        async def read(address: str) -> str:
+        async def read(address: str) -> Answerer:
             nonce = secrets.token_bytes(NONCE_BYTES)
             head, state = await ask_head(self._client, address, nonce, timeout_s, remember=True)
             check_cluster(state, self._client.cluster.cluster)
             states.append(state)
-            return head.store
+            return Answerer(head.store, head.boot_id)
 
         await self._on_two(lambda address: retry(lambda: read(address), timeout_s))
         return reduce(LogState.or_later, states)
@@ -174,18 +193,18 @@ class Stores:
         """Returns once two machines have saved states of the log that include this commit."""
         states: list[LogState] = []
 
-        async def ask(at: str) -> str:
+        async def ask(at: str) -> Answerer:
             path, body = "/confirm" if in_bucket else "/confirm?disk", messages.encode(entry)
             reply = await self._client.request(at, "POST", path, body, timeout_s=timeout_s)
             mark = self._open_mark(reply)
             states.append(mark.seen)
-            return mark.store
+            return Answerer(mark.store, mark.boot_id)
 
         await self._on_two(lambda address: retry(lambda: ask(address), timeout_s))
         return list(states)
 
     async def commit_prepared(self, entry: Entry) -> None:
-        """Any one store will do. One of the release before can't, and its refusal is no verdict."""
+        """Any one store will do."""
 
         def ask(at: str) -> Awaitable[bytearray]:
             body = messages.encode(entry)
@@ -282,18 +301,16 @@ class Stores:
                 raise Unavailable(f"{address}: it lacks {missing} pieces, and is getting no more")
         return progress
 
-    async def _on_two_making_room(
-        self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0
-    ) -> None:
+    async def _on_two_making_room(self, work: _Work, size_bytes: int = 0) -> None:
         """One full disk should not cost every store its older versions, so no store gives those up
-        by itself. They do so when too few have room for a publish, which only the writer sees."""
+        by itself. They do so when too few have room for a publish, which only the writer sees.
 
-        async def make_room(address: str) -> str:
-            return (await self._client.transfer(address, "POST", "/room")).decode(errors="replace")
-
+        If that is not enough, the writer waits for the compaction that has the room. One that was
+        given up might never fit again, as the chain only grows, and publishing would end for good.
+        """
         given_up: dict[str, Unavailable] = {}
 
-        async def attempt(address: str) -> str:
+        async def attempt(address: str) -> Answerer:
             """A store that has used up one timeout gets no second while it stays silent."""
             if address in given_up and self._client.is_suspect(address):
                 raise given_up[address]
@@ -303,28 +320,43 @@ class Stores:
                 given_up[address] = error
                 raise
 
+        async def finish_compaction() -> None:
+            try:
+                await self._tell_two("POST", "/room/compaction")
+            except NoSpace:  # Two stores don't have the room for it.
+                await self._tell_two("DELETE", "/room/compaction")
+
+        for make_room in partial(self._tell_two, "POST", "/room"), finish_compaction:
+            with contextlib.suppress(NoSpace):
+                return await self._on_two(attempt, size_bytes)
+            with contextlib.suppress(WeightRelayError):  # The last try tells what is wrong.
+                await make_room()
         try:
             await self._on_two(attempt, size_bytes)
-        except NoSpace:
-            with contextlib.suppress(WeightRelayError):  # The second try tells what is wrong.
-                await self._on_two(make_room)
-            await self._on_two(attempt, size_bytes)
+        except NoSpace as error:
+            raise NoSpace(f"{error}; `weightrelay prune` gives up any older versions") from None
 
-    async def _on_two(self, work: Callable[[str], Awaitable[str]], size_bytes: int = 0) -> None:
-        """`work` takes an address, and gives the name of the store that did it."""
+    async def _tell_two(self, method: str, path: str) -> None:
+        async def tell(address: str) -> Answerer:
+            return Answerer.named_in(await self._client.transfer(address, method, path))
+
+        await self._on_two(tell)
+
+    async def _on_two(self, work: _Work, size_bytes: int = 0) -> None:
         stores = self._client.cluster.stores  # The two are of one list, even if it changes.
         pending = {asyncio.ensure_future(work(store.address)): store for store in stores}
-        agreed: set[str] = set()
+        agreed: dict[StoreNode, str] = {}  # each with its boot id
         errors: list[WeightRelayError] = []
         try:
-            while len(agreed) < COPIES:
-                if len(agreed | {store.failure_domain for store in pending.values()}) < COPIES:
-                    raise _too_few(errors)
+            while count_machines(agreed) < COPIES:
+                if count_machines(dict.fromkeys(pending.values(), "") | agreed) < COPIES:
+                    raise _too_few([*errors, *_on_one_machine(agreed)])
                 done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
                 for task in done:
                     asked = pending.pop(task)
                     try:
-                        agreed.add(find_node(stores, task.result() or asked.name).failure_domain)
+                        answerer = task.result()
+                        agreed[find_node(stores, answerer.store or asked.name)] = answerer.boot_id
                     except BadLog:
                         raise
                     except WeightRelayError as error:
@@ -364,6 +396,26 @@ async def ask_head(
     head = messages.decode(reply, SignedHead)
     head = replace(head, state=head.state or known)
     return head, open_head(head, unvouched(root) if remember else root, client.keys.verify_store)
+
+
+def count_machines(boot_ids: Mapping[StoreNode, str]) -> int:
+    """Stores under one kernel count once, unless the configuration gives each its `machine`."""
+
+    def are_apart(one: StoreNode, other: StoreNode) -> bool:
+        shares_kernel = boot_ids[one] and boot_ids[one] == boot_ids[other]
+        is_told_apart = bool(one.machine and other.machine)
+        return one.failure_domain != other.failure_domain and (is_told_apart or not shares_kernel)
+
+    groups = (it for size in range(len(boot_ids) + 1) for it in combinations(boot_ids, size))
+    return max(len(it) for it in groups if all(starmap(are_apart, combinations(it, 2))))
+
+
+def _on_one_machine(agreed: Mapping[StoreNode, str]) -> list[WeightRelayError]:
+    if len(agreed) <= count_machines(agreed):
+        return []
+    names = " and ".join(sorted(store.name for store in agreed))
+    advice = "move one, or for a trial give each its own `machine` in cluster.toml"
+    return [Unavailable(f"{names} run on one machine, and so are one copy: {advice}")]
 
 
 def _too_few(errors: list[WeightRelayError]) -> WeightRelayError:

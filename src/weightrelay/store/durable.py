@@ -10,7 +10,6 @@ import contextlib
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from concurrent.futures import Executor
-from functools import partial
 
 from msgspec.structs import replace
 
@@ -21,12 +20,11 @@ from weightrelay.net.keyring import Keyring
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.messages import Inventory
-from weightrelay.protocol.retention import is_garbage
 from weightrelay.runtime.tasks import map_bounded
 from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.blobs import BlobStore
 from weightrelay.storage.cache import PieceCache, scrub
 from weightrelay.storage.checks import open_manifest
-from weightrelay.storage.disk import BlobStore
 from weightrelay.store.async_bucket import BUCKET_WIDTH, AsyncBucket
 from weightrelay.store.reader import Reader
 from weightrelay.store.uploads import Uploads
@@ -79,7 +77,9 @@ class DurableDisk(DurableStore):
         await map_bounded(items, self._cache.obtain, width=self.width)
 
     async def sync(self, steps: Sequence[Step]) -> None:
-        await in_thread(None, self._cache.blobs.sync, [step.manifest.attempt for step in steps])
+        await in_thread(
+            None, self._cache.blobs.files.sync, [step.manifest.attempt for step in steps]
+        )
 
     async def collect(self, state: LogState) -> None:
         await self._cache.collect(state)
@@ -158,7 +158,7 @@ class DurableBucket(DurableStore):
 
     async def collect(self, state: LogState) -> None:
         """By a listing, so that an upload which lands late goes the next time."""
-        is_doomed = partial(is_garbage, state=state, chain=await self._cache.chain(state))
+        is_doomed = await self._cache.find_garbage(state)
         for attempt in filter(is_doomed, await self._bucket.ask(self.blobs.attempts)):
             # What is garbage stays so within an epoch, but a restore may build on any of it.
             if (await self._reader.read()).epoch != state.epoch:
@@ -188,7 +188,6 @@ async def take_stock(durable: DurableStore, keys: Keyring, inventory: Inventory)
             blobs.recover(item)
         with contextlib.suppress(Missing, Corrupt):
             manifest = open_manifest(keys, attempt, blobs.read(attempt))
-            inventory.signed.append(attempt)
             if not blobs.missing_pieces(Step(manifest)):
                 inventory.whole.append(attempt)
             step = Step(manifest, compacted=manifest.base is not None)

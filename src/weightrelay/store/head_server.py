@@ -33,6 +33,7 @@ class HeadServer:
     def __init__(
         self,
         name: str,
+        boot_id: str,
         log: Log,
         reader: Reader,
         witness: Witness,
@@ -40,7 +41,7 @@ class HeadServer:
         sign: Sign,
         lease_s: float,
     ) -> None:
-        self._name = name
+        self._name, self._boot_id = name, boot_id
         self._log = log
         self._reader = reader
         self._witness = witness
@@ -57,7 +58,7 @@ class HeadServer:
         if "remember" in request.query:
             await self._reader.catch_up()
             head = sign_head(await self._reader.read(), unvouched(root), self._sign)
-            head = replace(head, store=self._name)
+            head = replace(head, store=self._name, boot_id=self._boot_id)
         else:
             head = await self._vouch(root)
         ages_s = self._reader.ages_s(1 + MAX_BEHIND)
@@ -71,7 +72,8 @@ class HeadServer:
     async def post_confirm(self, request: web.Request) -> web.Response:
         entry = messages.decode(await request.read(), Entry)
         state = await self._witness.remember(entry, in_bucket="disk" not in request.query)
-        return web.Response(body=messages.encode(Mark(self._name, state, caught_up=True)))
+        mark = Mark(self._name, state, caught_up=True, boot_id=self._boot_id)
+        return web.Response(body=messages.encode(mark))
 
     async def get_mark(self, _: web.Request) -> web.Response:
         seen, caught_up = self._high_water.seen, self._reader.has_caught_up
@@ -94,7 +96,7 @@ class HeadServer:
         troubles = await self._log.troubles(MEMBER_TIMEOUT_S)
         members = [(member, why and why[:MAX_TEXT]) for member, why in troubles.items()]
         seen, reader = self._high_water.seen, self._reader
-        head = seen.version, seen.head.hash if seen.head else None, seen.floor
+        head = seen.version, seen.head.hash if seen.head else None, seen.oldest_kept
         return packed(LogReport(*head, reader.ages_s(), reader.first_version, members))
 
     async def _vouch(self, root: bytes) -> SignedHead:

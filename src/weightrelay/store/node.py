@@ -53,6 +53,7 @@ from weightrelay.storage.stores import Stores
 from weightrelay.store.async_bucket import AsyncBucket, fetch_from_bucket
 from weightrelay.store.durable import DurableBucket, DurableDisk, DurableStore, take_stock
 from weightrelay.store.head_server import HeadServer
+from weightrelay.store.machine import boot_id
 from weightrelay.store.reader import Reader
 from weightrelay.store.replicator import Replicator
 from weightrelay.store.uploads import Uploads
@@ -77,6 +78,7 @@ class Store:
     def __init__(self, cluster: Cluster, node: StoreNode, client: Client) -> None:
         folder, self._settings = cluster.data_dir(node), cluster.settings
         self._node, self._name, self._client, self._keys = node, node.name, client, client.keys
+        self._boot_id = boot_id()
         self._tethers = Tethers(cluster, client)
         log = Log(cluster, client, cluster.stores.index(node), self._tethers.is_lagging)
         self._high_water = HighWaterMark(
@@ -119,6 +121,7 @@ class Store:
         self._witness = witness = Witness(log, reader, self._high_water, self._bucket)
         self._head_server = HeadServer(
             node.name,
+            self._boot_id,
             log,
             reader,
             witness,
@@ -186,16 +189,16 @@ class Store:
     async def _scrub(self) -> None:
         await self._high_water.scrub()
         await self._history.scrub()
-        rot, pause_s = self._cache.blobs.rot, self._settings.scrub_pause_s
+        rot, pause_s = self._cache.blobs.damage.rot, self._settings.scrub_pause_s
         found_count = rot.found_count
         await self._cache.scrub()
         await in_thread(None, rot.note_pass, found_count)
         await asyncio.sleep(min(pause_s, _RESCRUB_S) if rot.is_suspected else pause_s)
 
     async def _repair_disk(self, disk: DurableStore, state: LogState) -> None:
-        if self._cache.blobs.write_trouble:
-            await in_thread(None, self._cache.blobs.try_writing)
-        found_count = self._cache.blobs.rot.found_count
+        if self._cache.blobs.files.write_trouble:
+            await in_thread(None, self._cache.blobs.files.try_writing)
+        found_count = self._cache.blobs.damage.rot.found_count
         try:
             await self._replicator.repair(disk, state)
         except NoSpace:  # What it has no room for shows in the versions that it reports.
@@ -215,12 +218,12 @@ class Store:
         """For whatever finds no room, as the files that fill the count may have been deleted."""
         async with self._recounting:
             if (began_s := now_s()) >= self._recount_at_s:
-                await in_thread(None, self._cache.blobs.recount)
+                await in_thread(None, self._cache.blobs.files.recount)
                 self._recount_at_s = now_s() + _LOOK_AGAIN_S + (now_s() - began_s) / _RECOUNT_DUTY
 
     def _is_rotting(self) -> bool:
         """Then it may hold less than its last repair found."""
-        rot = self._cache.blobs.rot
+        rot = self._cache.blobs.damage.rot
         return rot.is_suspected or rot.found_count > self._repaired_count
 
     async def _copy_histories(self) -> None:
@@ -252,7 +255,7 @@ class Store:
 
     def status(self, ready: bool) -> dict[str, object]:
         # It still answers /readyz, or nobody would read what it holds.
-        trouble = self._high_water.write_trouble or self._cache.blobs.write_trouble
+        trouble = self._high_water.write_trouble or self._cache.blobs.files.write_trouble
         return {
             "state": "up" if ready and not trouble else "unready",
             **({"reason": trouble} if ready and trouble else {}),
@@ -262,12 +265,13 @@ class Store:
             "lacks_room_for_older": self._replicator.lacks_room_for_older,
             "is_rotting": self._is_rotting(),
             "needs_a_second": self._reader.needs_a_second,
-            "disk_bytes": self._cache.blobs.used_bytes,
-            "disk_free_bytes": self._cache.blobs.free_bytes(),
+            "disk_bytes": self._cache.blobs.files.used_bytes,
+            "disk_free_bytes": self._cache.blobs.files.free_bytes(),
             "compaction_shortfall_bytes": self._shortfall_bytes(),
             "leaving_relays": self._for_relays.count_leaving(),
             "members_tag": self._client.cluster.members_tag,
             "has_outdated_keys": self._client.keys.is_outdated,
+            "boot_id": self._boot_id,
             "bucket_place": self._bucket_place,
             **(self._bucket.status() if self._bucket else {}),
         }
@@ -310,6 +314,9 @@ class Store:
             (Role.TRAINER,): [
                 web.get("/inventory", self._inventory),
                 web.post("/room", counted(self._make_room)),
+                web.post("/room/compaction", counted(self._finish_compaction)),
+                web.delete("/room/compaction", counted(self._give_up_compaction)),
+                web.post(r"/prune/{versions:[1-9][0-9]{0,17}}", counted(self._prune)),
                 web.put("/pending", self._put_pending_version),
                 web.put("/history", self._put_publication),
                 web.put("/pieces/{attempt}/{leaf}", counted(self._put_piece)),
@@ -403,14 +410,28 @@ class Store:
             self._high_water.seen.compacting,
         )
         attempt = compacting.attempt if compacting else None
-        if self._cache.blobs.shortfall_bytes(size_bytes, attempt):
+        if self._cache.blobs.reservations.shortfall_bytes(size_bytes, attempt):
             await self._recount()
-        if self._cache.blobs.shortfall_bytes(size_bytes, attempt):
+        if self._cache.blobs.reservations.shortfall_bytes(size_bytes, attempt):
             raise NoSpace(f"there is no room to spare for {size_bytes} bytes")
         return web.Response(text=self._name)
 
     async def _make_room(self, _: web.Request) -> web.Response:
-        await self._replicator.make_room()
+        return await self._free(self._replicator.prune(self._settings.keyframe_every))
+
+    async def _finish_compaction(self, request: web.Request) -> web.Response:
+        await self._make_room(request)  # It may be just what the compaction is waiting for.
+        await self._replicator.finish_compaction()
+        return await self._make_room(request)
+
+    async def _give_up_compaction(self, _: web.Request) -> web.Response:
+        return await self._free(self._replicator.give_up_compaction())
+
+    async def _prune(self, request: web.Request) -> web.Response:
+        return await self._free(self._replicator.prune(int(request.match_info["versions"])))
+
+    async def _free(self, release: Awaitable[None]) -> web.Response:
+        await release
         await self._collect_now()
         return web.Response(text=self._name)
 
@@ -427,7 +448,9 @@ class Store:
         if self._bucket and wish.epoch:
             await self._bucket.mark_epoch(wish.epoch)
         progress = await self._replicator.replicate(wish)
-        progress = replace(progress, store=self._name, has_bucket=self._bucket is not None)
+        progress = replace(
+            progress, store=self._name, has_bucket=self._bucket is not None, boot_id=self._boot_id
+        )
         return web.Response(body=messages.encode(progress))
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from collections.abc import Sequence
 from functools import partial
 
@@ -12,12 +13,15 @@ from weightrelay.log.etcd import Log
 from weightrelay.net.client import Client
 from weightrelay.protocol.catchup import Route, Step
 from weightrelay.protocol.log import (
+    Chain,
     Keyframe,
     LogState,
     begin_compaction,
+    expire_ended_chains,
     record_keyframe,
     release_older_chain,
     supersede_compaction,
+    version_to_compact,
 )
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.messages import Progress, Replicate
@@ -26,7 +30,7 @@ from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import SingleFlight, map_bounded
 from weightrelay.runtime.threads import in_thread
 from weightrelay.storage.cache import PieceCache
-from weightrelay.storage.chain import find_route, named_manifest
+from weightrelay.storage.chain import find_route, manifests_after, named_manifest
 from weightrelay.storage.compaction import COMPACTION_THREADS
 from weightrelay.storage.stores import Stores
 from weightrelay.store.durable import DurableStore
@@ -57,6 +61,7 @@ class Replicator:
         self._log = log
         self._reader = reader
         self._replicating = SingleFlight[tuple[DurableStore, Replicate], None]()
+        self._compacting = SingleFlight[Entry, None]()
         self._durables = durables
         self.lacks_room_for_older = False  # on its disk, as far as the last repair could tell
         self._leaving_before = 0  # It may be about to delete the versions before this one.
@@ -73,7 +78,7 @@ class Replicator:
 
     def _check_can_be_relied_on(self, wish: Replicate) -> None:
         """Its word rests on a listing. Both doubts pass by themselves, and the asker retries."""
-        if self._blobs.rot.is_suspected:
+        if self._blobs.damage.rot.is_suspected:
             raise Unavailable("this store has found damage on its disk, and is checking the rest")
         if wish.keyframe and wish.keyframe.version < self._leaving_before:
             raise Unavailable("this store is full, and is leaving the older versions to others")
@@ -94,7 +99,7 @@ class Replicator:
         return len(missing)
 
     async def _fill(self, durable: DurableStore, route: Route, missing: list[Item]) -> None:
-        """A trainer answers Missing with a keyframe, which releases every kept version. So that is
+        """A trainer answers Missing with a keyframe, which is slow to cross the links. So that is
         not said of a piece that can be made again."""
         try:
             await durable.fill(missing)
@@ -161,34 +166,56 @@ class Replicator:
         await durable.sync(route.steps)
         durable.whole_version = head.version
         durable.oldest_version = durable.oldest_version or state.keyframes[-1].version
-        with contextlib.suppress(Missing):  # Only laggards want it, and they have another way.
-            older = await find_route(self._cache, state.keyframes[0], head)
-            steps = [step for step in older.steps if step not in route.steps]
-            for between in state.keyframes[1:-1]:
-                manifest = await named_manifest(self._cache, between.entry)
-                steps.append(Step(manifest, between.compacted))
-            if missing := await durable.missing(steps):
-                durable.oldest_version = state.keyframes[-1].version
-                if durable.blobs is self._blobs:
-                    # Each takes the room of the damaged file that it replaces.
-                    await durable.fill(list(filter(self._blobs.is_set_aside, missing)))
-                    if missing := await durable.missing(steps):
-                        self._check_room_for_older(state, older, missing)
-                await durable.fill(missing)
-            if steps:
-                await durable.sync(steps)
-            durable.oldest_version = state.floor
+        for chain in reversed(state.chains):
+            try:
+                await self._repair_older(durable, state, chain, route)
+            except Missing:  # Only laggards and rollbacks want it, and the head doesn't.
+                return
+        durable.oldest_version = state.oldest_kept
+        if durable.blobs is self._blobs:
+            self.lacks_room_for_older = False
+
+    async def _repair_older(
+        self, durable: DurableStore, state: LogState, chain: Chain, to_head: Route
+    ) -> None:
+        """What is in this chain, and not on the way from the newest keyframe to the head."""
+        head = await named_manifest(self._cache, chain.head)
+        older = await find_route(self._cache, chain.keyframes[0], head)
+        steps = list(older.steps)
+        for later in chain.keyframes[1:]:
+            steps.append(Step(await named_manifest(self._cache, later.entry), later.compacted))
+        steps = [step for step in steps if step not in to_head.steps]
+        if missing := await durable.missing(steps):
+            after = min(chain.head.version + 1, state.keyframes[-1].version)
+            durable.oldest_version = max(durable.oldest_version, after)
             if durable.blobs is self._blobs:
-                self.lacks_room_for_older = False
+                # Each takes the room of the damaged file that it replaces.
+                await durable.fill(list(filter(self._blobs.damage.is_set_aside, missing)))
+                if missing := await durable.missing(steps):
+                    self._check_room_for_older(state, older, missing)
+            await durable.fill(missing)
+        if steps:
+            await durable.sync(steps)
+        durable.oldest_version = min(durable.oldest_version, chain.floor)
 
     async def compact(self, state: LogState) -> None:
         """Names a version in the log, makes its keyframe, has two stores hold it, records it."""
         every = self._settings.keyframe_every
-        if begin_compaction(state, every) != state:
-            await self._log.change(lambda latest: begin_compaction(latest, every))
+        if expire_ended_chains(state, every) != state:
+            await self._log.change(partial(expire_ended_chains, every=every))
+        if state.head and (version := version_to_compact(state, every)):
+            head, epoch = await named_manifest(self._cache, state.head), state.epoch
+            entry = (await manifests_after(self._cache, version - 1, head))[0].entry
+            # A restore may have left that version out of the chain.
+            await self._log.change(
+                lambda now: begin_compaction(now, every, entry) if now.epoch == epoch else now
+            )
             state = await self._reader.read()
-        if state.compacting is None or state.is_older_chain_pinned:
-            return
+        if state.compacting and not state.is_older_chain_pinned:
+            await self._compacting.join(state.compacting, partial(self._make_keyframe, state))
+
+    async def _make_keyframe(self, state: LogState) -> None:
+        assert state.compacting is not None
         step = Step(await named_manifest(self._cache, state.compacting), compacted=True)
         try:
             await self._cache.reserve(step)
@@ -199,7 +226,7 @@ class Replicator:
         await map_bounded(missing, self._cache.obtain, width=COMPACTION_THREADS)
         size_bytes = await in_thread(None, self._blobs.size_bytes, step)
         keyframe = Keyframe(state.compacting, size_bytes, compacted=True)
-        state = await self._reader.read()
+        state, every = await self._reader.read(), self._settings.keyframe_every
         if state.head is not None and state.compacting == keyframe.entry:
             await self._stores.replicate(Replicate(state.head.attempt, keyframe, frees_others=True))
             await self._log.change(lambda latest: record_keyframe(latest, keyframe, every))
@@ -215,29 +242,58 @@ class Replicator:
             compact = partial(self._cache.compact_again, step)
             await map_bounded(missing, compact, width=COMPACTION_THREADS)
 
-    async def make_room(self) -> None:
-        """Has the log release all that the head doesn't need, since a publish has found no room."""
-        await self._log.change(supersede_compaction)
+    # Making room for a publish. The writer asks for each of these in turn: see `storage/stores.py`.
+
+    async def prune(self, versions: int) -> None:
+        """Has the log release all that this many of the last versions don't need."""
         state = await self._reader.read()
-        if _may_release(state):
-            await self._make_room_for_kept(state)
-            await self._release_older_chain(state)
+        if kept := _first_after_release(state, versions):
+            await self._make_room_for(kept)
+            await self._release_before(kept, versions)
+
+    async def finish_compaction(self) -> None:
+        """Waits for it as long as it gains. Raises NoSpace if it can't be finished at all."""
+        state = await self._reader.read()
+        if (entry := state.compacting) is None:
+            return
+        if state.is_older_chain_pinned:
+            raise NoSpace("a rollback needs the room")
+        making = self._compacting.start(entry, partial(self._make_keyframe, state))
+        try:
+            step = Step(await named_manifest(self._cache, entry), compacted=True)
+            fewest = math.inf
+            while not making.done():
+                missing = len(await in_thread(None, self._blobs.missing_pieces, step))
+                if missing >= fewest and missing:  # With none, it watches the second store.
+                    raise Unavailable(f"the compaction of version {entry.version} stands still")
+                fewest = missing
+                await asyncio.wait([making], timeout=self._settings.publish_timeout_s)
+            making.result()
+        except (NoSpace, Missing, Corrupt) as error:
+            if (await self._reader.read()).compacting == entry:
+                raise NoSpace(f"version {entry.version} can't be compacted: {error}") from None
+
+    async def give_up_compaction(self) -> None:
+        await self._log.change(supersede_compaction)
 
     def shortfall_bytes(self, state: LogState) -> int:
         """What this disk lacks for the next compaction, even if the older chain is released."""
         if not state.keyframes:
             return 0
         attempt = state.compacting.attempt if state.compacting else None
-        short_bytes = self._blobs.shortfall_bytes(state.keyframes[-1].size_bytes, attempt)
+        short_bytes = self._blobs.reservations.shortfall_bytes(
+            state.keyframes[-1].size_bytes, attempt
+        )
         return max(short_bytes - older_chain_bytes(state), 0)
 
     async def _make_room_to_compact(self, state: LogState, size_bytes: int) -> None:
         """The compaction would release the older chain anyway, so that may as well go first."""
-        if _may_release(state):
+        every = self._settings.keyframe_every
+        if kept := _first_after_release(state, every):
             try:
                 await self._stores.check_room(size_bytes)
             except NoSpace:
-                await self._release_older_chain(state)
+                await self._release_before(kept, every)
 
     def _check_room_for_older(self, state: LogState, route: Route, missing: list[Item]) -> None:
         """The head doesn't need the older chain, so copying that is optional work."""
@@ -246,7 +302,9 @@ class Replicator:
         size_bytes = sum(
             Step(manifests[it.attempt], it.compacted).size_bytes(it.index) for it in names
         )
-        short_bytes = self._blobs.shortfall_bytes(min(size_bytes, older_chain_bytes(state)))
+        short_bytes = self._blobs.reservations.shortfall_bytes(
+            min(size_bytes, older_chain_bytes(state))
+        )
         self.lacks_room_for_older = bool(short_bytes)
         if short_bytes:
             raise NoSpace("the disk has no room to spare for the older chain")
@@ -255,9 +313,10 @@ class Replicator:
         """Deletes this disk's copy of the older chain, to make room for what the head needs.
 
         The log still keeps those versions, so two other machines must first vouch for them all. If
-        one of them is full too, the log releases them instead. Returns whether anything went.
+        one of them is full too, the log releases what it may. Returns whether anything went.
         """
-        kept = state.oldest_needed
+        if (kept := _first_after_release(state, 1)) is None:
+            return False
 
         def is_older(attempt: Attempt) -> bool:
             return attempt.version < kept.version
@@ -266,51 +325,59 @@ class Replicator:
             attempts = filter(is_older, self._blobs.attempts())
             return any(isinstance(it, PieceName) for at in attempts for it in self._blobs.items(at))
 
-        if not (state.head and _may_release(state) and await in_thread(None, holds_older_pieces)):
+        if not await in_thread(None, holds_older_pieces):
             return False
-        oldest, *between, newest = state.keyframes
-        wishes = [Replicate(state.head.attempt, it, frees_others=True) for it in (newest, oldest)]
+        wishes = [
+            Replicate(chain.head.attempt, it, frees_others=True)
+            if it in (chain.keyframes[0], state.keyframes[-1])
+            else _keyframe_alone(it)
+            for chain in reversed(state.chains)
+            for it in reversed(chain.keyframes)
+        ]
         # Set before it asks, so that of two stores that ask each other, one at least is refused.
         self._leaving_before = kept.version
         try:
-            for wish in [*wishes, *map(_keyframe_alone, between)]:
+            for wish in wishes:
                 await self._stores.replicate_on_others(wish, but=self._name)
             latest = await self._reader.read()
-            if latest.epoch != state.epoch or latest.oldest_needed.version < kept.version:
+            if latest.epoch != state.epoch or latest.oldest_needed(1).version < kept.version:
                 return False
             logger.warning("this disk is full, so it leaves versions before %d", kept.version)
             await self._cache.remove(is_older)
         except (Missing, Unavailable):
             return False
         except NoSpace:
-            await self._release_older_chain(state)
+            every = self._settings.keyframe_every
+            if (first := _first_after_release(state, every)) is None:
+                return False
+            await self._release_before(first, every)
             await self.collect(self._durables[0], await self._reader.read())
         finally:
             self._leaving_before = 0
         return True
 
-    async def _make_room_for_kept(self, state: LogState) -> None:
+    async def _make_room_for(self, kept: Keyframe) -> None:
         """A store whose older chain leaves it no room for the keyframe that stays could never be
         the second to hold that. So it deletes its own copy of that chain, once another store has
         the keyframe."""
-        kept = state.oldest_needed
         step = Step(await named_manifest(self._cache, kept.entry), kept.compacted)
         if await in_thread(None, self._blobs.lacking_bytes, step, kept.size_bytes):
             await self._stores.replicate_on_one(_keyframe_alone(kept))
             logger.warning("this disk is full, so it drops versions before %d", kept.version)
             await self._cache.remove(lambda attempt: attempt.version < kept.version)
 
-    async def _release_older_chain(self, state: LogState) -> None:
+    async def _release_before(self, kept: Keyframe, versions: int) -> None:
         """Only the keyframe that stays takes its place. The deltas after that are needed either
         way, and a store may have no room for them until this is done."""
-        kept = state.oldest_needed
         await self._stores.replicate(_keyframe_alone(kept))
-        await self._log.change(lambda latest: release_older_chain(latest, kept))
-        logger.warning("the disks are short of room, so versions before %d go", kept.version)
+        await self._log.change(lambda latest: release_older_chain(latest, kept, versions))
+        logger.warning("releasing the versions before %d, to make room", kept.version)
 
 
-def _may_release(state: LogState) -> bool:
-    return bool(older_chain_bytes(state)) and state.oldest_needed != state.keyframes[0]
+def _first_after_release(state: LogState, versions: int) -> Keyframe | None:
+    """The oldest keyframe that this many of the last versions need, if any is older."""
+    kept = state.oldest_needed(versions) if state.head else None
+    return kept if kept and kept.version > state.oldest_kept else None
 
 
 def _keyframe_alone(keyframe: Keyframe) -> Replicate:

@@ -4,10 +4,11 @@ import os
 import re
 import signal
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from msgspec.structs import replace
 
+import weightrelay
 from tests.faults.history import Opened, Published, Publishing, Stopped, new_id, now
 from tests.faults.injectors.disks import emptied
 from tests.faults.rig import FLEET, LONG_ROLLOUT_S, PATIENCE_S, Broken, Rig, within
@@ -91,4 +92,7 @@ def rolled_back(rig: Rig) -> Iterator[None]:
     rig.wait_for("the trainer to be fenced off", lambda: not rig.is_running(trainer))
     rig.converge(FLEET.having("worker"), version)
     yield
+    with suppress(weightrelay.Fenced), weightrelay.Publisher(rig.local.config_path):
+        raise Broken("a restarted trainer could undo the rollback")
+    rig.command("unhold")
     rig.start_trainer()

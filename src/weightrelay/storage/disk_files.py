@@ -1,0 +1,214 @@
+"""One node's files, and the count of their bytes. A file appears by rename."""
+
+import contextlib
+import errno
+import os
+import secrets
+import shutil
+import threading
+from collections.abc import Iterable
+from pathlib import Path
+
+from rich.filesize import decimal
+
+from weightrelay.codec.piece import Attempt, Item
+from weightrelay.errors import Missing, NoSpace
+from weightrelay.runtime import metrics
+from weightrelay.runtime.disk_calls import WRITES
+from weightrelay.runtime.writing import sync_folder, write_file
+from weightrelay.storage.blobs import key_of
+
+# No piece may take the last of a file system, where the node must still save the log's state.
+_SMALL_FILES_BYTES = 256 << 10
+_NO_ROOM = (errno.ENOSPC, errno.EDQUOT)
+
+
+class DiskFiles:
+    def __init__(self, folder: Path, limit_bytes: int, *, durable: bool) -> None:
+        self.root = folder / "attempts"
+        self._partial = folder / "partial"
+        self.write_trouble: str | None = None  # why the last write failed, unless for want of room
+        self._limit_bytes = limit_bytes
+        self.durable = durable
+        self._lock = threading.Lock()  # for the counts of bytes, and held only for a moment
+        # Held for each optional write and each deletion, so that none is half done when a required
+        # write looks for room. A required write that fits never waits for it.
+        self.rearranging = threading.RLock()
+        self._writing_bytes = 0
+        self._named_bytes = 0  # of all the files that it has ever placed or renamed
+        shutil.rmtree(self._partial, ignore_errors=True)
+        self.used_bytes = _size_of(self.root)
+        metrics.DISK_BYTES.set_function(lambda: self.used_bytes)
+        metrics.DISK_FREE_BYTES.set_function(self.free_bytes)
+        metrics.DISK_LIMIT_BYTES.set(limit_bytes)
+
+    def holds(self, item: Item) -> bool:
+        return os.access(self.name(item), os.F_OK)
+
+    def length(self, item: Item) -> int:
+        try:
+            return os.stat(self.name(item)).st_size  # noqa: PTH116
+        except (FileNotFoundError, NotADirectoryError):
+            raise Missing(f"{item} is not held") from None
+
+    def folders(self) -> list[str]:
+        return _names_in(self.root)
+
+    def leaves(self, attempt: Attempt) -> list[str]:
+        return _names_in(self.root / str(attempt))
+
+    def path(self, item: Item) -> Path:
+        return Path(self.name(item))
+
+    def name(self, item: Item) -> str:
+        """For what is done to every piece, where making a Path costs more than the system call."""
+        return f"{self.root}/{key_of(item)}"
+
+    # Room.
+
+    def free_bytes(self) -> int:
+        """What can still be written: the less of what the limit and the file system allow."""
+        return max(min(self._free_under_limit(), self._free_on_file_system()), 0)
+
+    def recount(self) -> None:
+        """Somebody else may have deleted files. The walk may miss those that get their names
+        meanwhile, so they are added: the count may stay too high, but is never too low."""
+        named_bytes = self._named_bytes
+        with contextlib.suppress(OSError):
+            size_bytes = _size_of(self.root)
+            with self.rearranging, self._lock:
+                size_bytes += self._named_bytes - named_bytes
+                self.used_bytes = min(size_bytes, self.used_bytes)
+
+    def has_quota_for(self, size_bytes: int) -> bool:
+        """No count of free space shows a quota, so the file system is asked for the room itself."""
+        trial = self._partial / "trial"
+        try:
+            write_file(trial, b"", durable=False)
+            with trial.open("r+b") as file:
+                os.posix_fallocate(file.fileno(), 0, size_bytes)
+        except OSError as error:
+            return error.errno not in _NO_ROOM  # Any other is left for a real write to meet.
+        finally:
+            with contextlib.suppress(OSError):
+                trial.unlink()
+        return True
+
+    def advice(self) -> str:
+        if self._free_under_limit() < self._free_on_file_system():
+            return "raise disk_limit_bytes"
+        return "free some space"
+
+    def _free_under_limit(self) -> int:
+        return self._limit_bytes - self.used_bytes - self._writing_bytes
+
+    def _free_on_file_system(self) -> int:
+        """One that doesn't tell its size is taken to have room, until it refuses a write."""
+        with contextlib.suppress(OSError):
+            if (status := os.statvfs(self.root.parent)).f_blocks:
+                return status.f_bavail * status.f_frsize - _SMALL_FILES_BYTES
+        return self._limit_bytes
+
+    # Changes.
+
+    @WRITES.watched()  # Making its folder, or renaming it, may hang as well.
+    def write(self, item: Item, data: bytes | bytearray, reserved_bytes: int = 0) -> None:
+        """Raises NoSpace rather than take any of `reserved_bytes`."""
+        with self._lock:
+            if len(data) > self.free_bytes():
+                raise self._full(self.advice())
+            if len(data) + reserved_bytes > self.free_bytes():
+                raise self._full(f"let the compaction that has the rest finish, or {self.advice()}")
+            self._writing_bytes += len(data)
+        partial = self._partial / secrets.token_hex(8)
+        try:
+            try:
+                self._place(item, data, partial)
+            except FileNotFoundError:
+                self._partial.mkdir(parents=True, exist_ok=True)
+                self.path(item).parent.mkdir(parents=True, exist_ok=True)
+                self._place(item, data, partial)
+        except OSError as error:
+            with self._lock:
+                self._writing_bytes -= len(data)
+            with contextlib.suppress(OSError):
+                partial.unlink()
+            if error.errno in _NO_ROOM:
+                raise self._full("free some space") from None
+            self.write_trouble = f"can't write to its disk: {error.strerror}"
+            raise
+        self.write_trouble = None
+
+    def try_writing(self) -> None:
+        """Ends `write_trouble` if the disk has been mended, as nothing else may need writing."""
+        with contextlib.suppress(OSError):
+            self._partial.mkdir(parents=True, exist_ok=True)
+            write_file(probe := self._partial / "probe", bytes(4096), durable=True)
+            probe.unlink()
+            self.write_trouble = None
+
+    def sync(self, attempts: Iterable[Attempt]) -> None:
+        """Files were fsynced as they were put. This makes their names durable too."""
+        for folder in [*(self.root / str(attempt) for attempt in attempts), self.root]:
+            sync_folder(folder)
+        sync_folder(self.root.parent)
+        sync_folder(self.root.parent.parent)
+
+    def remove(self, attempt: Attempt) -> None:
+        doomed = self._partial / secrets.token_hex(8)
+        with self.rearranging:
+            with self._lock:
+                try:
+                    self._partial.mkdir(exist_ok=True)
+                    (self.root / str(attempt)).rename(doomed)
+                except OSError:  # Even a rename can need space, and this is how space is made.
+                    doomed = self.root / str(attempt)
+            size_bytes = _size_of(doomed)
+            shutil.rmtree(doomed, ignore_errors=True)
+            size_bytes -= _size_of(doomed)  # The disk may have turned read-only.
+            with self._lock:
+                self.used_bytes -= size_bytes
+
+    def unlink(self, path: Path) -> bool:
+        """Returns whether there was such a file."""
+        with self._lock, contextlib.suppress(FileNotFoundError, NotADirectoryError):
+            size_bytes = path.stat().st_size
+            path.unlink()
+            self.used_bytes -= size_bytes
+            return True
+        return False
+
+    def move(self, source: Path, target: Path) -> None:
+        """Another thread may have moved it first."""
+        with contextlib.suppress(FileNotFoundError):
+            with self._lock:
+                replaced_bytes = target.stat().st_size if target.exists() else 0
+                self._named_bytes += source.stat().st_size
+                source.rename(target)
+                self.used_bytes -= replaced_bytes
+            sync_folder(target.parent)
+
+    def _place(self, item: Item, data: bytes | bytearray, partial: Path) -> None:
+        write_file(partial, data, durable=self.durable)
+        with self._lock:
+            added_bytes = 0 if self.holds(item) else len(data)
+            partial.replace(self.name(item))
+            self.used_bytes += added_bytes
+            self._named_bytes += len(data)
+            self._writing_bytes -= len(data)
+
+    def _full(self, advice: str) -> NoSpace:
+        return NoSpace(
+            f"the disk under {self.root} is full, with {decimal(self.used_bytes)} kept: {advice}"
+        )
+
+
+def _names_in(folder: Path) -> list[str]:
+    try:
+        return os.listdir(folder)  # noqa: PTH208 (a Path for each of 10,000 pieces is slow)
+    except (FileNotFoundError, NotADirectoryError):
+        return []
+
+
+def _size_of(folder: Path) -> int:
+    return sum(path.stat().st_size for path in folder.rglob("*") if path.is_file())
