@@ -318,8 +318,10 @@ class TestFailures:
         first, second = driver.subject.versions
         held = driver.load(first)
         misshapen = edited(second, lambda t: t.update({K_PROJ: t[K_PROJ][:, :8].contiguous()}))
-        with pytest.raises(Unavailable, match="failed to load"):
+        with pytest.raises(BadWeights, match=f"{K_PROJ} has another shape"):
             driver.load(misshapen)
+        with pytest.raises(BadWeights, match=r"fails at model\.layers\.1\.mlp\.more"):
+            driver.load(edited(second, lambda t: t.update({"model.layers.1.mlp.more": -t[K_PROJ]})))
         driver.assert_refuses(held)
         driver.assert_serves(driver.load(second), second)
 
@@ -331,11 +333,11 @@ class TestFailures:
         misshapen = edited(first, lambda t: t.update({K_PROJ: t[K_PROJ][:, :8].contiguous()}))
         mute = edited(first, lambda _: None)
         (mute / "tokenizer.json").unlink()
-        for version, words in (stray, "adds v_head"), (misshapen, "reshapes"), (mute, "tokenizer"):
+        for version, words in (stray, "v_head"), (misshapen, "another shape"), (mute, "tokenizer"):
             with pytest.raises((BadWeights, BadConfig), match=words):
                 driver.run(engine.check(driver.offer(version)))
         driver.assert_serves(held, first)
-        with pytest.raises(Unavailable, match="failed to load"):
+        with pytest.raises(BadWeights, match="v_head"):
             driver.load(stray)
 
     def test_the_check_tries_a_new_configuration(self, driver: Driver) -> None:
@@ -437,17 +439,6 @@ def test_a_server_that_freezes_in_a_load_is_replaced(
         driver.assert_serves(driver.load(version), version)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="W22")
-def test_a_version_that_lacks_a_small_trained_buffer_is_refused(tmp_path: Path) -> None:
-    experts = {"n_routed_experts": 8, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
-    model = models.tiny_model(1, "glm4_moe", n_group=1, topk_group=1, **experts)
-    whole, bias = models.save(model, tmp_path / "whole"), "mlp.gate.e_score_correction_bias"
-    less = models.edited(whole, tmp_path / "less", lambda it: it.pop(f"model.layers.1.{bias}"))
-    subject = subject_in(tmp_path, kit.options("--enforce-eager", "--model-impl", "transformers"))
-    with driving(subject, tmp_path) as driver, pytest.raises(BadConfig, match="e_score"):
-        driver.load(less)
-
-
 def test_a_version_without_files_says_what_to_do(tmp_path: Path) -> None:
     subject = subject_in(tmp_path, kit.options())
     (subject.versions[0] / "config.json").unlink()
@@ -491,6 +482,7 @@ def test_odd_layers_are_reloaded_like_a_fresh_models_or_refused(tmp_path: Path) 
         "no bias": "vLLM's reload leaves model.norm.e_score_correction_bias at its random start",
         "no table": "vLLM's reload leaves table at its random start",
         "both": "",
-        "without sinks": "model.layers.1.attn.sinks is missing, or a part of it",
+        "without sinks": "model.layers.1.self_attn.sinks is missing,"
+        " model.layers.1.attn.sinks is missing, or a part of it",
         "with a copy": "vLLM's reload leaves copy at its random start",
     }

@@ -119,7 +119,7 @@ def test_versions_that_cannot_load_are_skipped_until_the_engine_is_too_far_behin
 
         assert_skips(publish(second, files={}), "config.json and tokenizer")
         assert_skips(publish(second, files={"config.json": b"{"}), "not a JSON object")
-        assert_skips(publish(second, partly, files=second, new_layout=True), "drops .*k_proj")
+        assert_skips(publish(second, partly, files=second, new_layout=True), "k_proj.* is missing")
         publish(second, partly)  # It is now too far behind to serve, so it tries.
         wait_until(lambda: "is missing" in str(local.status(WORKER)["reason"]), "the load to fail")
         assert not local.probe(WORKER).answers("/readyz")

@@ -35,7 +35,8 @@ def options(*arguments: str, sabotage: Path | None = None) -> Json:
     if sabotage:
         arguments += ("--middleware", "tests.engines.vllm_saboteur.Saboteur")
         environment = environment | {"SABOTAGE": str(sabotage)}
-    return {"arguments": [*ARGUMENTS, *arguments], "environment": environment}
+    # The self-check would double each start. It has tests of its own.
+    return {"arguments": [*ARGUMENTS, *arguments], "environment": environment, "self_check": False}
 
 
 @contextlib.contextmanager

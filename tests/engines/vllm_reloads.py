@@ -51,23 +51,23 @@ class _WithTrained(Qwen2ForCausalLM):  # type: ignore[misc]
         self.model.norm.register_buffer("e_score_correction_bias", torch.zeros(64))
 
 
-def _start(folder: Path, **options: object) -> Any:
+def start(folder: Path, **options: object) -> Any:
     sizes = {"kv_cache_memory_bytes": 1 << 27, "max_num_seqs": 4, "max_model_len": 512}
     engine = LLM(str(folder), enforce_eager=True, enable_prefix_caching=False, **sizes, **options)
     _STARTED.append(engine)
     return engine
 
 
-def _start_on_dummies(folder: Path, **options: object) -> Any:
+def start_on_dummies(folder: Path, **options: object) -> Any:
     extension = f"{rank.__name__}.Rank"
-    return _start(folder, load_format="dummy", worker_extension_cls=extension, **options)
+    return start(folder, load_format="dummy", worker_extension_cls=extension, **options)
 
 
-def _load(engine: Any, folder: Path) -> str:
+def load(engine: Any, folder: Path) -> str:
     return str(engine.collective_rpc("weightrelay_load", args=(f"{folder}/model.safetensors",))[0])
 
 
-def _answer(engine: Any) -> object:
+def answer(engine: Any) -> object:
     asked = SamplingParams(temperature=0, max_tokens=6, logprobs=0, ignore_eos=True)
     [made] = engine.generate([{"prompt_token_ids": list(range(40, 80))}], asked)[0].outputs
     return made.token_ids, made.cumulative_logprob
@@ -97,46 +97,44 @@ def _findings(root: Path) -> dict[str, object]:
             models.save(models.tiny_model(seed, kind, **config), root / f"{kind}-{seed}")
             for seed in (1, 2)
         )
-        engine = _start_on_dummies(first)
-        fault = _load(engine, first) or _load(engine, second)
-        found[kind] = fault or _answer(engine) == _answer(_start(second))
+        engine = start_on_dummies(first)
+        fault = load(engine, first) or load(engine, second)
+        found[kind] = fault or answer(engine) == answer(start(second))
 
     first, second = (_in_int8(seed, root) for seed in (1, 2))
-    fault = _load(engine := _start_on_dummies(first), first) or _load(engine, second)
-    found["int8"] = fault or _answer(engine) == _answer(_start(second))
+    fault = load(engine := start_on_dummies(first), first) or load(engine, second)
+    found["int8"] = fault or answer(engine) == answer(start(second))
 
-    engine = _start_on_dummies(first, kv_cache_dtype="fp8")
-    stock = _answer(_start(first, kv_cache_dtype="fp8"))
-    found["fp8 cache"] = _load(engine, first) or _answer(engine) == stock
+    engine = start_on_dummies(first, kv_cache_dtype="fp8")
+    stock = answer(start(first, kv_cache_dtype="fp8"))
+    found["fp8 cache"] = load(engine, first) or answer(engine) == stock
     scales = {f"model.layers.0.self_attn.{it}_scale": torch.tensor([0.003]) for it in "kv"}
     scaled = models.edited(first, root / "scaled", lambda it: it.update(scales))
-    found["with its scales"] = _load(engine, scaled) or _answer(engine) != stock
-    found["and without again"] = _load(engine, first) or _answer(engine) == stock
+    found["with its scales"] = load(engine, scaled) or answer(engine) != stock
+    found["and without again"] = load(engine, first) or answer(engine) == stock
 
     ModelRegistry.register_model("WithConstants", _WithConstants)
     own, plain = {"hf_overrides": {"architectures": ["WithConstants"]}}, root / "plain-1"
-    engine, stock = _start_on_dummies(plain, **own), _answer(_start(plain, **own))
-    found["constants"] = _load(engine, plain) or _answer(engine) == stock
+    engine, stock = start_on_dummies(plain, **own), answer(start(plain, **own))
+    found["constants"] = load(engine, plain) or answer(engine) == stock
     gained = models.edited(plain, root / "gained", lambda it: it.update(gain=torch.tensor(3.0)))
-    found["one given"] = _load(engine, gained) or _answer(engine) == _answer(_start(gained, **own))
-    found["and not again"] = _load(engine, plain) or _answer(engine) == stock
+    found["one given"] = load(engine, gained) or answer(engine) == answer(start(gained, **own))
+    found["and not again"] = load(engine, plain) or answer(engine) == stock
 
     ModelRegistry.register_model("WithTrained", _WithTrained)
-    engine = _start_on_dummies(plain, hf_overrides={"architectures": ["WithTrained"]})
+    engine = start_on_dummies(plain, hf_overrides={"architectures": ["WithTrained"]})
     bias = {"model.norm.e_score_correction_bias": torch.ones(64)}
     table = {"table": torch.zeros(64)}  # A trained value may equal the default.
     for case, given in {"no bias": table, "no table": bias, "both": bias | table}.items():
-        found[case] = _load(
-            engine, models.edited(plain, root / case, methodcaller("update", given))
-        )
+        found[case] = load(engine, models.edited(plain, root / case, methodcaller("update", given)))
 
     sinks = "model.layers.1.self_attn.sinks"
     less = models.edited(root / "gpt_oss-1", root / "less", lambda it: it.pop(sinks))
-    found["without sinks"] = _load(_STARTED[0], less)
+    found["without sinks"] = load(_STARTED[0], less)
 
-    engine = _start_on_dummies(folder := root / "falcon_h1-1")
+    engine = start_on_dummies(folder := root / "falcon_h1-1")
     engine.apply_model(lambda it: setattr(it, "copy", it.model.embed_tokens.weight.t().clone()))
-    found["with a copy"] = _load(engine, folder)
+    found["with a copy"] = load(engine, folder)
     return found
 
 

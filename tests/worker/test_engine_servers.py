@@ -174,7 +174,7 @@ def test_a_warm_up_that_vllm_refuses_fails_no_load(
         return contextlib.nullcontext(Mock(status=200 if route == gate.LOAD else 400, text=said))
 
     monkeypatch.setattr(vllm_engine, "Model", Mock())
-    engine = vllm_engine.VllmEngine(Setup("worker", "policy", {}, tmp_path))
+    engine = vllm_engine.VllmEngine(Setup("worker", "policy", {"self_check": False}, tmp_path))
     server = engine._server = Mock(is_warm=False, session=Mock(post=post))
     monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
     asyncio.run(engine.load(Mock(token="new")))
@@ -192,7 +192,8 @@ def test_a_vllm_that_is_busy_right_after_a_load_holds_that_load(
     monkeypatch.setattr(vllm_server.Server, "running", True)
 
     async def run() -> None:
-        engine = vllm_engine.VllmEngine(setup := Setup("worker", "policy", {}, tmp_path))
+        setup = Setup("worker", "policy", {"self_check": False}, tmp_path)
+        engine = vllm_engine.VllmEngine(setup)
         server = engine._server = vllm_server.Server(setup, vllm_server.Options(), {}, "bfloat16")
         server.is_warm, loaded = True, contextlib.nullcontext(Mock(status=200))
         monkeypatch.setattr(server.session, "post", Mock(return_value=loaded))
@@ -218,7 +219,7 @@ def test_a_load_is_waited_for_only_while_vllm_takes_tensors(
     server.session.post.return_value = AsyncMock(__aenter__=lambda _: asyncio.Event().wait())
 
     async def run() -> None:
-        setup = Setup("worker", "policy", {"step_timeout_s": 0.005}, tmp_path)
+        setup = Setup("worker", "policy", {"step_timeout_s": 0.005, "self_check": False}, tmp_path)
         engine = vllm_engine.VllmEngine(setup)
         monkeypatch.setattr(engine, "_server_for", AsyncMock(return_value=server))
         await asyncio.wait_for(engine.load(load), 20)

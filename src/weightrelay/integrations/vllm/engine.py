@@ -10,12 +10,21 @@ from collections.abc import AsyncGenerator
 from pathlib import Path
 from typing import NoReturn
 
-from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable
+from weightrelay.errors import BadConfig, BadWeights, Rejected, Unavailable, WeightRelayError
+from weightrelay.integrations.fit import Fit
 from weightrelay.integrations.streams import broken_as_unavailable, complaint
 from weightrelay.integrations.vllm.answers import Exchange, check_options
-from weightrelay.integrations.vllm.fitness import Model, Shapes, shapes_of, start_failure
+from weightrelay.integrations.vllm.fitness import Model, start_failure
 from weightrelay.integrations.vllm.gate import LOAD, UNFIT
+from weightrelay.integrations.vllm.self_check import (
+    USUAL_PROMPT,
+    Answer,
+    SelfCheck,
+    decoy_for,
+    probe,
+)
 from weightrelay.integrations.vllm.server import Options, Server
+from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import first_of
 from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.engine import Json, Load, Request, Setup
@@ -33,19 +42,20 @@ class VllmEngine:
         self._options = setup.options_as(Options)
         self._server: Server | None = None
         self._loaded: Model | None = None  # the last that fitted
-        self._shapes: tuple[list[Json], list[Shapes]] = [], []  # of the last new configuration
+        self._fits: tuple[object, list[Fit]] = None, []  # the last: of what, and theirs
+        self._self_check = SelfCheck(self._options, setup.data_dir / "vllm" / "checked")
         self._trial: tuple[object, str | None] = None, None  # the last: of what, and its failure
 
     async def check(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
         if (loaded := self._loaded) is None:
             return
-        await in_thread(None, model.check_can_follow, loaded)
-        if model.config != loaded.config:
-            configs = [model.config, loaded.config]
-            if self._shapes[0] != configs:  # Later versions keep a bad configuration.
-                self._shapes = configs, await shapes_of(configs, self._options)
-            await in_thread(None, model.check_new_config, loaded, *self._shapes[1])
+        if (outlines := [model.outline, loaded.outline])[0] != outlines[1]:
+            if self._fits[0] != outlines:  # Later versions keep a bad one.
+                fits = await asyncio.gather(*(it.fit(self._options) for it in (model, loaded)))
+                self._fits = outlines, fits
+            fit, loaded_fit = self._fits[1]
+            await in_thread(None, model.check_fit, fit, loaded, loaded_fit)
         new, old = ((it.files, it.dtype) for it in (model, loaded))
         if new != old:  # The server would be stopped for it.
             if self._trial[0] != (new, old):
@@ -56,15 +66,11 @@ class VllmEngine:
 
     async def load(self, load: Load) -> None:
         model = await in_thread(None, Model.of, load, self._options)
+        if await self._self_check.is_due(model, load):
+            await self._compare_with_fresh(model, load)
         server = await self._server_for(model)
-        try:
-            unfit = await first_of(_order(server, load), self._fail_if_frozen(load.path.parent))
-        except BaseException:
-            server.kill()
-            raise
-        if unfit:
-            raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
-        self._loaded, server.last_held = model, load.token
+        await self._fill(server, load)
+        self._loaded = model
         if not server.is_warm:
             await self._warm_up(load.token)
             server.is_warm = True
@@ -86,6 +92,45 @@ class VllmEngine:
     async def close(self) -> None:
         if self._server is not None:
             await self._server.close()
+
+    async def _fill(self, server: Server, load: Load) -> None:
+        try:
+            unfit = await first_of(_order(server, load), self._fail_if_frozen(load.path.parent))
+        except BaseException:
+            server.kill()
+            raise
+        if unfit:
+            raise BadWeights(f"version {load.version} does not fit vLLM's model: {unfit}")
+        server.last_held = load.token
+
+    async def _compare_with_fresh(self, model: Model, load: Load) -> None:
+        """A device has room for one server. The fresh one goes first where that saves a start, but
+        the other says better why a version doesn't fit, and its start may outlast this call."""
+        fresh, server = None, self._server
+        if not (server and server.running and server.is_for(model.files, model.dtype)):
+            with contextlib.suppress(WeightRelayError):
+                fresh = await self._ask_fresh(model, load)
+        await self._fill(server := await self._server_for(model), decoy := decoy_for(load))
+        await probe(server, decoy.token)
+        await self._fill(server, load)
+        try:
+            reloaded = await probe(server, load.token)
+            fresh = fresh or await self._ask_fresh(model, load)
+            self._self_check.judge(load, reloaded, fresh)
+        except BaseException:
+            server.kill()
+            raise
+
+    async def _ask_fresh(self, model: Model, load: Load) -> Answer:
+        logger.info("to check vLLM's reload, a server first starts on version %d", load.version)
+        await self.close()
+        server = Server(self._setup, self._options, model.files, model.dtype, load.path)
+        try:
+            await server.started()
+            await self._fill(server, load)
+            return await probe(server, load.token)
+        finally:
+            await server.close()
 
     async def _fail_if_frozen(self, folder: Path) -> NoReturn:
         """A rank touches the folder for each tensor that it takes. Looks are counted, and not
@@ -110,7 +155,7 @@ class VllmEngine:
     async def _warm_up(self, token: str) -> None:
         """vLLM compiles its sampler on first use, for one sequence and again for several. A server
         whose settings refuse these requests is sound all the same, and only slower at first."""
-        body: Json = {"prompt": [0], "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
+        body: Json = {"prompt": USUAL_PROMPT, "max_tokens": 8, "ignore_eos": True, "logprobs": 1}
         # Its defaults may be greedy, and it may have no tokenizer.
         body |= {"temperature": 1, "return_tokens_as_token_ids": True}
         for count in (1, 4):
@@ -121,7 +166,7 @@ class VllmEngine:
     async def _server_for(self, model: Model) -> Server:
         """vLLM takes its configuration, tokenizer and dtype once: new ones need a new server."""
         server, wanted = self._server, (model.files, model.dtype)
-        if server is None or (server.files, server.dtype) != wanted or await server.has_failed():
+        if server is None or not server.is_for(*wanted) or await server.has_failed():
             await self.close()
             server = self._server = Server(self._setup, self._options, *wanted)
         await server.started()

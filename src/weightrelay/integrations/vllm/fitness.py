@@ -1,9 +1,6 @@
 """What can be told about a version without giving it to vLLM, whose start takes minutes."""
 
-import asyncio
-import contextlib
 import json
-import os
 import re
 from dataclasses import dataclass
 from itertools import pairwise
@@ -11,6 +8,7 @@ from pathlib import Path
 from typing import Any, Self
 
 from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.integrations.fit import Fit, ask_python, fit_in, refusal, shapes_in
 from weightrelay.integrations.precision import dtype_for
 from weightrelay.integrations.tokenizer import check_has_tokenizer
 from weightrelay.integrations.vllm.server import Options, model_arguments
@@ -19,13 +17,9 @@ from weightrelay.weights.difference import Difference
 from weightrelay.weights.layout import Layout
 from weightrelay.worker.engine import Json, Load
 
-# vLLM loads a checkpoint with these or without them.
-_OPTIONAL = re.compile(r"rotary_emb\.|(^|\.)mtp\.|\.(q|k|v|kv|prob)_scale$")
 # These say who wrote the configuration, and don't change the model's tensors.
 _IRRELEVANT = ("transformers_version", "_name_or_path", "use_cache", "dtype", "torch_dtype")
 _NUMBER = re.compile(r"\d+")  # of a layer
-
-Shapes = dict[str, list[int]] | str  # by name, or why there are none
 
 
 @dataclass(frozen=True, slots=True)
@@ -60,59 +54,45 @@ class Model:
             it.startswith(own_tokenizer) for it in options.arguments
         ):
             check_has_tokenizer(files, files.__getitem__)
+        if all("lora_" in tensor.name for tensor in load.layout.tensors):
+            raise BadWeights("it is only a LoRA adapter: publish it with its base")
         return cls(files, config, load.layout, dtype_for(load.layout, _given_dtype(options)))
 
-    def check_can_follow(self, loaded: Self) -> None:
-        """`loaded` filled vLLM's model, so it shows what its configuration calls for."""
-        if all("lora_" in tensor.name for tensor in self.layout.tensors):
-            raise BadWeights("it is only a LoRA adapter: publish the merged model")
-        if self.config != loaded.config:
-            return
-        found = Difference.between(loaded.layout, self.layout)
-        dropped, added = (list(filter(self._matters, it)) for it in (found.dropped, found.added))
-        if dropped or added or found.reshaped:
-            raise BadWeights(
-                f"it {Difference(dropped, found.reshaped, [], added)}, with the same config.json:"
-                " publish the tensors that it describes"
-            )
+    @property
+    def outline(self) -> object:
+        """All that decides whether its tensors fit."""
+        return self.config, shapes_in(self.layout)
 
-    def check_new_config(self, loaded: Self, own: Shapes, loadeds: Shapes) -> None:
-        """Takes what transformers makes of each configuration. vLLM spells some names otherwise and
-        has architectures of its own, so only a misfit that `loaded` didn't have counts."""
-        if isinstance(loadeds, str) or "quantization_config" in self.config:
-            return
+    async def fit(self, options: Options) -> Fit:
+        shapes = shapes_in(self.layout)
+        return await fit_in(options.python, self.config, shapes, options.environment)
+
+    def check_fit(self, fit: Fit, loaded: Self, loaded_fit: Fit) -> None:
+        """vLLM takes other spellings than transformers, and has architectures of its own. It took
+        `loaded`, so only a fault which that didn't have counts."""
         is_alike = self.config.get("model_type") in (None, loaded.config.get("model_type"))
-        if isinstance(own, str):
-            if is_alike:
-                raise BadConfig(f"no model can be made from its config.json: {own}")
+        if fit.unknown and is_alike and not loaded_fit.unknown:
+            raise BadConfig(f"no model can be made from its config.json: {fit.unknown}")
+        if fit.is_respelled and not is_alike:
             return
-        known = {_NUMBER.sub("", it) for it in loaded._misfits(loadeds, with_names=True)}
-        for misfit in self._misfits(own, with_names=is_alike):
-            if _NUMBER.sub("", misfit) not in known:
-                raise BadWeights(f"{misfit}: publish the tensors that its config.json describes")
+        known = {_NUMBER.sub("", it) for it in loaded_fit.faults()}
+        if faults := [it for it in fit.faults() if _NUMBER.sub("", it) not in known]:
+            raise refusal(faults)
+        is_opaque = fit.unknown or loaded_fit.is_respelled or "quantization_config" in self.config
+        if is_opaque and self.config == loaded.config:
+            self._check_like(loaded, {*fit.spare, *loaded_fit.spare})
 
-    def _misfits(self, wanted: dict[str, list[int]], with_names: bool) -> list[str]:
-        given = {tensor.name: list(tensor.shape) for tensor in self.layout.tensors}
-        found = [
-            f"{it} has another shape" for it in given if wanted.get(it, given[it]) != given[it]
-        ]
-        if with_names:
-            found += [f"{it} is missing" for it in wanted if it not in given and self._matters(it)]
-            found += [
-                f"{it} has no place" for it in given if it not in wanted and self._matters(it)
-            ]
-        return found
+    def _check_like(self, loaded: Self, spare: set[str]) -> None:
+        """vLLM's model was filled by `loaded`, and used all of it but what is spare or a copy."""
 
-    def _matters(self, name: str) -> bool:
-        may_be_tied = name.endswith("lm_head.weight") and self.config.get(
-            "tie_word_embeddings", True
-        )
-        return not (may_be_tied or _OPTIONAL.search(name))
+        def matters(name: str) -> bool:
+            return name not in spare and not (may_tie and name.endswith("lm_head.weight"))
 
-
-async def shapes_of(configs: list[Json], options: Options) -> list[Shapes]:
-    shapes: list[Shapes] = await _run("shapes", [], configs, options)
-    return shapes
+        may_tie = self.config.get("tie_word_embeddings", True)
+        found = Difference.between(loaded.layout, self.layout)
+        dropped, added = (list(filter(matters, it)) for it in (found.dropped, found.added))
+        if dropped or added or found.reshaped:
+            raise refusal([f"it {Difference(dropped, found.reshaped, [], added)}"])
 
 
 async def start_failure(model: Model, loaded: Model, options: Options, folder: Path) -> str | None:
@@ -120,27 +100,11 @@ async def start_failure(model: Model, loaded: Model, options: Options, folder: P
 
     async def tried(it: Model) -> Any:
         arguments = await in_thread(None, model_arguments, options, it.files, it.dtype, folder)
-        return await _run("trial", arguments, None, options)
+        command = ["-m", "weightrelay.integrations.vllm.trial", *arguments]
+        return json.loads(await ask_python(options.python, command, None, options.environment))
 
     passed, why = await tried(model)
     return str(why) if why and (await tried(loaded))[0] > passed else None
-
-
-async def _run(module: str, arguments: list[str], given: object, options: Options) -> Any:
-    """In another process, as the worker's environment may have no vLLM or transformers."""
-    process = await asyncio.create_subprocess_exec(
-        *(options.python, "-m", f"weightrelay.integrations.vllm.{module}", *arguments),
-        stdin=asyncio.subprocess.PIPE,
-        stdout=asyncio.subprocess.PIPE,
-        stderr=asyncio.subprocess.DEVNULL,
-        env=os.environ | options.environment,
-    )
-    try:
-        printed, _ = await process.communicate(json.dumps(given).encode())
-    finally:
-        with contextlib.suppress(ProcessLookupError):
-            process.kill()
-    return json.loads(printed.splitlines()[-1])
 
 
 def _given_dtype(options: Options) -> str | None:

@@ -1,10 +1,12 @@
 """Runs in each of vLLM's ranks, and copies that rank's share out of the worker's buffer.
 
-vLLM's own reload takes a checkpoint that lacks tensors without an error. So this follows the same
-steps, and looks at what each layer has been given before the last.
+vLLM's own reload takes a checkpoint that lacks tensors, or has some that it ignores, without an
+error. So this follows the same steps, looks at what each layer has been given before the last, and
+watches what is read (`reads`).
 """
 
 import contextlib
+import json
 import math
 import os
 from collections.abc import Iterator
@@ -14,14 +16,16 @@ from typing import Any
 import torch
 from safetensors import safe_open
 from torch.overrides import TorchFunctionMode
-from torch.utils._python_dispatch import TorchDispatchMode
 from vllm.config import set_current_vllm_config
+from vllm.distributed import get_world_group
 from vllm.model_executor.layers.attention import is_deferred_attention_layer
 from vllm.model_executor.layers.fused_moe import UnquantizedFusedMoEMethod
 from vllm.model_executor.layers.vocab_parallel_embedding import (
     ParallelLMHead,
     VocabParallelEmbedding,
 )
+from vllm.model_executor.model_loader import register_model_loader
+from vllm.model_executor.model_loader.default_loader import DefaultModelLoader
 from vllm.model_executor.model_loader.reload import layerwise
 from vllm.model_executor.model_loader.reload.meta import (
     SKIP_LOAD_TENSORS,
@@ -33,10 +37,14 @@ from vllm.model_executor.model_loader.reload.utils import get_tensor_load_numel
 from vllm.platforms import current_platform
 from vllm.utils.torch_utils import set_default_torch_dtype
 
+from weightrelay.errors import BadWeights
+from weightrelay.integrations.fit import Fit, fit_of
 from weightrelay.integrations.vllm.defaults import Defaults
 from weightrelay.integrations.vllm.leftovers import Leftovers
-
-_SHOWN = 3  # faults, in one error
+from weightrelay.integrations.vllm.reads import Reads, Watch
+from weightrelay.integrations.vllm.server import HALVED, START_ON
+from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.weights.difference import some_of
 
 # The CPU build uses AMX without first asking Linux for it, and dies of an illegal instruction.
 if torch.cpu._is_amx_tile_supported():
@@ -53,17 +61,35 @@ class Rank:
 
     def weightrelay_load(self: Any, path: str) -> str:
         """Says what is wrong with the weights, if anything. If it raises, the model is broken."""
-        if self.model_config.quantization and not _is_quantised(self.model_config):
-            return "vLLM would quantize them: leave out --quantization, or publish them quantized"
+        if why := unsound_setting(self.vllm_config):
+            return why
+        if self.load_config.load_format == START_ON:
+            return "" if path == os.environ[START_ON] else "this server takes no other weights"
         if self.weightrelay_reloader is None:
             self.weightrelay_reloader = _Reloader(self.get_model(), self.model_config)
-        with safe_open(path, "pt") as file, set_current_vllm_config(self.vllm_config):
-            # Views of the mapping, which goes with the last of them.
-            tensors = {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
-            faults = self.weightrelay_reloader.load(tensors, Path(path).parent)
-        self.synchronize_device()
-        more = f", and {len(faults) - _SHOWN} more" if len(faults) > _SHOWN else ""
-        return ", ".join(faults[:_SHOWN]) + more
+        faults = ["another rank has failed"]
+        try:
+            with set_current_vllm_config(self.vllm_config):
+                tensors, folder = tensors_in(path.removesuffix(HALVED)), Path(path).parent
+                faults = self.weightrelay_reloader.load(tensors, folder, path.endswith(HALVED))
+            self.synchronize_device()
+        finally:  # With data parallelism, only the first engine's answers reach the caller.
+            every = _of_all_ranks(some_of(faults))
+        return some_of(faults) or next(filter(None, every), "")
+
+
+def tensors_in(path: str) -> dict[str, Any]:
+    """Views of the file's mapping, which goes with the last of them."""
+    with safe_open(path, "pt") as file:
+        return {name: file.get_tensor(name) for name in file.keys()}  # noqa: SIM118
+
+
+@register_model_loader(START_ON)
+class _FreshLoader(DefaultModelLoader):  # type: ignore[misc]
+    """vLLM's usual load, from a file that is not in the model's folder."""
+
+    def get_all_weights(self, *_: Any) -> Iterator[tuple[str, Any]]:
+        yield from tensors_in(os.environ[START_ON]).items()
 
 
 class _Reloader:
@@ -73,16 +99,28 @@ class _Reloader:
         # Parameters that the model writes itself. vLLM's reload sees only those that have a loader,
         # and gives the others no memory to be written to. A first try shows which they are.
         self._direct: set[str] = set()
+        self._halves = False  # in this load
+        self._refused: str | None = None  # why the model's loader gave up in this load
+        # These follow from the tensors' names, shapes and dtypes, so they are kept while those are.
+        self._layout: object = None
+        self._fit = Fit()
+        self._reads: Reads | None = None
 
-    def load(self, tensors: dict[str, Any], folder: Path) -> list[str]:
+    def load(self, tensors: dict[str, Any], folder: Path, halves: bool) -> list[str]:
         """Returns what is wrong, if anything."""
+        if (layout := {n: (it.shape, it.dtype) for n, it in tensors.items()}) != self._layout:
+            shapes = {name: it.shape for name, it in tensors.items()}
+            self._fit = fit_of(_described(self._config), shapes)
+            self._layout, self._reads = layout, None
+        if self._fit.misshapen:  # vLLM would cut off what is too much, or fail halfway.
+            return Fit(misshapen=self._fit.misshapen).faults()
         _add_head_bias(self._model, tensors)
-        ties, rounding = _ties(self._model), _Rounding(tensors, self._config.dtype)
+        ties, self._refused, self._halves = _ties(self._model), None, halves
         self._scales = _KernelScales()
         with (
             torch.no_grad(),
             set_default_torch_dtype(self._config.dtype),  # as at a start: some kernels take it
-            rounding if rounding.watched else contextlib.nullcontext(),
+            contextlib.nullcontext() if self._reads or halves else self._watching(tensors),
             self._scales
             if self._config.quantization and current_platform.is_cpu()
             else contextlib.nullcontext(),
@@ -91,20 +129,54 @@ class _Reloader:
             missing = self._fill(tensors, ties, folder)
             if len(self._direct) > known:
                 missing = self._fill(tensors, ties, folder)
-        faults = [f"{name} is missing, or a part of it" for name in missing]
-        faults += [
-            f"{name} would be rounded to {dtype} (name it in the publisher's dtype)"
-            for name, dtype in rounding.found.items()
-        ]
+        if self._refused:
+            return [self._refused]
+        # Only transformers tells a trained buffer from a constant, and names a part of a parameter.
+        lacking = () if self._fit.is_respelled else set(self._fit.missing) - set(self._fit.towers)
+        faults = Fit(missing=sorted(lacking)).faults()
+        faults += [f"{name} is missing, or a part of it" for name in missing if name not in lacking]
         faults += [
             f"{name} differs from {first}, to which the configuration ties it"
             for name, first in ties.items()
             if name in tensors and first in tensors and not tensors[name].equal(tensors[first])
         ]
+        faults += self._reads.faults(tensors, self._fit) if self._reads else []
         return faults or [
             f"vLLM's reload leaves {name} at its random start"
             for name in self._leftovers.find(self._model)
         ]
+
+    @contextlib.contextmanager
+    def _watching(self, tensors: dict[str, Any]) -> Iterator[None]:
+        """Each rank reads only its share, so they tell each other."""
+        own = None
+        try:
+            with Watch(tensors) as watch:
+                yield
+            own = None if self._refused else watch.reads
+        finally:
+            every = _of_all_ranks(own)
+        self._reads = None if None in every else Reads.together(every)
+
+    def _give(self, tensors: dict[str, Any], folder: Path) -> set[str] | None:
+        """Returns the parameters that the model says it has loaded. The core answers nothing during
+        a load, so the worker watches the folder's time instead."""
+        name = None
+
+        def one_by_one() -> Iterator[tuple[str, Any]]:
+            nonlocal name
+            for name, tensor in tensors.items():
+                with contextlib.suppress(OSError):
+                    os.utime(folder)
+                is_halved = self._halves and tensor.is_floating_point() and tensor.itemsize > 1
+                yield name, tensor / 2 if is_halved else tensor
+
+        try:
+            loaded: set[str] | None = self._model.load_weights(one_by_one())
+        except Exception as error:  # A loader may raise anything, and seldom names the tensor.
+            self._refused = f"its loader fails at {name}: {type(error).__name__}: {error}"[:300]
+            return None
+        return loaded
 
     def _fill(self, tensors: dict[str, Any], ties: dict[str, str], folder: Path) -> list[str]:
         """Returns the parameters that it couldn't."""
@@ -115,7 +187,13 @@ class _Reloader:
             materialize_layer(layer := _layer_of(model, name), layerwise.get_layerwise_info(layer))
             model.get_parameter(name).fill_(math.nan)  # to show what is not written
         self._defaults.restore_buffers()
-        loaded = model.load_weights(_showing_progress(tensors, folder))
+        loaded = self._give(tensors, folder)
+        if self._refused:  # The rest is as good as missing, and the next load needs a whole model.
+            try:
+                layerwise.finalize_layerwise_reload(model, self._config)
+            except Exception as error:
+                raise BadWeights(self._refused) from error
+            return []
         unfilled = [
             name for name in _unfilled(model, loaded) if not _needs_no_tensor(model, name, ties)
         ]
@@ -134,12 +212,19 @@ class _Reloader:
         return [name for name in unfilled if name not in written]
 
 
-def _showing_progress(tensors: dict[str, Any], folder: Path) -> Iterator[tuple[str, Any]]:
-    """The core answers nothing during a load, so the worker watches this folder's time instead."""
-    for item in tensors.items():
-        with contextlib.suppress(OSError):
-            os.utime(folder)
-        yield item
+def _of_all_ranks(own: object) -> list[Any]:
+    """Each must call it, also as it fails, or the others would wait for ever."""
+    group = get_world_group()
+    every: list[Any] = [None] * group.world_size
+    torch.distributed.all_gather_object(every, own, group.cpu_group)
+    return every
+
+
+def _described(model_config: Any) -> dict[str, Any]:
+    """Its config.json, as vLLM has its own classes for some. Mistral's format has none."""
+    path, overrides = Path(model_config.model, "config.json"), model_config.hf_overrides
+    config: dict[str, Any] = json.loads(path.read_bytes()) if path.is_file() else {}
+    return config | (overrides if isinstance(overrides, dict) else {})
 
 
 class _KernelScales(TorchFunctionMode):  # type: ignore[misc]
@@ -154,44 +239,6 @@ class _KernelScales(TorchFunctionMode):  # type: ignore[misc]
         if getattr(op, "__name__", "").startswith("create_onednn_scaled_mm_handler"):
             self._kept.append(args[1])
         return op(*args, **(kwargs or {}))
-
-
-class _Rounding(TorchDispatchMode):  # type: ignore[misc]
-    """Sees which tensors are copied into a dtype that can't hold their values.
-
-    A model keeps a few parameters wider than its own dtype. Only its loaders know which.
-    """
-
-    def __init__(self, tensors: dict[str, Any], dtype: Any) -> None:
-        super().__init__()
-        self.watched = {
-            name: range(it.data_ptr(), it.data_ptr() + it.nbytes)
-            for name, it in tensors.items()
-            if it.is_floating_point() and it.itemsize > 1 and _rounds(dtype, it.dtype)
-        }
-        self.found: dict[str, Any] = {}
-
-    def __torch_dispatch__(self, op: Any, _: Any, args: Any = (), kwargs: Any = None) -> Any:
-        result = op(*args, **(kwargs or {}))
-        if op in (torch.ops.aten.copy_.default, torch.ops.aten._to_copy.default):
-            source = args[op is torch.ops.aten.copy_.default]
-            if torch.is_tensor(source) and source.is_cpu and _rounds(result.dtype, source.dtype):
-                self._note(source, result.dtype)
-        return result
-
-    def _note(self, source: Any, dtype: Any) -> None:
-        for name, addresses in self.watched.items():
-            if source.data_ptr() in addresses and not source.equal(source.to(dtype).to(source)):
-                self.found[name] = dtype
-
-
-def _rounds(dtype: Any, given: Any) -> bool:
-    return dtype != given and bool(dtype.itemsize <= given.itemsize)
-
-
-def _is_quantised(model_config: Any) -> bool:
-    """By the checkpoint's own account, and not only by vLLM's arguments."""
-    return model_config.model_arch_config.quantization_config is not None
 
 
 def _ties(model: Any) -> dict[str, str]:

@@ -8,10 +8,12 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import re
 import shutil
 import signal
 import subprocess
 import sys
+from itertools import takewhile
 from pathlib import Path
 from typing import BinaryIO
 
@@ -29,6 +31,12 @@ from weightrelay.worker.engine import Setup
 
 _POLL_S = 0.1
 _ANSWER_S = 10.0
+_LOG_PREFIX = re.compile(r"^(\(.*? pid=\d+\) )*(\[rank\d+\]: )?(ERROR .*?\[\S+:\d+\] )?")
+_ASIDE = re.compile(r"(DEBUG|INFO|WARNING) |\S+ \w*Warning: ")
+_CAUSE = re.compile(r"[\w.]*\w(Error|Exception)(: |$)|\S+: error: ")  # Python's, or argparse's
+# The loader of a server that reads weights as it starts, and their path in its environment.
+START_ON = "weightrelay_start_on"
+HALVED = "?halved"  # after a load's path: a rank then loads half of each value
 _ENVIRONMENT = {
     "VLLM_NO_USAGE_STATS": "1",
     "VLLM_API_KEY": "",  # The gateway checks the clients' keys.
@@ -48,11 +56,21 @@ class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     start_timeout_s: Seconds = 1800.0
     # After this a step is taken to hang. One that compiles a kernel is slow, and is no fault.
     step_timeout_s: Seconds = 60.0
+    # Compare a reloaded server with a fresh one, once for each configuration. It costs one start.
+    self_check: bool = True
 
 
 class Server:
-    def __init__(self, setup: Setup, options: Options, files: dict[str, bytes], dtype: str) -> None:
-        self.files, self.dtype = files, dtype
+    def __init__(
+        self,
+        setup: Setup,
+        options: Options,
+        files: dict[str, bytes],
+        dtype: str,
+        start_on: Path | None = None,
+    ) -> None:
+        """With `start_on` it reads those weights as it starts, and takes no others."""
+        self._files, self._dtype, self._start_on = files, dtype, start_on
         self.is_warm = self.is_stalled = False
         self._setup = setup
         self._options = options
@@ -80,6 +98,9 @@ class Server:
         if self._process is None or self._killed:
             return False
         return not os.waitid(os.P_PID, self._process.pid, os.WEXITED | os.WNOHANG | os.WNOWAIT)
+
+    def is_for(self, files: dict[str, bytes], dtype: str) -> bool:
+        return (files, dtype) == (self._files, self._dtype)
 
     async def started(self) -> None:
         """The start goes on if this is cancelled: it may well outlast several versions."""
@@ -158,7 +179,7 @@ class Server:
                     self._spawn(log)
                 while await self.held() is None:
                     if not self.running:
-                        cause = _first_error(self._log_path, logged_bytes)
+                        cause = first_error(self._log_path, logged_bytes)
                         raise Unavailable(f"vLLM died at its start: {cause} (see {self._log_path})")
                     await asyncio.sleep(_POLL_S)
         except TimeoutError:
@@ -174,12 +195,16 @@ class Server:
             *(self._options.python, "-m", "weightrelay.integrations.vllm.launch"),
             "--disable-uvicorn-access-log",
             "--enable-scale-out",  # for the routes that tokenize and decode: see `answers`
-            *model_arguments(self._options, self.files, self.dtype, self._folder / "model"),
+            *model_arguments(self._options, self._files, self._dtype, self._folder / "model"),
             *("--served-model-name", self._setup.model, "--uds", self._socket),
+            *("--middleware", "weightrelay.integrations.vllm.short_prompts.ShortPrompts"),
             *("--middleware", "weightrelay.integrations.vllm.gate.Gate"),
             *("--worker-extension-cls", "weightrelay.integrations.vllm.rank.Rank"),
         ]
         ours = _ENVIRONMENT | {STEP_TIMEOUT: str(self._options.step_timeout_s)}
+        if self._start_on:
+            command += ("--load-format", START_ON)
+            ours[START_ON] = str(self._start_on.absolute())
         self._process = subprocess.Popen(
             command,
             stdin=subprocess.PIPE,
@@ -201,7 +226,12 @@ def model_arguments(
         model_dir = str(folder.absolute())
     else:
         model_dir = options.model_dir
-    return [*options.arguments, "--model", model_dir, "--dtype", dtype, "--load-format", "dummy"]
+    return [
+        # The model's file then gives only the end tokens, and no `top_k` that logprobs would hide.
+        *("--generation-config", "vllm"),
+        *options.arguments,
+        *("--model", model_dir, "--dtype", dtype, "--load-format", "dummy"),
+    ]
 
 
 async def _lock(log: BinaryIO) -> None:
@@ -213,10 +243,17 @@ async def _lock(log: BinaryIO) -> None:
         await asyncio.sleep(_POLL_S)
 
 
-def _first_error(path: Path, offset: int) -> str:
-    """The later ones only say that some other process has died."""
+def first_error(path: Path, offset: int) -> str:
+    """The later ones only say that some other process has died. A warning may quote one too."""
     with path.open("rb") as log:
         log.seek(offset)
-        lines = log.read().decode(errors="replace").splitlines() or ["it said nothing"]
-    errors = (line for line in lines if "error: " in line.lower())
-    return next(errors, lines[-1]).strip()[-300:]
+        logged = log.read().decode(errors="replace").splitlines()
+    lines = [_LOG_PREFIX.sub("", it) for it in logged]
+    lines = [it for it in lines if it.strip(" ^~") and not _ASIDE.match(it)]
+    for at, line in enumerate(lines):
+        if _CAUSE.match(line):
+            # One without a message is told by its line of code. pydantic's goes on, indented.
+            before = [] if ": " in line else lines[at - 1 : at]
+            after = takewhile(lambda it: it.startswith(" "), lines[at + 1 :])
+            return " ".join(" ".join([line, *before, *after]).split())[:400]
+    return lines[-1].strip()[-400:] if lines else "it gave no error"

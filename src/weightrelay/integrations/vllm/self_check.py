@@ -1,0 +1,93 @@
+"""Compares a server that has reloaded a version with one that was started on it.
+
+vLLM's reload must make again whatever a start derives from the weights, and for some layers it
+silently doesn't. No list can cover every model, kernel and kind of parallelism. So each
+configuration is tried once on this host, and a file remembers that it passed.
+"""
+
+import json
+import secrets
+from dataclasses import replace
+from pathlib import Path
+from statistics import fmean
+
+from weightrelay.errors import BadConfig, Rejected
+from weightrelay.integrations.fit import ask_python
+from weightrelay.integrations.streams import posting
+from weightrelay.integrations.vllm.fitness import Model
+from weightrelay.integrations.vllm.gate import TOKEN_HEADER
+from weightrelay.integrations.vllm.server import HALVED, Options, Server
+from weightrelay.weights.hashing import hash_chunk
+from weightrelay.worker.engine import Load
+
+USUAL_PROMPT = list(range(10, 42))
+# In mean logprob. On a CPU the two are equal, but on a GPU each start may tune other kernels.
+_TOLERANCE = 0.03
+_PACKAGES = (
+    "import importlib.metadata as m;"
+    " print(sorted(f'{d.name} {d.version}' for d in m.distributions()))"
+)
+
+Answer = tuple[list[float], list[float]]  # the logprobs of the prompt's tokens, and of later ones
+
+
+class SelfCheck:
+    def __init__(self, options: Options, folder: Path) -> None:
+        self._options, self._folder = options, folder
+        self._software = b""
+        self._mark = folder  # of the configuration that was last asked about
+        self._failure: tuple[object, str] = None, ""  # the last: of what, and why
+
+    async def is_due(self, model: Model, load: Load) -> bool:
+        """Raises if this very version has failed, since another try costs two starts."""
+        options = self._options
+        if not options.self_check:
+            return False
+        if not self._software:
+            command = ["-c", _PACKAGES]
+            self._software = await ask_python(options.python, command, None, options.environment)
+        setup = json.dumps([model.config, model.dtype, options.arguments, options.environment])
+        self._mark = self._folder / hash_chunk(self._software + setup.encode()).hex()
+        if self._failure[0] == (self._mark, load.hash):
+            raise BadConfig(self._failure[1])
+        return not self._mark.exists()
+
+    def judge(self, load: Load, reloaded: Answer, fresh: Answer) -> None:
+        gaps = [
+            fmean(abs(one - other) for one, other in zip(*parts, strict=True))
+            for parts in zip(reloaded, fresh, strict=True)
+        ]
+        if not all(gap <= _TOLERANCE for gap in gaps):
+            why = (
+                "vLLM's reload is wrong for this model with these arguments: its logprobs are off"
+                f" by {max(gaps):.2f} from those of a server that was started on the same weights."
+                " Try other arguments, such as --enforce-eager, or another engine"
+            )
+            self._failure = (self._mark, load.hash), why
+            raise BadConfig(why)
+        self._folder.mkdir(exist_ok=True)
+        self._mark.touch()
+
+
+def decoy_for(load: Load) -> Load:
+    """Other weights, to come before it: a layer may keep what it derives at its first load or step.
+    No request has their token."""
+    return replace(load, token=secrets.token_hex(16), path=Path(f"{load.path}{HALVED}"))
+
+
+async def probe(server: Server, token: str) -> Answer:
+    """Other kernels read a prompt than go on from it. Only one token is allowed, so that two
+    servers go the same way."""
+    body = {
+        **{"prompt": USUAL_PROMPT, "max_tokens": 16, "allowed_token_ids": USUAL_PROMPT[:1]},
+        **{"prompt_logprobs": 0, "logprobs": 0, "return_tokens_as_token_ids": True},
+        **{"temperature": 0, "ignore_eos": True},
+    }
+    headers = {TOKEN_HEADER: token}
+    try:
+        async with posting("vLLM", server.session, "/v1/completions", body, headers) as reply:
+            [choice] = (await reply.json())["choices"]
+    except Rejected as error:
+        raise BadConfig(f"vLLM refuses the request that checks its reload: {error}") from None
+    prompt = [it["logprob"] for row in choice["prompt_logprobs"][1:] for it in row.values()]
+    return prompt, choice["logprobs"]["token_logprobs"]

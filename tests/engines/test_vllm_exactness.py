@@ -1,0 +1,146 @@
+"""vLLM runs the version in the tag, and its samples follow their logprobs."""
+
+import asyncio
+import contextlib
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from tests.engines import models
+from tests.engines import vllm_kit as kit
+from tests.engines.contract import MODEL, Driver, Subject, choices, ids
+from weightrelay.errors import BadConfig, Rejected
+from weightrelay.integrations.vllm.engine import VllmEngine
+from weightrelay.integrations.vllm.server import Options, model_arguments
+from weightrelay.integrations.vllm.settings import unsound_setting
+from weightrelay.worker.engine import Json, Load, Setup
+
+END = 7  # Only generation_config.json says that it ends a rollout.
+
+
+@contextlib.contextmanager
+def self_checking(version: Path, *arguments: str) -> Iterator[Driver]:
+    options = kit.options("--enforce-eager", *arguments)
+    del options["self_check"]
+    setup = Setup("worker", MODEL, options, version.parent / "data")
+    subject = Subject(lambda: VllmEngine(setup), (version, version), models.greedy)
+    with asyncio.Runner() as runner:
+        driver = Driver(subject, runner, version.parent)
+        try:
+            yield driver
+        finally:
+            driver.run(driver.engine.close())
+
+
+def starts(driver: Driver) -> int:
+    log = driver.subject.versions[0].parent / "data/vllm/server.log"
+    return log.read_text().count("startup complete")
+
+
+def save_with_defaults(model: object, folder: Path) -> Path:
+    defaults = {"do_sample": True, "top_k": 2, "eos_token_id": [models.EOS, END]}
+    (models.save(model, folder) / "generation_config.json").write_text(json.dumps(defaults))
+    return folder
+
+
+class TestAGatedDeltaNet:
+    """Its reload is compared with a fresh server nowhere but in the worker's own check."""
+
+    @pytest.fixture(scope="class")
+    @classmethod
+    def served(cls, tmp_path_factory: pytest.TempPathFactory) -> Iterator[tuple[Driver, Load]]:
+        sizes: Json = {"linear_num_key_heads": 2, "linear_num_value_heads": 4}
+        sizes |= {"layer_types": ["linear_attention", "full_attention"], "mlp_only_layers": [0]}
+        sizes |= {"num_experts": 4, "num_experts_per_tok": 2, "moe_intermediate_size": 128}
+        model = models.tiny_model(1, "qwen3_next", **sizes)
+        version = save_with_defaults(model, tmp_path_factory.mktemp("vllm") / "version")
+        with self_checking(version, "--max-num-batched-tokens", "128") as driver:
+            yield driver, driver.load(version)
+
+    def test_it_is_compared_with_a_fresh_server_once(self, served: tuple[Driver, Load]) -> None:
+        driver, load = served
+        driver.run(driver.engine.load(load))
+        assert starts(driver) == 2
+
+    def test_samples_ignore_the_model_s_top_k(self, served: tuple[Driver, Load]) -> None:
+        chunks = served[0].ask(served[1], prompt="hi", n=24, max_tokens=1, temperature=1)
+        assert len({token for index in range(24) for token in ids(chunks, index)}) > 2
+
+    def test_the_model_s_end_tokens_still_end_a_rollout(self, served: tuple[Driver, Load]) -> None:
+        chunks = served[0].ask(served[1], allowed_token_ids=[END], ignore_eos=False)
+        assert (ids(chunks), choices(chunks)[-1]["finish_reason"]) == ([END], "stop")
+
+    def test_a_prompt_of_one_token_is_refused(self, served: tuple[Driver, Load]) -> None:
+        driver, load = served
+        cases: list[Json] = [{"prompt": it} for it in ([5], "a", ["ab", "a"], [[5, 6], [5]])]
+        for case in *cases, {"truncate_prompt_tokens": 1}:
+            with pytest.raises(Rejected, match="one token"):
+                driver.ask(load, **case)
+        for prompt in [5, 6], "ab", ["ab"], [[5, 6]], [5] * 129:  # The last is read in two steps.
+            assert ids(driver.ask(load, prompt=prompt))
+
+
+def test_a_model_whose_reload_is_wrong_is_refused(tmp_path: Path) -> None:
+    version = models.save(models.tiny_model(1), tmp_path / "version")
+    stale = json.dumps({"Qwen2ForCausalLM": "tests.engines.vllm_misfits:Stale"})
+    with self_checking(version, "--model-class-overrides", stale) as driver:
+        load = driver.offer(version)
+        for _ in range(2):
+            with pytest.raises(BadConfig, match="reload is wrong"):
+                driver.run(driver.engine.load(load))
+        driver.assert_refuses(load)
+        assert starts(driver) == 2
+
+
+def test_a_version_that_the_model_would_not_be_is_refused_by_name(tmp_path: Path) -> None:
+    in_process = {"VLLM_ENABLE_V1_MULTIPROCESSING": "0", "TORCHDYNAMO_DISABLE": "1"}
+    command = [sys.executable, "-m", "tests.engines.vllm_misfits", str(tmp_path)]
+    subprocess.run(command, env=os.environ | kit.ENVIRONMENT | in_process, check=True)
+    found = json.loads((tmp_path / "findings.json").read_text())
+    reasons = {
+        "a trained head": "lm_head.weight differs from the embedding",
+        "a trained bias": "no place for model.layers.1.self_attn.o_proj.bias",
+        "too fine": "table would be rounded to torch.float8_e4m3fn",
+        "more rows": "only a part of model.layers.1.self_attn.k_proj.weight",
+        "a value head": "fails at v_head.weight",
+        "another layer": "fails at model.layers.2.input_layernorm.weight",
+        "no small buffer": "model.layers.1.mlp.gate.e_score_correction_bias is missing",
+        "a padded vocabulary": "model.embed_tokens.weight has another shape",
+    }
+    assert {case for case, said in found.items() if said} == set(reasons), found
+    for case, reason in reasons.items():
+        assert reason in found[case]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "words"),
+    [
+        ("", None),
+        ("--generation-config auto", "which set top_k"),
+        ("--generation_config=auto --logprobs-mode processed_logprobs", None),
+        ("--override-generation-config.temperature 0.7", "which set temperature"),
+        ('--override-generation-config {"max_new_tokens":9,"top_p":1.0}', None),
+        ("--generation-config {folder}", "end tokens"),
+        ("--logprobs-mode raw_logits", "logits for logprobs"),
+        ("--logits-processors some:Processor", "--logits-processors"),
+    ],
+)
+def test_arguments_that_would_part_samples_from_their_logprobs_are_refused(
+    tmp_path: Path, arguments: str, words: str | None
+) -> None:
+    from vllm.engine.arg_utils import EngineArgs
+    from vllm.utils.argparse_utils import FlexibleArgumentParser
+
+    folder = str(save_with_defaults(models.tiny_model(1), tmp_path))
+    options = Options(arguments.replace("{folder}", folder).split(), model_dir=folder)
+    parser = EngineArgs.add_cli_args(FlexibleArgumentParser())
+    given = parser.parse_args(model_arguments(options, {}, "bfloat16", tmp_path))
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(os, "environ", dict(os.environ))  # vLLM sets variables for its processes.
+        why = unsound_setting(EngineArgs.from_cli_args(given).create_engine_config())
+    assert words in str(why) if words else why is None

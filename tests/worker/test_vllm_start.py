@@ -1,0 +1,37 @@
+"""What a failed start of vLLM is blamed on."""
+
+from pathlib import Path
+
+import pytest
+
+from weightrelay.integrations.vllm.server import first_error
+
+WARNING = (
+    "(APIServer pid=7) WARNING 01-08 12:00:00 [system_utils.py:312] Found ulimit of 4096 and failed"
+    " to automatically increase with error not allowed to raise maximum limit. This can cause fd"
+    " limit errors like `OSError: [Errno 24] Too many open files`. Consider increasing with ulimit"
+)
+RANK = "(Worker pid=9) ERROR 01-08 12:00:09 [multiproc_executor.py:900] "
+LATER = "(APIServer pid=7) RuntimeError: Engine core initialization failed."
+
+
+@pytest.mark.parametrize(
+    ("lines", "cause"),
+    [
+        ([f"{RANK}ValueError: no memory", LATER], "ValueError: no memory"),
+        (
+            [f"{RANK}    assert rows == size", f"{RANK}    ^^^", f"{RANK}AssertionError", LATER],
+            "AssertionError assert rows == size",
+        ),
+        (
+            ["pydantic_core.ValidationError: 1 error", "  Value error, too long"],
+            "pydantic_core.ValidationError: 1 error Value error, too long",
+        ),
+        (["usage: launch.py", "launch.py: error: no --such"], "launch.py: error: no --such"),
+        ([], "it gave no error"),
+    ],
+)
+def test_it_is_the_first_error_and_no_warning(tmp_path: Path, lines: list[str], cause: str) -> None:
+    earlier = "OSError: of another start\n"
+    (log := tmp_path / "server.log").write_text(earlier + "\n".join([WARNING, *lines]))
+    assert first_error(log, len(earlier)) == cause
