@@ -1,13 +1,14 @@
 # From the repository's root:
 #   docker build -f deploy/Dockerfile -t weightrelay:0.2.0 .
-#   docker build -f deploy/Dockerfile -t weightrelay-etcd:3.4.23 --target etcd .
+#   docker build -f deploy/Dockerfile -t weightrelay-etcd:3.5.28 --target etcd .
 # The Debian release fixes its packages' versions, and constraints.txt those of Python's.
 # hadolint global ignore=DL3008
 
+# Debian's etcd is too old: it can give stale reads. etcd's own image has no shell for the guard.
+FROM gcr.io/etcd-development/etcd:v3.5.28 AS etcd-release
+
 FROM debian:bookworm-slim AS etcd
-RUN apt-get update \
-    && apt-get install -y --no-install-recommends etcd-client etcd-server \
-    && rm -rf /var/lib/apt/lists/*
+COPY --from=etcd-release /usr/local/bin/etcd /usr/local/bin/etcdctl /usr/local/bin/
 COPY deploy/etcd-guard /usr/local/bin/etcd-guard
 USER 10001:10001
 ENTRYPOINT ["etcd-guard", "/var/lib/etcd/log", "etcd"]

@@ -16,8 +16,9 @@ from tests.cluster.kit import Trainer, cli
 from tests.conftest import Launch
 from tests.deploy.programs import program
 from weightrelay.config import Cluster, StoreNode
-from weightrelay.doctor.network import is_sound_etcd
+from weightrelay.doctor.etcd import judge_release
 from weightrelay.errors import Declined
+from weightrelay.local.etcd import find_etcd
 from weightrelay.local.network import ShapedProxy
 from weightrelay.net.filler import measure_bits_per_s
 from weightrelay.net.keyring import Keyring, Role
@@ -64,7 +65,12 @@ def test_a_sound_host_passes_and_is_left_as_it_was(launch: Launch) -> None:
     assert_says(report, "^fit", "version 2 is 5.0 MB", "ok +link speed", "10.0 MB needed")
     assert sorted(local.dir.glob("data/*")) == before
     report = doctor(local.config_path, "store", "--name=store-1")
-    assert_says(report, "^fit", "already running", r"(ok +etcd .* version 3\..*\n){3}")
+    assert_says(
+        report,
+        "^fit",
+        "already running",
+        r"(\w+ +etcd .* version 3\..*\n(.*->.*\n)?ok +log .* version 2\nok +compaction .*\n){3}",
+    )
 
 
 def test_a_link_is_measured_and_judged_by_what_a_version_needs(launch: Launch) -> None:
@@ -113,6 +119,13 @@ def test_nodes_that_are_down_or_of_another_cluster_are_named(
         ("chmod 644 keys/worker/tls.pem", NEW_WORKER, "fail +permissions"),
         ("set -- faketime -f +11y $@", NEW_WORKER, "fail +certificate .* expired"),
         ("set -- faketime -f +3640d $@", NEW_WORKER, "warn +certificate .* expires"),
+        ("export WEIGHTRELAY_LOG=loud", NEW_WORKER, "fail +start .*\n.*WEIGHTRELAY_LOG"),
+        (
+            "mount -t tmpfs none /dev/shm; ln -s /tmp /dev/shm/weightrelay-lab-w",
+            [*NEW_WORKER, "--name=w"],
+            "fail +shared memory +someone else",
+        ),
+        ("true", [*NEW_WORKER, "--size=14TB"], "fail +memory .* 28.5 TB needed"),
         ("true", [*NEW_WORKER, "--size=1000TB"], "fail +memory .* 2.0 PB needed"),
         (
             "mount -t tmpfs none /sys/fs/cgroup; echo 1000000000 > /sys/fs/cgroup/memory.max",
@@ -162,11 +175,70 @@ class OldEtcd(BaseHTTPRequestHandler):
 
 def test_an_etcd_that_can_lose_commits_is_refused(tmp_path: Path) -> None:
     with HTTPServer(("127.0.0.1", 0), OldEtcd) as server:
-        threading.Thread(target=server.handle_request, daemon=True).start()
+        threading.Thread(target=server.serve_forever, daemon=True).start()
         stores = [StoreNode(name=f"store-{n}", address=f"127.0.0.{n}:1") for n in (1, 2)]
         cluster = Cluster(cluster="lab", etcd=[f"127.0.0.1:{server.server_port}"], stores=stores)
         (tmp_path / "cluster.toml").write_text(cluster.to_toml())
         report = doctor(tmp_path / "cluster.toml", "trainer")
+        server.shutdown()
     assert_says(report, "fail +etcd .* 3.5.1\n.*upgrade", "warn +certificate +there is none")
-    versions = ["3.3.27", "3.4.22", "3.4.23", "3.5.5", "3.5.6", "3.6.0-rc.1", "3.10.0", ""]
-    assert [*filter(is_sound_etcd, versions)] == ["3.4.23", "3.5.6", "3.6.0-rc.1", "3.10.0"]
+
+
+@pytest.mark.parametrize(
+    ("verdict", "versions"),
+    [
+        ("fail", ["3.3.27", "3.4.22", "3.5.5", ""]),
+        ("warn", ["3.4.23", "3.4.41", "3.5.6", "3.5.27", "3.6.0-rc.1", "3.6.8"]),
+        ("ok", ["3.4.42", "3.5.28", "3.6.9", "3.10.0"]),
+    ],
+)
+def test_a_release_of_etcd_is_judged_by_its_series(verdict: str, versions: list[str]) -> None:
+    assert {judge_release("etcd:1", version).verdict for version in versions} == {verdict}
+
+
+def test_the_manifests_pin_a_sound_etcd_and_every_way_to_run_it_compacts() -> None:
+    deploy = Path(__file__).parents[2] / "deploy"
+    manifest = (deploy / "kubernetes/trainer-region/etcd.yaml").read_text()
+    [version] = set(re.findall(r"etcd:v?(3\S+)", manifest + (deploy / "Dockerfile").read_text()))
+    assert judge_release("etcd:1", version).verdict == "ok"
+    assert "--auto-compaction-retention=1h" in manifest
+    assert "RETENTION=1h" in (deploy / "systemd/etcd.service.d/guard.conf").read_text()
+
+
+@pytest.mark.parametrize("fault", ["roles", "no gateway", "no compaction"])
+def test_an_etcd_that_tells_its_version_and_is_still_unfit_is_found(
+    tmp_path: Path, fault: str
+) -> None:
+    """It runs in a network of its own, on its default ports, and ends with the doctor."""
+    stores = [StoreNode(name=f"store-{n}", address=f"127.0.0.{n}:1") for n in (1, 2)]
+    cluster = Cluster(cluster="lab", etcd=["127.0.0.1:2379"], stores=stores)
+    (tmp_path / "cluster.toml").write_text(cluster.to_toml())
+    control = program("etcdctl")
+    script = f"""cd {tmp_path}
+        {find_etcd()} --enable-grpc-gateway={str(fault != "no gateway").lower()} > log 2>&1 &
+        trap "kill $!" EXIT
+        until {control} put a b >> log 2>&1; do kill -0 $!; done"""
+    if fault == "roles":
+        for words in ("user add root:secret", "user grant-role root root", "auth enable"):
+            script += f"; {control} {words} >> log 2>&1"
+    report = doctor(tmp_path / "cluster.toml", "trainer", within=after(f'{script}; "$@"; exit'))
+    assert_says(report, "warn +compaction .*\n.*--auto-compaction-retention")
+    assert_says(report, "ok +log" if fault == "no compaction" else "fail +log +can't be read")
+
+
+@pytest.mark.parametrize(
+    ("engine", "finding"),
+    [
+        ('kind = "standin"', "ok +engine"),
+        ('kind = "vlm"', "fail +engine .*\n.*set the engine's kind"),
+        ('kind = "no_such_module:make"', "fail +engine .*\n.*can't be imported"),
+        ('kind = "vllm"\noptions = { colour = "red" }', "fail +engine .*\n.*`colour`"),
+        ('kind = "sglang"', "fail +engine .*\n.*missing required field"),
+    ],
+)
+def test_an_engine_on_which_the_worker_would_exit_is_found(
+    tmp_path: Path, engine: str, finding: str
+) -> None:
+    config = init(tmp_path)
+    config.write_text(f"{config.read_text()}\n[engine]\n{engine}\n")
+    assert_says(doctor(config, *NEW_WORKER, within=after("true")), finding)

@@ -13,6 +13,7 @@ from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.integrations.vllm import gate
 from weightrelay.integrations.vllm.server import Options
 from weightrelay.runtime import host
+from weightrelay.runtime.threads import core_count
 from weightrelay.weights.dtypes import DTYPES
 from weightrelay.weights.layout import Layout, Tensor
 from weightrelay.worker.buffers import Buffers
@@ -57,6 +58,39 @@ def test_buffers_that_a_container_s_memory_cannot_hold_are_refused(shm: Path, li
     with pytest.raises(BadConfig, match=r"memory limit.*raise it to 121 MB"):
         asyncio.run(Buffers(shm, Settings()).claim_standby(LAYOUT))
     assert not list(shm.iterdir())
+
+
+def test_the_advised_limit_has_room_for_page_tables(
+    shm: Path, limit: Limit, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """Two buffers of 140 GB take 547 MB of them in the worker, and as much in its reader."""
+    monkeypatch.setattr("shutil.disk_usage", lambda _: Mock(total=1 << 50, free=1 << 50))
+    limit(283_700 * MB, 0)
+    layout = Layout([Tensor("w", DTYPES["U8"], (140_000 * MB,))])
+    with pytest.raises(BadConfig, match=r"raise it to 284,694 MB.* 547 MB of page tables"):
+        asyncio.run(Buffers(shm, Settings()).claim_standby(layout))
+
+
+@pytest.mark.parametrize(
+    ("groups", "files", "count"),
+    [
+        ("0::/pod/worker", {"pod/worker/cpu.max": "max 100000", "pod/cpu.max": "250000 100000"}, 3),
+        ("0::/", {"cpu.max": "50000 100000"}, 1),
+        ("0::/", {"cpu.max": "max 100000"}, 8),
+        ("0::/", {"cpu.max": "6400000 100000"}, 8),
+        ("3:cpu,cpuacct:/", {"cpu/cpu.cfs_quota_us": "200", "cpu/cpu.cfs_period_us": "100"}, 2),
+        ("3:cpu,cpuacct:/", {"cpu/cpu.cfs_quota_us": "-1", "cpu/cpu.cfs_period_us": "100"}, 8),
+    ],
+)
+def test_a_quota_limits_the_cores_that_are_counted(
+    groups: str, files: dict[str, str], count: int, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    texts = {"/proc/self/cgroup": groups} | {f"/sys/fs/cgroup/{k}": it for k, it in files.items()}
+    with monkeypatch.context() as patches:
+        patches.setattr(Path, "read_text", lambda it: texts.get(str(it), ""))
+        patches.setattr("os.sched_getaffinity", lambda _: range(8))
+        found = core_count()
+    assert found == count
 
 
 def test_a_buffer_waits_for_memory_that_the_container_is_using(shm: Path, limit: Limit) -> None:

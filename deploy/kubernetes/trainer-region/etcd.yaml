@@ -44,7 +44,7 @@ spec:
               labelSelector: {matchLabels: {app: etcd}}
       containers:
         - name: etcd
-          image: weightrelay-etcd:3.4.23
+          image: weightrelay-etcd:3.5.28
           # Named here too, so that an image without the guard fails to start.
           command: [etcd-guard, /var/lib/etcd/log, etcd]
           args:

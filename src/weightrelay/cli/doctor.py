@@ -6,6 +6,7 @@ import typer
 import uvloop
 
 from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Region
+from weightrelay.cli.worker import find_engine
 from weightrelay.config import Node, find_node, load_cluster
 from weightrelay.doctor.checks import Doctor
 from weightrelay.local.units import parse_size
@@ -43,7 +44,8 @@ def run(
             node = find_node(cluster.relays, name or default_name())
         case HostRole.STORE:
             node = find_node(cluster.stores, name or default_name())
-    verdicts = uvloop.run(_report(Doctor(cluster, Role(role), node, parse_size(size or "0"))))
+    doctor = Doctor(cluster, Role(role), node, parse_size(size or "0"), find_engine)
+    verdicts = uvloop.run(_report(doctor))
     fitness = "not fit" if verdicts["fail"] else "fit"
     typer.echo(f"{fitness} to be a {role}: {verdicts['fail']} failed, {verdicts['warn']} warned")
     raise typer.Exit(1 if verdicts["fail"] else 0)

@@ -1,13 +1,14 @@
 """Which checks a role's host gets, and in what order."""
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator, Iterator
 from typing import NamedTuple
 
 from rich.filesize import decimal
 
 from weightrelay.config import Cluster, Node, RegionNode
-from weightrelay.doctor import host, network
+from weightrelay.doctor import etcd, host, network, start
 from weightrelay.doctor.findings import Finding
 from weightrelay.doctor.keys import check_keys
 from weightrelay.errors import BadConfig, BadLog, Corrupt, WeightRelayError
@@ -27,7 +28,15 @@ class _Model(NamedTuple):
 class Doctor:
     """`node` is None for the trainer. Without `size_bytes`, the model is taken to be the head."""
 
-    def __init__(self, cluster: Cluster, role: Role, node: Node | None, size_bytes: int) -> None:
+    def __init__(
+        self,
+        cluster: Cluster,
+        role: Role,
+        node: Node | None,
+        size_bytes: int,
+        find_engine: start.FindEngine,
+    ) -> None:
+        self._find_engine = find_engine
         self._cluster, self._role, self._node = cluster, role, node
         self._model = _Model(size_bytes, int(_DELTA_SHARE * size_bytes))
 
@@ -44,6 +53,10 @@ class Doctor:
                     yield finding
         for finding in self._examine_host():
             yield finding
+        if self._node:
+            yield start.check_start(self._cluster, self._node)
+        if self._node and self._role is Role.WORKER and self._cluster.engine:
+            yield await start.check_engine(self._cluster, self._node, self._find_engine)
 
     async def _examine_network(self, client: Client) -> AsyncIterator[Finding]:
         cluster, node = self._cluster, self._node
@@ -53,11 +66,11 @@ class Doctor:
         sources: list[Node] = [*relays] if self._role is Role.WORKER else [*cluster.stores]
         peers = [peer for peer in dict.fromkeys([*sources, *relays]) if peer != node]
         members = cluster.etcd if self._role in SIGNERS else []
-        findings = await asyncio.gather(
-            *(network.check_peer(client, peer) for peer in peers),
-            *(network.check_etcd(client, member) for member in members),
+        findings, of_members = await asyncio.gather(
+            asyncio.gather(*(network.check_peer(client, peer) for peer in peers)),
+            asyncio.gather(*(etcd.check_member(client, member) for member in members)),
         )
-        for finding in findings:
+        for finding in itertools.chain(findings, *of_members):
             yield finding
         if cluster.bucket and self._role is Role.STORE:
             yield await network.check_bucket(cluster)

@@ -11,10 +11,10 @@ from rich.filesize import decimal
 from weightrelay.config import Cluster, Node
 from weightrelay.doctor.findings import Finding
 from weightrelay.net.keyring import Role
-from weightrelay.runtime.host import memory_limits
+from weightrelay.runtime.host import MODELS_IN_A_WORKER, PAGE_TABLE_SHARE, memory_limits
 
-# A worker has two buffers and a cache of pieces, and the publisher keeps the last version.
-_MODELS_IN_MEMORY = {Role.WORKER: 2.025, Role.TRAINER: 1.0}
+# The publisher keeps the last version.
+_MODELS_IN_MEMORY = {Role.WORKER: MODELS_IN_A_WORKER, Role.TRAINER: 1.0 + PAGE_TABLE_SHARE}
 _PROCESS_BYTES = {Role.WORKER: 200_000_000}
 _LARGEST_PROCESS_BYTES = 1_000_000_000
 _MODELS_ON_DISK = 5
@@ -39,6 +39,9 @@ def check_memory(role: Role, size_bytes: int, held_bytes: int) -> Finding:
 def check_shared_memory(folder: Path, size_bytes: int) -> Finding:
     if refusal := _check_writable("shared memory", folder, "shm_dir"):
         return refusal
+    if os.path.lexists(folder) and not _is_own(folder):
+        advice = "remove it, or set shm_dir"
+        return Finding("shared memory", "fail", f"someone else has made {folder}", advice)
     free_bytes = shutil.disk_usage(_nearest(folder)).free + bytes_under(folder)
     advice = (
         f"run `mount -o remount,size={-(-2.1 * size_bytes // 2**20):.0f}m {folder.parent}`"
@@ -100,6 +103,10 @@ def _check_writable(subject: str, folder: Path, setting: str) -> Finding | None:
         return None
     advice = f"give that folder to the node's user, or set {setting}"
     return Finding(subject, "fail", f"this user can't write in {nearest}", advice)
+
+
+def _is_own(folder: Path) -> bool:
+    return not folder.is_symlink() and folder.stat().st_uid == os.geteuid()
 
 
 def _nearest(folder: Path) -> Path:

@@ -2,7 +2,6 @@
 
 import contextlib
 import math
-import re
 import secrets
 from ipaddress import ip_address
 
@@ -29,7 +28,7 @@ from weightrelay.storage.chain import named_manifest
 from weightrelay.storage.remote import Remote
 from weightrelay.storage.stores import Stores
 
-_TIMEOUT_S = 4.0
+TIMEOUT_S = 4.0
 # Of the 30 s in which a version is due, the stages after the link and a failover need the rest.
 _BRISK_S, _TOO_LONG_S = 5.0, 15.0
 
@@ -54,7 +53,7 @@ async def check_address(cluster: Cluster, client: Client, node: Node) -> Finding
 
 async def _name_at(client: Client, address: str) -> object:
     with contextlib.suppress(WeightRelayError, msgspec.DecodeError):
-        reply = await client.request(address, "GET", "/status", timeout_s=_TIMEOUT_S)
+        reply = await client.request(address, "GET", "/status", timeout_s=TIMEOUT_S)
         return msgspec.json.decode(reply, type=dict).get("name")
     return None
 
@@ -62,38 +61,14 @@ async def _name_at(client: Client, address: str) -> object:
 async def check_peer(client: Client, peer: Node) -> Finding:
     began_s = now_s()
     try:
-        await client.request(peer.address, "GET", "/readyz", timeout_s=_TIMEOUT_S)
+        await client.request(peer.address, "GET", "/readyz", timeout_s=TIMEOUT_S)
     except OtherRelease as error:
         return Finding(peer.name, "fail", str(error), "see the upgrade steps in CHANGELOG.md")
     except Declined as error:
         return Finding(peer.name, "warn", f"unready: {error}", "see `weightrelay status`")
     except WeightRelayError as error:
-        return _unreachable(peer.name, error)
+        return unreachable(peer.name, error)
     return Finding(peer.name, "ok", f"{peer.address} answers in {1e3 * (now_s() - began_s):.0f} ms")
-
-
-class _EtcdVersion(msgspec.Struct):
-    etcdserver: str
-
-
-async def check_etcd(client: Client, address: str) -> Finding:
-    try:
-        reply = await client.request(address, "GET", "/version", timeout_s=_TIMEOUT_S)
-        version = msgspec.json.decode(reply, type=_EtcdVersion).etcdserver
-    except WeightRelayError as error:
-        return _unreachable("etcd", error)
-    except msgspec.DecodeError:
-        return Finding("etcd", "fail", f"{address} is not etcd", "list its members' client ports")
-    text = f"{address} is version {version}"
-    if is_sound_etcd(version):
-        return Finding("etcd", "ok", text)
-    advice = "upgrade it to 3.4.23, or to 3.5.6 or later: older ones can lose commits"
-    return Finding("etcd", "fail", text, advice)
-
-
-def is_sound_etcd(version: str) -> bool:
-    numbers = tuple(map(int, re.findall(r"[0-9]{1,9}", version)[:3]))
-    return (3, 4, 23) <= numbers < (3, 5) or numbers >= (3, 5, 6)
 
 
 async def check_bucket(cluster: Cluster) -> Finding:
@@ -107,7 +82,7 @@ async def check_bucket(cluster: Cluster) -> Finding:
     return Finding("bucket", "ok", "it can be written, listed, read and deleted from")
 
 
-def _unreachable(subject: str, error: WeightRelayError) -> Finding:
+def unreachable(subject: str, error: WeightRelayError) -> Finding:
     advice = "see that it runs, that DNS and firewalls let this host at it, and that its keys match"
     if "certificate" in str(error):
         advice = "give this host and that one keys/trust and their own keys from the same `init`"
@@ -120,7 +95,7 @@ async def read_head(cluster: Cluster, client: Client, sources: Sources) -> Manif
     async def ask(relay: str) -> LogState:
         query = HeadQuery(secrets.token_bytes(NONCE_BYTES), 0, urgent=True)
         reply = await client.ask(
-            relay, "POST", "/head", messages.encode(query), timeout_s=_TIMEOUT_S
+            relay, "POST", "/head", messages.encode(query), timeout_s=TIMEOUT_S
         )
         answer = messages.decode(reply, HeadAnswer)
         return open_answer(answer, query.nonce, client.keys.verify_store)

@@ -3,7 +3,6 @@
 Making and applying one both stream, a piece for each thread, so files may be larger than memory.
 """
 
-import os
 import re
 import struct
 from collections import Counter, deque
@@ -30,6 +29,7 @@ from weightrelay.files.tensorfile import InputFile, TensorFiles
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES, Entry, Manifest, PieceInfo
 from weightrelay.runtime import progress
 from weightrelay.runtime.logging import logger
+from weightrelay.runtime.threads import core_count
 from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.weights.hashing import hash_chunk, hash_weights
 from weightrelay.weights.header import MAX_HEADER_BYTES, Header, decode_header, encode_header
@@ -295,8 +295,7 @@ def _in_order(
     what: str, work: Callable[[int], T], layout: Layout, spans: Sequence[range], threads: int | None
 ) -> Iterator[Iterator[T]]:
     """The work on each span, by its index, with few results held. None outlives the block."""
-    cores = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count()
-    width = threads or min(cores or 1, _DEFAULT_MAX_THREADS)
+    width = threads or min(core_count(), _DEFAULT_MAX_THREADS)
     pool = ThreadPoolExecutor(width, "deltafile")
 
     def results() -> Iterator[T]:

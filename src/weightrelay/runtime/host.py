@@ -1,8 +1,9 @@
-"""What Linux can tell of this host's files and memory."""
+"""What Linux can tell of this host's files, memory and cores."""
 
 import contextlib
 import ctypes
 import fcntl
+import math
 import os
 import re
 import signal
@@ -11,6 +12,7 @@ import struct
 import threading
 from collections.abc import Iterator
 from concurrent.futures import Future
+from itertools import product
 from pathlib import Path
 from typing import NamedTuple
 
@@ -18,12 +20,17 @@ from typing import NamedTuple
 _F_SETOWN_EX, _F_OWNER_TID = 15, 0
 _NETWORK_FILE_SYSTEMS = {0x6969, 0xFF534D42, 0xFE534D42}  # NFS, CIFS and SMB2
 _MEMORY_FILE_SYSTEMS = {0x01021994, 0x858458F6}  # tmpfs and ramfs
-# By cgroups' controller, which the second version leaves blank: the limit's file, and the lines of
-# `memory.stat` that count what can't be dropped to make room.
-_CGROUP_NAMES = {
-    "": ("memory.max", "anon|shmem"),
-    "memory": ("memory.limit_in_bytes", "total_rss|total_shmem"),
-}
+# For each version of cgroups: the limit's file, and the lines of `memory.stat` that count what
+# can't be dropped to make room.
+_MEMORY_NAMES = [
+    ("memory.max", "anon|shmem|pagetables"),
+    ("memory.limit_in_bytes", "total_rss|total_shmem"),
+]
+_QUOTA_NAMES = [["cpu.max"], ["cpu.cfs_quota_us", "cpu.cfs_period_us"]]
+
+PAGE_TABLE_SHARE = 8 / 4096  # of whatever a process maps. A limit on memory counts that too.
+# Two buffers, the page tables of the worker and of one reader for both, and the cache of pieces.
+MODELS_IN_A_WORKER = 2 * (1 + 2 * PAGE_TABLE_SHARE) + 0.025
 
 
 class MemoryLimit(NamedTuple):
@@ -33,16 +40,32 @@ class MemoryLimit(NamedTuple):
 
 def memory_limits() -> Iterator[MemoryLimit]:
     """Of this process's container or unit, and those above it. They count shared memory too."""
+    for folder, (limit, kinds) in product(_cgroups("memory"), _MEMORY_NAMES):
+        with contextlib.suppress(OSError, ValueError):  # It is absent, or says "max".
+            yield MemoryLimit(int((folder / limit).read_text()), _used_bytes(folder, kinds))
+
+
+def cpu_quotas() -> Iterator[int]:
+    """Likewise, in cores, rounded up. A quota leaves every core in a process's affinity."""
+    for folder, names in product(_cgroups("cpu"), _QUOTA_NAMES):
+        with contextlib.suppress(OSError, ValueError):
+            quota, period = (
+                int(it) for name in names for it in (folder / name).read_text().split()
+            )
+            if quota > 0:
+                yield math.ceil(quota / period)
+
+
+def _cgroups(controller: str) -> Iterator[Path]:
+    """The folders of this process's group and those above it. The second version has one tree for
+    all controllers, and names none."""
     lines = []
     with contextlib.suppress(OSError):  # A kernel may have no cgroups.
         lines = Path("/proc/self/cgroup").read_text().splitlines()
     for _, controllers, group in (line.split(":", 2) for line in lines):
-        if names := _CGROUP_NAMES.get(controllers):
-            own = Path("/sys/fs/cgroup", controllers, group.lstrip("/"))
-            for folder in (own, *own.parents):
-                with contextlib.suppress(OSError, ValueError):  # It is absent, or says "max".
-                    limit_bytes = int((folder / names[0]).read_text())
-                    yield MemoryLimit(limit_bytes, _used_bytes(folder, names[1]))
+        if not controllers or controller in controllers.split(","):
+            own = Path("/sys/fs/cgroup", controllers and controller, group.lstrip("/"))
+            yield from (own, *own.parents)
 
 
 def _used_bytes(cgroup: Path, kinds: str) -> int:

@@ -71,11 +71,16 @@ class Damper(logging.Filter):
 FORMAT = Logfmt()
 
 
-def start_logging(node: str) -> None:
-    """For a process that is a node. A trainer's logging is its own."""
+def log_level() -> str:
     level = os.environ.get(LEVEL_VARIABLE, "info").lower()
     if level not in _LEVELS:
         raise BadConfig(f"set {LEVEL_VARIABLE} to one of {', '.join(_LEVELS)}")
+    return level
+
+
+def start_logging(node: str) -> None:
+    """For a process that is a node. A trainer's logging is its own."""
+    level = log_level()
     FORMAT.node = node
     handler = logging.StreamHandler()
     handler.setFormatter(FORMAT)

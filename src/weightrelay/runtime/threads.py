@@ -9,6 +9,7 @@ from collections.abc import Callable
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
 from typing import Self, TypeVar
 
+from weightrelay.runtime.host import cpu_quotas
 from weightrelay.runtime.tasks import outlast
 
 T = TypeVar("T")
@@ -35,7 +36,7 @@ class Latch:
 
 
 def core_count() -> int:
-    return len(os.sched_getaffinity(0))
+    return min([len(os.sched_getaffinity(0)), *cpu_quotas()])
 
 
 def background_pool(threads: int) -> ThreadPoolExecutor:

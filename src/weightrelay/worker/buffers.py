@@ -27,7 +27,12 @@ from weightrelay.errors import BadConfig, NoSpace
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
-from weightrelay.runtime.host import is_in_memory, memory_limits
+from weightrelay.runtime.host import (
+    MODELS_IN_A_WORKER,
+    PAGE_TABLE_SHARE,
+    is_in_memory,
+    memory_limits,
+)
 from weightrelay.runtime.threads import in_thread
 from weightrelay.runtime.waiting import Notifier
 from weightrelay.weights.folder import place_for
@@ -37,8 +42,7 @@ from weightrelay.weights.layout import WEIGHTS_FILE, Chunk, ChunkKey, Layout
 from weightrelay.worker.mapping import MappedFile, choose_spare, delete_mapped, pins_file, spares_in
 
 _LOOK_FOR_ROOM_S = 0.1
-# What a worker needs beside its buffers: for its own process, and its cache of pieces.
-_OTHER_BYTES, _OTHER_SHARE_OF_MODEL = 100_000_000, 0.025
+_PROCESS_BYTES = 100_000_000  # that a worker needs, whatever the model's size
 
 
 class Buffer:
@@ -350,13 +354,15 @@ class Buffers:
     def _check_memory_limits(self, layout: Layout, reused_bytes: int) -> None:
         """Beyond one of these no allocation fails. The kernel kills the worker instead."""
         need_bytes = _footprint_bytes(layout)
-        all_bytes = (2 + _OTHER_SHARE_OF_MODEL) * need_bytes + _OTHER_BYTES
+        all_bytes = MODELS_IN_A_WORKER * need_bytes + _PROCESS_BYTES
         for limit_bytes, used_bytes in memory_limits():
             limit = f"the memory limit of this container or unit, {limit_bytes // 10**6:,} MB,"
             if limit_bytes < all_bytes:  # With a version, it serves on.
                 raise (NoSpace if self.manifest else BadConfig)(
                     f"{limit} is too low for two buffers: raise it to"
-                    f" {math.ceil(all_bytes / 1e6):,} MB, and whatever the engine needs"
+                    f" {math.ceil(all_bytes / 1e6):,} MB, and whatever the engine needs,"
+                    f" with {math.ceil(2 * PAGE_TABLE_SHARE * need_bytes / 1e6):,} MB of page"
+                    " tables for each reader but the first"
                 )
             if limit_bytes - used_bytes + reused_bytes < need_bytes:
                 raise NoSpace(

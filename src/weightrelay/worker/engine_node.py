@@ -2,7 +2,7 @@
 
 from typing import Any
 
-from weightrelay.config import Cluster, RegionNode
+from weightrelay.config import Cluster, Node, RegionNode
 from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.runtime import metrics
@@ -15,6 +15,13 @@ from weightrelay.worker.serving.gateway import Gateway
 from weightrelay.worker.serving.loader import Loader
 
 
+def setup_for(cluster: Cluster, node: Node) -> Setup:
+    settings = cluster.engine
+    assert settings is not None
+    options = settings.options | settings.worker_options.get(node.name, {})
+    return Setup(node.name, settings.model, options, cluster.data_dir(node))
+
+
 class EngineWorker(Worker):
     def __init__(
         self, cluster: Cluster, node: RegionNode, client: Client, make_engine: MakeEngine
@@ -22,10 +29,7 @@ class EngineWorker(Worker):
         super().__init__(cluster, node, client)
         settings, drain_s = cluster.engine, cluster.settings.drain_s
         assert settings is not None
-        options = settings.options | settings.worker_options.get(node.name, {})
-        self._engine = make_engine(
-            Setup(node.name, settings.model, options, cluster.data_dir(node))
-        )
+        self._engine = make_engine(setup_for(cluster, node))
         self._loader = Loader(
             self._engine, settings, drain_s, self.admission, self._watcher, self._buffers
         )
