@@ -2,7 +2,8 @@
 
 from weightrelay.codec.piece import Item
 from weightrelay.protocol.announcements import Series, locate, positions
-from weightrelay.protocol.scheduler import Kind, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import Kind
 
 
 class RarestFirst(Scheduler):

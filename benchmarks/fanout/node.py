@@ -17,7 +17,9 @@ from benchmarks.fanout.events import Clock, Pipe, Queue
 from benchmarks.fanout.jobs import Fault, Job, Versions
 from weightrelay.codec.piece import Item, is_compacted
 from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
-from weightrelay.protocol.scheduler import TIMING, Kind, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import Kind
+from weightrelay.protocol.timing import TIMING
 
 Task = Generator[None, None, None]
 Message = Callable[[], None]
@@ -92,7 +94,7 @@ class Node:
         self.held, self.prefetched, self.awaited = ItemSet(), ItemSet(), ItemSet()
         self.is_prefetching = True
         self.held.listeners.append(self._announce)
-        scheduler.crossing.listeners.append(self._announce)
+        scheduler.link.claimed.listeners.append(self._announce)
         self.prefetched.listeners.append(self.update_want)
         self.awaited.listeners.append(self.update_want)
         self._waiters: defaultdict[Item, list[set[Item]]] = defaultdict(list)
@@ -292,7 +294,10 @@ class Node:
         subscriber = subscription.subscriber
         for series in changed:
             held = self.held[series] & self.shown_to(subscription, series)
-            bits = held, self.scheduler.crossing[series] if type(subscriber) is type(self) else 0
+            bits = (
+                held,
+                self.scheduler.link.claimed[series] if type(subscriber) is type(self) else 0,
+            )
             if bits != subscription.announced.get(series, (0, 0)):
                 subscription.announced[series] = bits
                 message = partial(subscriber.scheduler.announced, self.name, series, *bits)

@@ -14,7 +14,9 @@ from weightrelay.protocol.announcements import ALL, ItemSet, Series, locate
 from weightrelay.protocol.catchup import Unclaimed
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.lateness import Lateness
-from weightrelay.protocol.scheduler import ACROSS_LINK, PEER, SERVER, TIMING, Scheduler, State
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import ACROSS_LINK, PEER, SERVER, State
+from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import PICKED_PEERS, Tracker, owned_by
 
 # As in worker/swarm.py.

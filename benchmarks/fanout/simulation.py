@@ -18,7 +18,7 @@ from benchmarks.fanout.roles import Relay, Store, Worker
 from weightrelay.codec.piece import Attempt, Item
 from weightrelay.local.topology import STORES
 from weightrelay.protocol.announcements import Series
-from weightrelay.protocol.scheduler import ACROSS_LINK
+from weightrelay.protocol.sources import ACROSS_LINK
 
 WARM_UP_S, COMMIT_S, GIVE_UP_S = 10.0, 0.05, 900.0
 POLL_BYTES = 1220

@@ -10,7 +10,8 @@ from unittest.mock import patch
 from benchmarks.alternatives.rarest_first import RarestFirst
 from benchmarks.fanout.jobs import FLEET900, FULL_SIZE, MACHINES, Fault, Job
 from benchmarks.fanout.simulation import simulate
-from weightrelay.protocol.scheduler import PEER, TIMING
+from weightrelay.protocol.sources import PEER
+from weightrelay.protocol.timing import TIMING
 
 Figures = dict[str, Any]
 

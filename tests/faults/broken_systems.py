@@ -175,8 +175,8 @@ BROKEN = {
         promises.once,
         "link carried",
         [
-            Patch("protocol/scheduler.py", "= owned, is_needed,", "= (lambda _: ALL), is_needed,"),
-            Patch("protocol/scheduler.py", "[it.announced[series] | it.crossing[series]", "[0"),
+            Patch("protocol/crossing.py", "= owned, rank", "= (lambda _: -1), rank"),
+            Patch("protocol/crossing.py", "[it.announced[series] | it.crossing[series]", "[0"),
         ],
     ),
     "stops without draining": Broken(

@@ -22,7 +22,7 @@ from tests.waiting import wait_until
 from weightrelay.cli import main as run_node
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.topology import MONITOR
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 
 LONGEST_TURN_S = TIMING.link_deadline_s  # after which a store or a relay is taken for down
 MOST_BYTES = 128 << 20  # No test's model is a hundredth of this.

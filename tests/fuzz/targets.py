@@ -60,7 +60,8 @@ from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import MAGIC, Entry, Manifest, PieceInfo
 from weightrelay.protocol.reports import Condition, Report
-from weightrelay.protocol.scheduler import PEER, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import PEER
 from weightrelay.protocol.tracker import owned_by
 from weightrelay.weights.arrays import as_array
 from weightrelay.weights.dtypes import DTYPES, DType

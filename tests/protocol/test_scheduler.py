@@ -6,15 +6,9 @@ import pytest
 
 from weightrelay.codec.piece import MAX_PIECES, Attempt
 from weightrelay.protocol.announcements import ALL, Announcement, Series, locate, pack
-from weightrelay.protocol.scheduler import (
-    ACROSS_LINK,
-    PEER,
-    SERVER,
-    TIMING,
-    Kind,
-    Scheduler,
-    State,
-)
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import ACROSS_LINK, PEER, SERVER, Kind, State
+from weightrelay.protocol.timing import TIMING
 
 MB = 1_000_000
 V1, V2, V3 = (Series(Attempt(version, 1, 1)) for version in (1, 2, 3))
@@ -268,9 +262,9 @@ def test_what_a_lost_source_owed_is_requested_again_at_once() -> None:
     node.connect("lost", ACROSS_LINK)
     node.want(bits(1))
     node.requests()
-    assert node.scheduler.crossing[V1] == bits(1)
+    assert node.scheduler.link.claimed[V1] == bits(1)
     node.scheduler.disconnected("lost", node.now_s)
-    assert node.scheduler.crossing[V1] == 0
+    assert node.scheduler.link.claimed[V1] == 0
     node.connect("other", ACROSS_LINK)
     assert node.requests() == [("other", 1)]
 
@@ -292,7 +286,7 @@ def test_what_a_silent_relay_had_requested_crosses_without_waiting_for_a_stall()
     node.connect("store", ACROSS_LINK)
     node.want(bits(1))
     assert node.requests() == []
-    node.scheduler.fell_silent("sibling")
+    node.scheduler.link.fell_silent("sibling")
     assert node.requests() == [("store", 1)]
 
 
@@ -352,7 +346,7 @@ def test_what_a_slow_sibling_holds_crosses_only_once_it_is_down() -> None:
     node.want(bits(1, 2))
     assert node.requests() == []
     for _ in range(2):
-        node.scheduler.fell_silent("sibling")
+        node.scheduler.link.fell_silent("sibling")
     assert node.requests() == [("store", 1), ("store", 2)]
 
 
@@ -366,7 +360,7 @@ def test_another_s_share_is_taken_once_it_has_lain_a_while_but_for_its_next_item
     node = Node(owned=bits(99))
     node.connect("store", ACROSS_LINK)
     if is_parted:
-        node.scheduler.parted({"sibling": [Announcement(V1, b"", pack(bits(*crossing)))]})
+        node.scheduler.link.parted({"sibling": [Announcement(V1, b"", pack(bits(*crossing)))]})
     else:
         node.connect("sibling", SERVER, held=0, crossing=bits(*crossing))
     node.want(bits(*range(1, 9)))
@@ -400,20 +394,22 @@ def with_standing_request(owned: int = ALL) -> Node:
     node.connect("a", ACROSS_LINK, held=0)
     node.connect("b", ACROSS_LINK, held=0)
     node.want(ALL, is_awaited=False)
-    assert [name for name, _ in node.scheduler.place_standing_requests(V1, 2, ["a", "b"])] == ["a"]
+    assert [name for name, _ in node.scheduler.link.place_standing_requests(V1, 2, ["a", "b"])] == [
+        "a"
+    ]
     return node
 
 
 def test_a_standing_request_is_for_the_relays_own_share_and_others_are_told_of_it() -> None:
     node = with_standing_request(owned=bits(0, 17))
-    assert node.scheduler.crossing[V1] == bits(0, 17)
+    assert node.scheduler.link.claimed[V1] == bits(0, 17)
     assert node.scheduler.is_reply("a", V1.item_at(17), node.now_s)
     assert not node.scheduler.is_reply("a", V1.item_at(1), node.now_s)
     assert not node.scheduler.is_reply("b", V1.item_at(0), node.now_s)
 
 
 def test_a_standing_request_is_only_for_the_first_piece_of_each_range() -> None:
-    assert with_standing_request().scheduler.crossing[V1] == bits(0, 1, 17)
+    assert with_standing_request().scheduler.link.claimed[V1] == bits(0, 1, 17)
 
 
 def test_a_store_owes_nothing_while_the_trainer_is_slow() -> None:
@@ -427,7 +423,7 @@ def test_a_version_that_is_claimed_to_be_huge_falls_due_a_part_at_a_time() -> No
     node, everything = Node(), (1 << MAX_PIECES) - 1
     node.connect("a", ACROSS_LINK, held=everything)
     node.want(ALL, is_awaited=False)
-    [(_, standing)] = node.scheduler.place_standing_requests(V1, MAX_PIECES // 16, ["a"])
+    [(_, standing)] = node.scheduler.link.place_standing_requests(V1, MAX_PIECES // 16, ["a"])
     assert standing.bit_length() < MAX_PIECES // 4
     [(_, _, due)] = node.scheduler.fall_due(node.now_s)
     assert due.bit_count() == 1024 and node.scheduler.fall_due(node.now_s) == []
@@ -444,7 +440,7 @@ def test_a_frozen_store_is_found_out_by_what_another_announces() -> None:
     node.wait(TIMING.link_deadline_s + TIMING.tick_s)
     assert node.to_disconnect == {"a"}
     node.scheduler.disconnected("a", node.now_s)
-    assert node.scheduler.crossing[V1] == 0
+    assert node.scheduler.link.claimed[V1] == 0
     assert node.requests() == [("b", 1)]
 
 
@@ -454,7 +450,7 @@ def test_a_relay_that_is_fetching_older_deltas_places_no_standing_request() -> N
     node.want(bits(1))
     node.requests()
     node.want(ALL, V3, is_awaited=False)
-    assert node.scheduler.place_standing_requests(V3, 1, ["store"]) == []
+    assert node.scheduler.link.place_standing_requests(V3, 1, ["store"]) == []
 
 
 # 6. A series of which nothing arrives has stalled, and the node falls back.
@@ -693,14 +689,14 @@ def test_the_pace_is_learned_from_one_piece_after_a_drop_in_the_rate() -> None:
     node.connect("store", ACROSS_LINK)
     node.learn_pace("store", MB)
     node.learn_pace("store", SLOW_BYTES_PER_S)
-    assert node.scheduler.link_bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)
+    assert node.scheduler.link.bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)
 
 
 def test_a_piece_of_a_standing_request_is_timed_from_its_first_bytes() -> None:
     node = with_standing_request()
     assert node.scheduler.is_reply("a", V1.item_at(1), 2.0)
     node.scheduler.delivered("a", V1.item_at(1), 2 * SLOW_BYTES_PER_S, 2.0, since_s=0.0)
-    assert node.scheduler.link_bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)
+    assert node.scheduler.link.bytes_per_s() == pytest.approx(SLOW_BYTES_PER_S)
 
 
 @pytest.mark.parametrize(
@@ -711,7 +707,7 @@ def test_a_piece_that_was_only_held_up_does_not_set_the_pace(kind: Kind, size_by
     node.connect("store", kind)
     node.learn_pace("store", MB)
     node.learn_pace("store", size_bytes)
-    assert node.scheduler.link_bytes_per_s() == pytest.approx(MB)
+    assert node.scheduler.link.bytes_per_s() == pytest.approx(MB)
 
 
 def test_in_a_hurry_a_relay_is_asked_for_one_item_at_a_time_and_last_for_what_a_peer_owes() -> None:

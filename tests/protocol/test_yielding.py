@@ -3,7 +3,7 @@
 import pytest
 
 from weightrelay.codec.piece import Attempt, PieceName
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.yielding import Yielding
 
 LINK_BYTES_PER_S = 1_000_000

@@ -4,27 +4,28 @@ import asyncio
 import math
 from types import SimpleNamespace
 from typing import Any
-from unittest.mock import AsyncMock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from weightrelay.codec.piece import Attempt, PieceName
 from weightrelay.config import Cluster, RegionNode, Settings, StoreNode
-from weightrelay.protocol.announcements import ALL, Series
-from weightrelay.protocol.scheduler import ACROSS_LINK
+from weightrelay.protocol.announcements import ALL, ItemSet, Series
+from weightrelay.protocol.sources import ACROSS_LINK
 from weightrelay.relay.link import Link
 from weightrelay.transfer.fetcher import Fetcher, Presence
 
 SERIES = Series(Attempt(1, 1, 1))
 
 
-def first_of_relays(count: int, lease_s: float = 15) -> Link:
+def first_of_relays(count: int, lease_s: float = 15, followers: int = 0) -> Link:
     relays = [RegionNode(name=f"r{n}", address=f"r{n}:1", region="eu") for n in range(count)]
     stores = [StoreNode(name="store", address="store:1")]
     settings = Settings(cutoff_s=lease_s, link_limit_mbit_per_s={"eu": 80})
     cluster = Cluster(cluster="link", etcd=[], settings=settings, stores=stores, relays=relays)
     client: Any = SimpleNamespace(cluster=cluster)
-    return Link(cluster, relays[0], client, AsyncMock())
+    siblings = Mock(count_settled=lambda: followers, crossing=ItemSet())
+    return Link(cluster, relays[0], client, AsyncMock(), Mock(), ItemSet(), Mock(), siblings)
 
 
 @pytest.mark.parametrize(
@@ -35,8 +36,7 @@ def test_it_crosses_for_a_sibling_s_share_only_if_that_is_known_to_be_down(
     monkeypatch: pytest.MonkeyPatch, sibling: Presence, followers: int, crossings: int
 ) -> None:
     monkeypatch.setattr(Fetcher, "presence_of", lambda _, it: sibling if it == "r1:1" else None)
-    link = first_of_relays(2)
-    scheduler, link.count_followers = link.scheduler, lambda: followers
+    scheduler = first_of_relays(2, followers=followers).scheduler
     scheduler.connected("store:1", ACROSS_LINK)
     scheduler.announced("store:1", SERIES, 0xFF)
     scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
@@ -77,8 +77,7 @@ def test_a_relay_gives_up_its_share_only_if_another_can_take_it(
 ) -> None:
     monkeypatch.setattr(Fetcher, "presence_of", lambda *_: Presence.UP)
     monkeypatch.setattr("weightrelay.protocol.yielding.Yielding.is_on", True)
-    link = first_of_relays(relays)
-    link.count_followers = lambda: relays - 1
+    link = first_of_relays(relays, followers=relays - 1)
     assert bool(link._owned(SERIES)) == (relays == 1)
 
 
@@ -94,11 +93,11 @@ def test_a_sibling_that_caused_stalls_is_believed_again_once_this_relay_has_caug
     link._distrusted_until_s["r1:1"] = math.inf
     link.scheduler.want(SERIES, 0xFF, 0.0, is_awaited=True)
     link._review_distrust()
-    assert "r1:1" in link.scheduler.distrusted
+    assert "r1:1" in link.scheduler.link.distrusted
     link.scheduler.want(SERIES, 0, 0.0, is_awaited=False)
     link.scheduler.want(Series(Attempt(2, 1, 1)), pending, 0.0, is_awaited=False)
     link._review_distrust()
-    assert not link.scheduler.distrusted
+    assert not link.scheduler.link.distrusted
 
 
 @pytest.mark.parametrize(("lease_s", "given_up"), [(2, ["store:1"]), (15, [])])

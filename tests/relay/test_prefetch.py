@@ -16,7 +16,8 @@ from weightrelay.protocol.announcements import ItemSet, PendingVersion, Series
 from weightrelay.protocol.catchup import Step
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Manifest, PieceInfo
-from weightrelay.protocol.scheduler import SERVER, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import SERVER
 from weightrelay.relay.prefetch import Prefetcher
 from weightrelay.runtime.tasks import cancel
 from weightrelay.runtime.waiting import Notifier

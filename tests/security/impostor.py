@@ -21,8 +21,10 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.protocol import messages
 from weightrelay.protocol.announcements import Advice, ItemSet, PendingVersion
-from weightrelay.protocol.scheduler import SERVER, TIMING, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
 from weightrelay.protocol.signed_head import Batch, HeadQuery
+from weightrelay.protocol.sources import SERVER
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel, gather_or_cancel
 from weightrelay.storage.paths import path_of

@@ -16,7 +16,7 @@ from weightrelay.codec.piece import decode_piece, encode_piece
 from weightrelay.config import Settings
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.local.network import ShapedProxy
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 
 
 def but_the_manifest(lie: Lie) -> Lie:

@@ -25,7 +25,7 @@ from tests.simulation.world import Trouble, World
 from weightrelay.config import Cluster
 from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import Announcement, Block, Note, pack
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group

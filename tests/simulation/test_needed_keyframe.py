@@ -10,7 +10,7 @@ from weightrelay.codec.piece import PieceName
 from weightrelay.protocol.catchup import in_building_order
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 
 
 def _as_if_deltas_were_dense(state: LogState, held: Entry | None) -> Keyframe | None:

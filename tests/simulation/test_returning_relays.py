@@ -23,7 +23,7 @@ from weightrelay.config import Cluster
 from weightrelay.net.client import Client
 from weightrelay.protocol.announcements import Block
 from weightrelay.protocol.freshness import MAX_BEHIND
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.publisher.ranks.group import Group

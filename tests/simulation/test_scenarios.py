@@ -24,7 +24,7 @@ from weightrelay.errors import Missing
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.log.tethers import Tethers
 from weightrelay.protocol.announcements import Series, Stalled
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.publisher.leader import Leader
 from weightrelay.publisher.previous import Options
 from weightrelay.storage.stores import Stores, ask_head

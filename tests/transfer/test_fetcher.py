@@ -21,7 +21,8 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Keyring, Role
 from weightrelay.net.transport import listening
 from weightrelay.protocol.announcements import ItemSet
-from weightrelay.protocol.scheduler import ACROSS_LINK, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import ACROSS_LINK
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence

@@ -27,7 +27,9 @@ from weightrelay.protocol.announcements import (
     pack,
     positions,
 )
-from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import PEER
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.tasks import cancel
 from weightrelay.transfer.fetcher import Fetcher
 from weightrelay.transfer.uploader import LinkUploader, Subscriber, Uploader

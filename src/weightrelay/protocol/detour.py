@@ -12,7 +12,7 @@ from enum import Enum
 
 from weightrelay.codec.piece import Item, attempt_of, is_compacted
 from weightrelay.protocol.announcements import Series
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import RESCUE_STALLS
 
 

@@ -14,7 +14,7 @@ from collections import deque
 from collections.abc import Callable
 
 from weightrelay.codec.piece import Item
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 
 # A NIC is not slow if it sends at this share of the rate at which the relay was downloading.
 _ENOUGH_SHARE = 0.75

@@ -17,7 +17,6 @@ from weightrelay.protocol import messages
 from weightrelay.protocol.freshness import MAX_BEHIND, lease_in, read_period_s
 from weightrelay.protocol.log import LogState, check_follows
 from weightrelay.protocol.reports import OPEN_VERSIONS
-from weightrelay.protocol.scheduler import TIMING
 from weightrelay.protocol.signed_head import (
     NONCE_BYTES,
     PUBLIC_NONCE,
@@ -27,6 +26,7 @@ from weightrelay.protocol.signed_head import (
     SignedHead,
     open_head,
 )
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.tasks import first_of

@@ -2,7 +2,7 @@
 
 A relay subscribes to every store, and to the other relays of its region. They announce to each
 other what they hold and what they have requested, and each requests over the link only what no
-other has (rule 4 of `protocol/scheduler.py`). So that they don't all begin with the same piece, the
+other has (rule 1 of `protocol/crossing.py`). So that they don't all begin with the same piece, the
 relays that are up divide each series between them.
 
 A relay that can't hear another makes its announcements through the stores, in a `Note`. If notes
@@ -24,6 +24,7 @@ from weightrelay.net.hedging import rotated
 from weightrelay.protocol.announcements import (
     ALL,
     NOTE_SERIES,
+    Advice,
     Announcement,
     Hello,
     ItemSet,
@@ -33,17 +34,13 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
-from weightrelay.protocol.scheduler import (
-    ACROSS_LINK,
-    SERVER,
-    STANDING_SERIES,
-    TIMING,
-    Scheduler,
-    Timing,
-    sibling_silence_s,
-)
+from weightrelay.protocol.crossing import STANDING_SERIES, Sibling
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import ACROSS_LINK, SERVER
+from weightrelay.protocol.timing import TIMING, Timing, sibling_silence_s
 from weightrelay.protocol.tracker import OWNER_SEEDS, owned_by
 from weightrelay.protocol.yielding import Yielding
+from weightrelay.relay.seeder import Seeder
 from weightrelay.relay.traffic import Traffic
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -52,6 +49,7 @@ from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.fetcher import Fetcher, Presence
+from weightrelay.transfer.uploader import Uploader
 
 # With the headers of TLS, TCP, IP and Ethernet, in packets of 1500 bytes.
 _WIRE_BITS_PER_BYTE = 8 * 1.05
@@ -84,8 +82,14 @@ class Link:
         node: RegionNode,
         client: Client,
         keep: Callable[[Item, bytearray, bool], Awaitable[None]],
+        on_message: Callable[[str, Advice], None],
+        held: ItemSet,
+        for_workers: Seeder,
+        for_siblings: Uploader,
     ) -> None:
-        """`keep` is given each item that arrives, and whether it came over the link."""
+        """`keep` is given each item that arrives, and whether it came over the link. `held` is what
+        this relay announces."""
+        self._held, self._for_workers, self._for_siblings = held, for_workers, for_siblings
         self._node, self._client, self._keep = node, client, keep
         limits_mbit_per_s = cluster.settings.link_limit_mbit_per_s
         self._limit_bits_per_s = limits_mbit_per_s.get(node.region, math.inf) * 1e6
@@ -95,9 +99,7 @@ class Link:
         self._waited_at_s: dict[Series, float] = {}  # when a worker last said that it was waiting
         self._yielding = Yielding()
         self._new_deltas = Recent[Series, None](STANDING_SERIES)
-        self._stalls: dict[
-            str, tuple[int, float]
-        ] = {}  # each sibling's last: the version, and when
+        self._stalls: dict[str, tuple[int, float]] = {}  # each sibling's last: its version and time
         self._distrusted_until_s: dict[str, float] = {}
         self._was_unheard: set[str] = set()
         self._unparted_at_s = now_s()  # the last moment at which no sibling was parted
@@ -106,21 +108,21 @@ class Link:
         self._said: dict[str, tuple[object, list[Announcement], float]] = {}
         silence_s = sibling_silence_s(cluster.settings.lease_s)
         timing = Timing(link_deadline_s=silence_s)  # A frozen store must be given up as soon.
-        self.scheduler = Scheduler(self._owned, timing, is_needed=self._is_needed, rank=self._rank)
-        self.scheduler.distrusted = self._distrusted_until_s
+        self.scheduler = Scheduler(
+            self._owned,
+            timing,
+            is_needed=self._is_needed,
+            rank=self._rank,
+            claimed=for_siblings.crossing,
+        )
+        self.scheduler.link.distrusted = self._distrusted_until_s
         self.fetcher = Fetcher(
             client, self.scheduler, self._accept, sources_show_all=True, near_silence_s=silence_s
         )
         self.fetcher.on_stalled, self.fetcher.on_left = self._on_stalled, self._on_left
-        self.fetcher.on_note = self._on_note
-        self.has_workers: Callable[[], bool] = lambda: True
-        self.count_workers: Callable[[], int] = lambda: 0
-        self.count_sent_bytes: Callable[[], int] = lambda: 0  # to workers and relays
-        self.has_backlog: Callable[[], bool] = lambda: False  # of what workers have asked for
-        self.held = ItemSet()  # what this relay announces
+        self.fetcher.on_note, self.fetcher.on_message = self._on_note, on_message
         self.left_version = 0  # the newest delta that it has left to the other relays
         self.traffic = Traffic()
-        self.count_followers: Callable[[], int] = lambda: 0  # the relays that know this one is up
 
     async def run(self) -> None:
         # Under a limit, a full queue of requests would arrive as one burst at the link's own rate.
@@ -142,7 +144,7 @@ class Link:
         """Not under a limit, which is kept by holding requests back."""
         if ranges:
             self._new_deltas[series] = None
-            self._yielding.began_version(self.scheduler.link_bytes_per_s())
+            self._yielding.began_version(self.scheduler.link.bytes_per_s())
         if ranges and self._limit_bits_per_s == math.inf:
             self.fetcher.place_standing_requests(series, ranges, self._stores())
 
@@ -205,22 +207,32 @@ class Link:
     def _parted_siblings(self) -> list[str]:
         return [it for it in self._unheard_siblings() if self._noted.get(it, _Noted()).fresh()]
 
-    def _running_relays(self) -> set[str]:
-        """One that is distrusted may well be downloading."""
-        failed = set(self._unheard_siblings()) - set(self._parted_siblings())
-        return {self._node.address, *self._siblings(self._client.cluster)} - failed
+    def _states(self) -> dict[str, Sibling]:
+        unheard, parted = self._unheard_siblings(), self._parted_siblings()
+        return {
+            it: Sibling.of(
+                is_heard=it not in unheard,
+                sends_notes=it in parted,
+                is_distrusted=it in self._distrusted_until_s,
+            )
+            for it in self._siblings(self._client.cluster)
+        }
+
+    def _count_running_relays(self) -> int:
+        return 1 + sum(state is not Sibling.DOWN for state in self._states().values())
 
     def _living_relays(self) -> list[str]:
-        """Sorted, since their cluster files may list them in different orders."""
-        return sorted(self._running_relays() - self._distrusted_until_s.keys())
+        """Those that own a share. Sorted, since their cluster files may list them in any order."""
+        believed = (it for it, state in self._states().items() if state.is_believed)
+        return sorted([self._node.address, *believed])
 
     def _owned(self, series: Series) -> int:
         """Until the others know that this relay is up, they take its share themselves."""
         living = self._living_relays()
-        followers = self.count_followers() + len(self._parted_siblings())
+        followers = self._for_siblings.count_settled() + len(self._parted_siblings())
         is_agreed = self.knows_siblings() and followers >= len(living) - 1
         is_yielding = self._yielding.is_on and self._can_yield()
-        is_isolated = bool(self._parted_siblings()) and not self.has_workers()
+        is_isolated = bool(self._parted_siblings()) and not self._for_workers.hears_anyone()
         if is_yielding or is_isolated or not is_agreed:
             return self._unshared[series]
         share = owned_by(living.index(self._node.address), len(living), series)
@@ -244,9 +256,9 @@ class Link:
             "another relay is not passing on its share, so this one brings it over the link",
             extra={"version": series.version},
         )
-        if not self.scheduler.claimants(series):  # They may all have yielded.
+        if not self.scheduler.link.claimants(series):  # They may all have yielded.
             self._yielding.end()
-        for sibling in self.scheduler.claimants(series):
+        for sibling in self.scheduler.link.claimants(series):
             version, at_s = self._stalls.get(sibling, (0, -math.inf))
             since_s = now_s() - at_s  # Versions that stall together have one cause.
             is_again = version != series.version and TIMING.tick_s < since_s < TIMING.disconnect_s
@@ -288,15 +300,16 @@ class Link:
 
         def copies_due(piece: Item) -> int:
             """One has gone if another relay has it. If none has, its two seeds should have."""
-            if not self.has_backlog():  # No worker has asked for more than has gone.
+            if not self._for_workers.has_backlog():  # No worker has asked for more than has gone.
                 return 0
             series, position = locate(piece)
             if any(self.scheduler.announced_by(it, series) >> position & 1 for it in siblings):
                 return 1
-            return min(OWNER_SEEDS, self.count_workers())
+            return min(OWNER_SEEDS, self._for_workers.count_settled())
 
-        link_bytes_per_s = self.scheduler.link_bytes_per_s()
-        self._yielding.tick(now_s(), self.count_sent_bytes(), link_bytes_per_s, copies_due)
+        link_bytes_per_s = self.scheduler.link.bytes_per_s()
+        sent_bytes = self._for_workers.count_sent_bytes() + self._for_siblings.count_sent_bytes()
+        self._yielding.tick(now_s(), sent_bytes, link_bytes_per_s, copies_due)
         if self._yielding.is_on and not was_on and self._can_yield():
             logger.warning("this relay is slow to pass pieces on, so it gives up its share")
 
@@ -305,7 +318,7 @@ class Link:
     def _send_notes(self) -> None:
         """Whenever they change, and otherwise as a heartbeat. A relay that reaches no worker
         either would download for nobody, and had better be taken for dead."""
-        if not (self._unheard_siblings() and self.has_workers()):
+        if not (self._unheard_siblings() and self._for_workers.hears_anyone()):
             return
         announcements = self._newest_announcements()
         for store in self._stores():
@@ -320,7 +333,7 @@ class Link:
 
     def _newest_announcements(self) -> list[Announcement]:
         """A keyframe that it has compacted for itself is of no interest."""
-        held, crossing = self.held, self.scheduler.crossing
+        held, crossing = self._held, self.scheduler.link.claimed
         series = {it for it in held.series if not it.compacted} | set(crossing.series)
         return [
             Announcement(it, pack(held[it]), pack(crossing[it]))
@@ -337,7 +350,7 @@ class Link:
             self._take_notes()
 
     def _take_notes(self) -> None:
-        self.scheduler.parted(
+        self.scheduler.link.parted(
             {
                 sibling: [it for note in self._noted[sibling].fresh() for it in note]
                 for sibling in self._parted_siblings()
@@ -355,7 +368,7 @@ class Link:
             self.traffic.add(item, len(data))
             await self._keep_to_limit(len(data))
         await self._keep(item, data, has_crossed)
-        is_wanted = self.has_workers() and self.knows_siblings() and self._can_yield()
+        is_wanted = self._for_workers.hears_anyone() and self.knows_siblings() and self._can_yield()
         if has_crossed and is_wanted and locate(item)[0] in self._new_deltas:
             self._yielding.crossed(item, len(data), now_s())
 
@@ -366,7 +379,7 @@ class Link:
         can be spent on the round trip for the next.
         """
         if self._limit_bits_per_s < math.inf:
-            share_bits_per_s = self._limit_bits_per_s / len(self._running_relays())
+            share_bits_per_s = self._limit_bits_per_s / self._count_running_relays()
             cost_s = size_bytes * _WIRE_BITS_PER_BYTE / share_bits_per_s
             turn_s = max(self._paid_until_s, now_s())
             self._paid_until_s = turn_s + cost_s

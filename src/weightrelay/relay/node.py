@@ -17,11 +17,11 @@ from weightrelay.net.client import Client
 from weightrelay.net.keyring import Role
 from weightrelay.net.service import run_service
 from weightrelay.protocol import messages
-from weightrelay.protocol.announcements import Advice, PendingVersion, Series
+from weightrelay.protocol.announcements import Advice, PendingVersion, Series, Waiting
 from weightrelay.protocol.reports import Condition
 from weightrelay.protocol.retention import is_sent
-from weightrelay.protocol.scheduler import TIMING, worker_timing
 from weightrelay.protocol.signed_head import HeadQuery
+from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.prefetch import Prefetcher
@@ -55,34 +55,33 @@ class Relay:
         _claim_folder(cluster.data_dir(node), cluster.cluster)
         self._watcher = HeadWatcher(cluster, node, client)
         self._open_requests, self._stop_timeout_s = OpenRequests(), settings.stop_timeout_s
-        self._link = Link(cluster, node, client, self._keep)
         self._cache = PieceCache(
             DiskBlobStore(cluster.data_dir(node), settings.disk_limit_bytes, durable=False),
             client.keys,
-            self._link.fetcher.fetch,
+            lambda *wanted: self._link.fetcher.fetch(*wanted),
             lambda: self._prefetcher.kept_state(),
             may_compact=lambda _, version: (
                 not is_sent(self._watcher.state, version, settings.send_keyframe_every)
             ),
             repair_upstream=lambda item, _: self._link.fetch_unshared(item),
         )
+        held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
+        self._for_siblings = Uploader(held, read)
+        self._for_siblings.check_is_of_use = _check_disk
+        stall_s = worker_timing(settings.min_publish_interval_s).stall_s
+        self._seeder = Seeder(held, read, stall_s, self._on_lacking, self._on_waiting)
+        self._link: Link = Link(
+            cluster,
+            node,
+            client,
+            self._keep,
+            self._on_message,
+            held,
+            self._seeder,
+            self._for_siblings,
+        )
         self._registry = WorkerRegistry(cluster.data_dir(node), self._watcher, self._link.traffic)
         self._prefetcher: Prefetcher = Prefetcher(settings, self._watcher, self._link, self._cache)
-        held, read = self._cache.held, self._open_requests.counted_blocks(self._cache.blocks)
-        self._for_siblings = Uploader(held, read, self._link.scheduler.crossing)
-        self._for_siblings.check_is_of_use = _check_disk
-        self._link.held = held
-        self._link.count_followers = self._for_siblings.count_settled
-        stall_s = worker_timing(settings.min_publish_interval_s).stall_s
-        self._seeder = Seeder(held, read, stall_s, self._on_lacking)
-        self._link.has_workers = self._seeder.hears_anyone
-        self._link.count_workers = self._seeder.count_settled
-        self._link.count_sent_bytes = lambda: (
-            self._seeder.count_sent_bytes() + self._for_siblings.count_sent_bytes()
-        )
-        self._link.has_backlog = self._seeder.has_backlog
-        self._seeder.on_waiting = self._prefetcher.on_waiting_worker
-        self._link.fetcher.on_message = self._on_message
         self._watcher.on_link_restored = self._link.redial_stores
         metrics.HEAD_VERSION.set_function(lambda: self._watcher.state.version)
 
@@ -118,7 +117,7 @@ class Relay:
         self._open_requests.check_staying()
         _check_disk()
         # Reads of the head may queue behind pieces.
-        if self._link.scheduler.oldest_crossing() == math.inf:
+        if self._link.scheduler.link.oldest_version() == math.inf:
             self._watcher.check_ready()
 
     def routes(self) -> Routes:
@@ -148,7 +147,7 @@ class Relay:
             ):
                 # The first piece comes before the link has been timed.
                 since_s = self._watcher.committed_at_s.get(item.attempt.version, now_s())
-                crossing_s = min(self._link.scheduler.link_time_s(len(data)), now_s() - since_s)
+                crossing_s = min(self._link.scheduler.link.time_s(len(data)), now_s() - since_s)
                 if crossing_s * size_bytes > _LONG_KEYFRAME_S * len(data):
                     self._seeder.leave_to_spread(item, crossing_s)
 
@@ -162,6 +161,9 @@ class Relay:
         """A whole chain on the link would hold up the next version of a worker that is serving."""
         needs_later = needs_later and not self._registry.has_fresh_worker()
         self._prefetcher.fetch_for_worker(series, needed, needs_later)
+
+    def _on_waiting(self, waiting: Waiting) -> None:
+        self._prefetcher.on_waiting_worker(waiting)
 
     def _on_message(self, source: str, message: Advice) -> None:
         """Only stores hear from the trainer. Workers can apply only a delta before its commit."""

@@ -26,11 +26,11 @@ from weightrelay.protocol.announcements import (
     may_commit,
 )
 from weightrelay.protocol.catchup import Step, in_building_order, wanted_after
+from weightrelay.protocol.crossing import STANDING_SERIES
 from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import Entry, Manifest
 from weightrelay.protocol.retention import is_sent
-from weightrelay.protocol.scheduler import STANDING_SERIES
 from weightrelay.relay.head_watcher import HeadWatcher
 from weightrelay.relay.link import Link
 from weightrelay.relay.own_keyframes import OwnKeyframes
@@ -111,7 +111,7 @@ class Prefetcher:
         series, head = waiting.series, self._watcher.state.version
         self._link.note_waiting_worker(series)
         is_recent = not series.compacted and head - MAX_BEHIND <= series.version <= head
-        is_due = waiting.is_late or bool(self._link.scheduler.distrusted)
+        is_due = waiting.is_late or bool(self._link.scheduler.link.distrusted)
         if is_due and is_recent and series not in self._fetched:
             if waiting.is_late and series.version <= self._region_version:
                 self._link.distrust_parted()

@@ -21,7 +21,7 @@ from weightrelay.protocol.announcements import (
     locate,
     unpack,
 )
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import Tracker, spreading_s
 from weightrelay.runtime.clock import now_s
 from weightrelay.transfer.uploader import Read, Subscriber, Uploader
@@ -34,13 +34,13 @@ class Seeder(Uploader):
         read: Read,
         stall_s: float,
         on_lacking: Callable[[Series, int, bool], None],
+        on_waiting: Callable[[Waiting], None],
     ) -> None:
         """`on_lacking` is told of the items that a stalled worker needs and this relay lacks, and
         whether it needs the later versions too."""
         super().__init__(held, read)
         self._tracker = Tracker[Subscriber](random.Random(secrets.randbits(64)), stall_s)
-        self._on_lacking = on_lacking
-        self.on_waiting: Callable[[Waiting], None] = lambda _: None
+        self._on_lacking, self._on_waiting = on_lacking, on_waiting
         # What each stalled worker last asked for that had not arrived yet. Each bitmap is unpacked
         # once: comparing it then costs no more than the length of what is really held.
         self._waiting_for: dict[Subscriber, tuple[Stalled, int]] = {}
@@ -89,7 +89,7 @@ class Seeder(Uploader):
             self._refresh_if_few()
         elif isinstance(message, Waiting):
             self._note_awaited(subscriber, message.series)
-            self.on_waiting(message)
+            self._on_waiting(message)
         elif isinstance(message, Stalled) and message.is_late:
             series, needed = message.series, unpack(message.needed)
             self._tracker.make_up(subscriber, series, needed, self._held[series], now_s())

@@ -29,7 +29,8 @@ from weightrelay.protocol.announcements import PendingVersion, may_commit
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.manifest import MAX_MANIFEST_BYTES
 from weightrelay.protocol.reports import Publication
-from weightrelay.protocol.scheduler import SERVER, Scheduler
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import SERVER
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.disk_calls import check_disk_moves

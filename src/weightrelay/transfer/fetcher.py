@@ -40,7 +40,9 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
-from weightrelay.protocol.scheduler import PEER, TIMING, Kind, Scheduler, State
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import PEER, Kind, State
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
@@ -192,7 +194,7 @@ class Fetcher(Generic[T]):
     def place_standing_requests(self, series: Series, ranges: int, stores: list[str]) -> None:
         if self._was_paused():  # It has yet to read what the other relays have brought in since.
             return
-        for store, bits in self._scheduler.place_standing_requests(series, ranges, stores):
+        for store, bits in self._scheduler.link.place_standing_requests(series, ranges, stores):
             self.send(store, StandingRequest(series, pack(bits)))
 
     def set_prefetching(self, is_on: bool) -> None:
@@ -284,7 +286,7 @@ class Fetcher(Generic[T]):
     def redial(self, addresses: list[str]) -> None:
         """After an outage of the network, TCP may wait many seconds before it tries a connection
         again. So those that are silent, or still opening, are replaced at once."""
-        since_s = self.clock_s() - max(TIMING.deadline_s, self._scheduler.link_queue_s())
+        since_s = self.clock_s() - max(TIMING.deadline_s, self._scheduler.link.queue_s())
         for address in addresses:
             subscription = self._subscriptions.get(address)
             if subscription is None or subscription.heard_at_s < since_s:
@@ -375,15 +377,15 @@ class Fetcher(Generic[T]):
         if late_s > TIMING.disconnect_s:
             _give_up(subscription, "it has fallen silent")
         # Behind a very slow link the NICs may be slow too, and heartbeats wait in their queues.
-        silence_s = max(subscription.silence_s, self._scheduler.link_queue_s() / 3)
+        silence_s = max(subscription.silence_s, self._scheduler.link.queue_s() / 3)
         if late_s > silence_s and address in self._presence:
             self._presence[address] = Presence.DOWN
-            self._scheduler.fell_silent(address)
+            self._scheduler.link.fell_silent(address)
 
     def _fail_unannounced(self) -> None:
         """It is Missing only if every source has shown that it lacks the item."""
         is_sure = all(presence is Presence.UP for presence in self._presence.values())
-        doubted, limit_s = ItemSet(), max(TIMING.link_deadline_s, self._scheduler.link_queue_s())
+        doubted, limit_s = ItemSet(), max(TIMING.link_deadline_s, self._scheduler.link.queue_s())
         for series in self._awaited.series:
             unannounced = self._awaited[series] & ~self._scheduler.announced_by_any(series)
             for item in series.items(unannounced):

@@ -38,7 +38,9 @@ from weightrelay.protocol.announcements import (
     pack,
     unpack,
 )
-from weightrelay.protocol.scheduler import ACROSS_LINK, STANDING_SERIES, TIMING
+from weightrelay.protocol.crossing import STANDING_SERIES
+from weightrelay.protocol.sources import ACROSS_LINK
+from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import MAX_WORKERS
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
@@ -114,7 +116,7 @@ class Uploader:
 
     def __init__(self, held: ItemSet, read: Read, crossing: ItemSet | None = None) -> None:
         self._held = held
-        self._crossing = crossing or ItemSet()
+        self.crossing = crossing or ItemSet()  # what a relay has requested over the link
         self._read = read
         self._subscribers: dict[Subscriber, Channel] = {}
         self._changed: dict[Series, None] = {}  # since the last batch of announcements
@@ -125,7 +127,7 @@ class Uploader:
         # While this raises, subscribers are turned away, and so take this node to be down.
         self.check_is_of_use: Callable[[], None] = lambda: None
         held.listeners.append(self.announce)
-        self._crossing.listeners.append(self.announce)
+        self.crossing.listeners.append(self.announce)
 
     def announce(self, series: Series) -> None:
         self._changed[series] = None
@@ -214,12 +216,12 @@ class Uploader:
                     self._announce_to(subscriber, series)
 
     def _announce_all_to(self, subscriber: Subscriber) -> None:
-        for series in [*self._held.series, *self._crossing.series]:
+        for series in [*self._held.series, *self.crossing.series]:
             self._announce_to(subscriber, series)
 
     def _announce_to(self, subscriber: Subscriber, series: Series) -> None:
         held = self._held[series] & self._shown_to(subscriber, series)
-        announcement = Announcement(series, pack(held), pack(self._crossing[series]))
+        announcement = Announcement(series, pack(held), pack(self.crossing[series]))
         nothing = Announcement(series, b"")
         if announcement != subscriber.announced.pop(series, nothing):
             subscriber.send(announcement)

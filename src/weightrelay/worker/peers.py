@@ -21,7 +21,9 @@ from weightrelay.protocol.announcements import (
     Stalled,
     unpack,
 )
-from weightrelay.protocol.scheduler import PEER, TIMING, Scheduler, State
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import PEER, State
+from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import PICKED_PEERS
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.tasks import cancel, mark_seen

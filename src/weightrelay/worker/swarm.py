@@ -48,7 +48,9 @@ from weightrelay.protocol.freshness import MAX_BEHIND
 from weightrelay.protocol.lateness import Lateness
 from weightrelay.protocol.log import Keyframe
 from weightrelay.protocol.manifest import Manifest
-from weightrelay.protocol.scheduler import PEER, SERVER, TIMING, Scheduler, State, worker_timing
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import PEER, SERVER, State
+from weightrelay.protocol.timing import TIMING, worker_timing
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.recent import Recent
 from weightrelay.runtime.retries import forever

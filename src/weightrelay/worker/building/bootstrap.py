@@ -30,7 +30,7 @@ from weightrelay.protocol.catchup import Route, Step, Unclaimed, newest_keyframe
 from weightrelay.protocol.detour import Way
 from weightrelay.protocol.log import Keyframe, LogState
 from weightrelay.protocol.manifest import Entry, Manifest
-from weightrelay.protocol.scheduler import TIMING
+from weightrelay.protocol.timing import TIMING
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.tasks import first_of, gather_or_cancel, map_bounded
 from weightrelay.runtime.threads import in_thread

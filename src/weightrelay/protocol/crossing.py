@@ -1,0 +1,474 @@
+"""What a relay requests over the link between regions, and from which store.
+
+The link is the narrowest part of a version's way, and the relays of a region share it. Each is the
+others' *sibling*. This is the part of a relay's `Scheduler` that decides for the sources across the
+link. It does no I/O and reads no clock. journal/mesh.md says why it is like this.
+
+1. An item crosses once. A relay tells its siblings what it holds or has requested, and they leave
+   that alone if they believe it (see `Sibling`). Its own share is its to take at once, and
+   another's once that has lain untaken for a second, and so is *ripe*.
+2. A request can't be taken back. So a store owes only what it can send in half a second, and the
+   rest stays free for whoever has room.
+3. Connections share a link very unevenly, so a relay uses one store. A second is for what the first
+   lacks or is slow with. All stores get the same pieces, so a busy one may be asked for what
+   another has announced.
+4. A round trip over the link takes long. For a delta that is being published, a relay places a
+   *standing request* for its items, and the store sends each as it arrives. An item is owed, and
+   has a deadline, from the moment that any store announces it.
+5. No sibling's word holds a worker up for long. Once a series has stalled and a worker is waiting
+   for it, rule 1 no longer applies to it. The time that pieces need on the link is no stall.
+"""
+
+import math
+from collections import deque
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping
+from dataclasses import dataclass, field
+from enum import Enum
+from functools import lru_cache, reduce
+from itertools import cycle, filterfalse, islice, product
+from operator import and_
+
+from weightrelay.codec.piece import PIECES_PER_RANGE, Item
+from weightrelay.protocol.announcements import Announcement, ItemSet, Series, positions, unpack
+from weightrelay.protocol.sources import (
+    ACROSS_LINK,
+    SERVER,
+    SLOWDOWN,
+    Kind,
+    Pace,
+    Source,
+    State,
+    Table,
+    Want,
+    union,
+)
+from weightrelay.protocol.timing import Timing
+
+# A store may owe as many items as it has sent in this time, and this many more. It must be longer
+# than the round trip. But a request can't be taken back, and a relay that freezes wastes them all.
+_LINK_QUEUE_S, _SPARE_LINK_DEPTH = 0.5, 3
+# However slow its link, a router may queue 64 packets, and one that it drops waits for them again.
+_ROUTER_QUEUE_BYTES = 256 << 10
+# Connections share a link very unevenly, so a relay uses one. But near this rate it may be TCP's
+# buffers that hold a connection back, and not the link.
+_CONNECTION_BYTES_PER_S = 16e6
+# The standing requests that a store and a relay each remember on one connection.
+STANDING_SERIES = 16
+# Nobody signs a pending version or an announcement, so a store may claim any size. Standing
+# requests cover half a TB of weights, and their items become owed this many at a time.
+_MOST_STANDING_RANGES, _MOST_DUE = 4096, 1024
+
+
+class Sibling(Enum):
+    """How another relay of the region stands. `relay/link.py` gathers the evidence.
+
+    UP -> DOWN      It has missed its heartbeats, or can't be reached.
+    DOWN -> PARTED  Its notes come through the stores. It is DOWN again when they stop.
+    -> UP           It is heard again.
+    -> DISTRUSTED   Its claims have caused two stalls in a row, or one while it was PARTED. That
+                    ends after two minutes, or if it is heard and this relay has caught up, or if it
+                    comes back within reach.
+    """
+
+    UP = "is heard directly, owns a share, and is believed"
+    PARTED = "is heard only through the stores, and is believed"
+    DISTRUSTED = "may be using the link, but owns no share and is not believed"
+    DOWN = "is not heard at all"
+
+    @classmethod
+    def of(cls, *, is_heard: bool, sends_notes: bool, is_distrusted: bool) -> "Sibling":
+        if not (is_heard or sends_notes):
+            return cls.DOWN
+        if is_distrusted:
+            return cls.DISTRUSTED
+        return cls.UP if is_heard else cls.PARTED
+
+    @property
+    def is_believed(self) -> bool:
+        return self in (Sibling.UP, Sibling.PARTED)
+
+
+@dataclass(eq=False)
+class Store(Source):
+    """A source across the link."""
+
+    standing: ItemSet = field(default_factory=ItemSet)  # and not yet owed
+    # What it has refused that only other stores had announced, since it was last idle.
+    lacking: ItemSet = field(default_factory=ItemSet)
+    # What it has owed for `link_deadline_s`, and whether another source has sent some of that.
+    late: ItemSet = field(default_factory=ItemSet)
+    is_overtaken: bool = False
+    sent: deque[tuple[float, int]] = field(default_factory=deque)  # lately: when, and the bytes
+    tick_bytes: deque[int] = field(default_factory=deque)  # in each tick of the last `stall_s`
+    busy_ticks: int = 0  # for which it has owed something
+    lone_ticks: int = 0  # and its connection has been the only one that the region is using
+
+    @property
+    def owes_pieces(self) -> bool:
+        return any(self.requested[series] > 1 for series in self.requested.series)
+
+    @property
+    def is_reliable(self) -> bool:
+        return self.state is not State.OVERDUE and not self.refusals
+
+    @property
+    def depth(self) -> int:
+        return min(self.kind.depth, len(self.sent) + _SPARE_LINK_DEPTH)
+
+    @property
+    def is_saturated(self) -> bool:
+        """Whether it may be sending all that one connection can."""
+        is_fast = sum(size for _, size in self.sent) / _LINK_QUEUE_S >= _CONNECTION_BYTES_PER_S
+        is_deep = len(self.sent) + _SPARE_LINK_DEPTH >= self.kind.depth
+        return not self.room and (is_fast or is_deep)
+
+    def asked_for(self, series: Series) -> int:
+        return self.requested[series] | self.standing[series]
+
+    def forget_sent(self, now_s: float) -> None:
+        while self.sent and self.sent[0][0] < now_s - _LINK_QUEUE_S:
+            self.sent.popleft()
+
+
+class Crossing:
+    def __init__(
+        self,
+        table: Table,
+        timing: Timing,
+        owned: Callable[[Series], int],
+        rank: Callable[[str], int],
+        claimed: ItemSet,
+    ) -> None:
+        self._table, self._wants = table, table.wants
+        self._timing, self._stall_ticks = timing, round(timing.stall_s / timing.tick_s)
+        self._owned, self._rank = owned, rank
+        self.claimed = claimed  # what this relay has requested, for its siblings to know
+        self.stores: list[Store] = []
+        self._parted: dict[str, Source] = {}  # by sibling: what its notes say
+        self.distrusted: Collection[str] = ()
+        self.pace = Pace()
+        self._former_s_per_byte = math.inf  # the pace when no store last owed anything
+        self._overtaken_store = ""  # the last one, which is used last
+
+    # Events.
+
+    def connected(self, name: str, kind: Kind) -> Store:
+        self.stores.append(Store(name, kind))
+        return self.stores[-1]
+
+    def disconnected(self, source: Source) -> None:
+        self.stores = [store for store in self.stores if store is not source]
+        standing = source.standing.series if isinstance(source, Store) else []
+        for series in [*source.requested.series, *standing]:
+            self.update_claims(series)
+
+    def requested(self, store: Store, item: Item) -> None:
+        store.standing.discard(item)
+        self.claimed.add(item)
+
+    def replied(self, store: Store, item: Item) -> None:
+        self.claimed.discard(item)
+        store.late.discard(item)
+        if not store.owed:
+            store.lacking = ItemSet()
+
+    def time_piece(self, store: Store, size_bytes: int, took_s: float) -> None:
+        """A short reply with none behind it, like a manifest, times little but the round trip."""
+        is_long = took_s >= self._timing.deadline_s
+        if is_long or store.owed > 1 or self.pace.usual_reply_s == math.inf:
+            # Under a limit a piece waits for the one before it, so it says little by itself.
+            if is_long and store.kind == ACROSS_LINK:
+                self.pace.forget_if_slower(size_bytes, took_s)
+            self.pace.add(size_bytes, took_s)
+
+    def delivered(self, source: Source, item: Item, size_bytes: int, now_s: float) -> None:
+        """By any source, since one in the region may overtake a store too."""
+        if isinstance(source, Store):
+            source.sent.append((now_s, size_bytes))
+            source.forget_sent(now_s)
+        for store in self.stores:
+            if item in store.late:
+                store.is_overtaken, self._overtaken_store = True, store.name
+
+    def update_claims(self, series: Series) -> None:
+        """A standing request names indexes that may never be used, so it counts while wanted."""
+        stores = self.stores
+        standing = [store.standing[series] for store in stores if series in self._wants]
+        self.claimed[series] = union([*(store.requested[series] for store in stores), *standing])
+
+    def tick(self, now_s: float) -> None:
+        timing, stores = self._timing, self.stores
+        if not stores:
+            for want in self._wants.values():
+                want.ripe = 0
+                want.untaken.clear()
+            return
+        busy_count = sum(bool(store.owed) for store in stores)
+        is_lone = busy_count == 1 and not any(map(self._next_requests_of, self._siblings()))
+        if not busy_count:
+            self._former_s_per_byte = self.pace.usual_s(1)
+        for store in stores:
+            store.forget_sent(now_s)
+            store.lone_ticks = store.lone_ticks + 1 if is_lone and store.owed else 0
+            store.busy_ticks = store.busy_ticks + 1 if store.owed else 0
+            store.tick_bytes.append(0)
+            if len(store.tick_bytes) > self._stall_ticks:
+                store.tick_bytes.popleft()
+            since_s = now_s - timing.link_deadline_s
+            store.late = ItemSet(it for it, at_s in store.requested_at_s.items() if at_s < since_s)
+        ticks = 1 + round((timing.deadline_s + self._news_delay_s(now_s)) / timing.tick_s)
+        for series, want in self._wants.items():
+            want.untaken.appendleft(want.bits & self._at_stores(series) & ~self._taken(series))
+            if len(want.untaken) > ticks:
+                want.untaken.pop()
+            want.ripe = reduce(and_, islice(want.untaken, ticks)) * (len(want.untaken) >= ticks)
+
+    # Siblings, and what they leave to this relay.
+
+    def parted(self, relays: Mapping[str, Iterable[Announcement]]) -> None:
+        """These are now the relays that are up but out of reach, with what they have announced.
+        Their manifests are of no use, as this relay needs its own."""
+        self._parted = {name: Source(name, SERVER) for name in relays}
+        for name, relay in self._parted.items():
+            for it in relays[name]:
+                relay.announced[it.series] |= unpack(it.held) & ~1
+                relay.crossing[it.series] |= unpack(it.crossing) & ~1
+
+    def fell_silent(self, name: str) -> None:
+        """A relay has missed its heartbeats, so what it had requested must cross for another."""
+        self._table.sources[name].crossing = ItemSet()
+        self._table.sources[name].silent_ticks += 1
+
+    def claimants(self, series: Series) -> list[str]:
+        """The other relays that say that they hold, or have requested, what is wanted of it."""
+        bits = self._wants[series].bits if series in self._wants else 0
+        siblings = self._siblings()
+        return [it.name for it in siblings if bits & (it.announced[series] | it.crossing[series])]
+
+    def _siblings(self) -> list[Source]:
+        """The other relays whose word counts. One that is merely slow still has what it holds.
+
+        What a failed one held counts for a tick more, in which `Prefetcher` drops whole versions.
+        """
+        known = *self._table.in_region(), *self._parted.values()
+        return [it for it in known if self._state_of(it).is_believed]
+
+    def _state_of(self, sibling: Source) -> Sibling:
+        is_noted = self._parted.get(sibling.name) is sibling
+        return Sibling.of(
+            is_heard=not is_noted and not sibling.refusals and sibling.silent_ticks < 2,
+            sends_notes=is_noted,
+            is_distrusted=sibling.name in self.distrusted,
+        )
+
+    def _taken(self, series: Series) -> int:
+        """What another relay holds or has requested."""
+        return union([it.announced[series] | it.crossing[series] for it in self._siblings()])
+
+    def _free_to_take(self, series: Series) -> int:
+        """News of a request takes a moment to arrive, so the owner is left its next items."""
+        owned, untaken = self._owned(series), ~self._taken(series)
+        others = self._wants[series].ripe & self._table.unrequested(series) & untaken & ~owned
+        if not (owned and others):  # One that owns nothing isn't sure that the others hear it.
+            return owned & untaken
+        count = sum(map(self._next_requests_of, self._siblings()))
+        first = next(islice(positions(others), count, None), others.bit_length())
+        return owned & untaken | others >> first << first
+
+    def _next_requests_of(self, sibling: Source) -> int:
+        """How many it may make before this relay hears of them: one for each that is open, and
+        one for each piece that its announcements may be queued behind."""
+        count = sum((sibling.crossing[it] & w.bits).bit_count() for it, w in self._wants.items())
+        return count and count + sibling.owed
+
+    def _news_delay_s(self, now_s: float) -> float:
+        """Another relay's announcements queue behind the pieces that it owes this one."""
+        asked_s = [next(iter(it.requested_at_s.values())) for it in self._siblings() if it.owed]
+        return min(now_s - min(asked_s, default=now_s), self.queue_s())
+
+    # Which store to ask, and for what.
+
+    def rank_of(self, store: Store) -> float:
+        return math.inf if store.name == self._overtaken_store else self._rank(store.name)
+
+    def late(self, series: Series) -> int:
+        """What a store has owed for so long that a sibling may be asked for it too."""
+        return union([store.late[series] for store in self.stores])
+
+    def overtaken(self) -> list[Store]:
+        """Those that are still sending what has come from elsewhere, or the rest of that queue."""
+        for store in self.stores:
+            store.is_overtaken &= bool(store.owed)
+        return [store for store in self.stores if store.is_overtaken]
+
+    def is_held_up(self, series: Series) -> bool:
+        return any(self._wants[series].stalled or it.late[series] for it in self.stores)
+
+    def may_ask(self, store: Store, series: Series, unrequested: int) -> int:
+        stores = self.stores
+        offered, stalled = self._offered_by(store, series), self._wants[series].stalled
+        free = offered & unrequested & (self._free_to_take(series) | stalled)
+        if free:  # After a stall another relay may be at work again, so its pieces come last.
+            return free & (~self._taken(series) | 1) or free if stalled else free
+        # Last of all it takes over from a slow store, and from a relay that has caused a stall.
+        slow = [it for it in stores if it.late[series] and self._is_slow_beside(it, store)]
+        owed = union([it.late[series] for it in slow])
+        quick = [it for it in stores if it not in slow]
+        return offered & (
+            owed & self._table.unrequested(series, [*quick, *self._table.in_region()])
+            | stalled & self._table.unrequested(series, stores)
+        )
+
+    def _offered_by(self, store: Store, series: Series) -> int:
+        stores = [it for it in self.stores if it.is_reliable]
+        announced, ripe = store.announced[series], self._wants[series].ripe
+        with_pieces = [it for it in stores if it.owes_pieces]
+        if not store.owed or (with_pieces and not store.owes_pieces):
+            # A second store is used only for what the first has lacked a while, and for a manifest
+            # that would queue behind its own pieces. Workers take none of a keyframe before that.
+            owing = with_pieces or [it for it in stores if it.owed]
+            for busy in filterfalse(self._needs_help, owing):
+                manifest = self._wants[series].is_awaited and busy.requested[series] > 1
+                announced &= busy.lacking[series] & ~busy.announced[series] & ripe | manifest
+        elif store.is_reliable:  # Its announcements arrive late, behind its pieces.
+            announced |= union([it.announced[series] for it in stores]) & ~store.lacking[series]
+        return announced
+
+    def _needs_help(self, store: Store) -> bool:
+        """Only a second connection can tell a slow store from a slow link. Usually that is another
+        relay's."""
+        return store.is_saturated or store.lone_ticks > self._stall_ticks
+
+    def _is_slow_beside(self, store: Store, other: Store) -> bool:
+        """If it has been the only one in use, it can be compared only with the link as it was."""
+        sent_bytes = max(1, sum(store.tick_bytes))
+        if store.lone_ticks > self._stall_ticks and other is not store:
+            return SLOWDOWN * sent_bytes * self._former_s_per_byte < self._timing.stall_s
+        is_known = store.busy_ticks > self._stall_ticks
+        return is_known and SLOWDOWN * sent_bytes < sum(other.tick_bytes)
+
+    def _at_stores(self, series: Series) -> int:
+        return union([store.announced[series] for store in self.stores])
+
+    # Standing requests.
+
+    def place_standing_requests(
+        self, series: Series, ranges: int, stores: list[str]
+    ) -> list[tuple[str, int]]:
+        """What to ask each store for. The first of `stores` gets all, unless it is a large delta.
+
+        It is for the first piece of each range, which is all of a usual delta. The rest of a dense
+        one would be many seconds of the link that no other relay could take over.
+        A relay that is still fetching older deltas places none, as it may yet skip this version.
+        """
+        ranges = min(ranges, _MOST_STANDING_RANGES)
+        sources = [
+            it for name in stores for it in self.stores if it.name == name and it.is_reliable
+        ]
+        if not sources or any(not it.compacted for s in sources for it in s.requested.series):
+            return []
+        bits = self._table.unrequested(series) & self._owned(series) & ~self._taken(series)
+        # One may be busy with a keyframe.
+        sources.sort(key=lambda store: (store.name == self._overtaken_store, store.owed))
+        for store, turn in zip(cycle(sources), _in_turns(ranges, 2 * sources[0].kind.depth)):
+            store.standing[series] |= bits & turn
+        for store in sources:
+            for old in store.standing.series[:-STANDING_SERIES]:
+                store.standing[old] = 0
+        self.update_claims(series)
+        return [(store.name, bits) for store in sources if (bits := store.standing[series])]
+
+    def due(self) -> Iterator[tuple[Store, Series, int]]:
+        """The items that a store has now announced. The caller makes each lot owed, in turn."""
+        for store, series in product(self.stores, self._wants):
+            bits = store.standing[series] & self._at_stores(series)
+            if bits and store.owed < _MOST_DUE:
+                if bits.bit_count() > _MOST_DUE:
+                    bits &= (1 << next(islice(positions(bits), _MOST_DUE, None))) - 1
+                yield store, series, bits
+
+    # The link's pace.
+
+    def oldest_version(self) -> float:
+        """The oldest version of which a store owes something over the link, or infinity."""
+        stores = self.stores
+        return min((it.version for s in stores for it in s.requested.series), default=math.inf)
+
+    def bytes_per_s(self) -> float:
+        """What one connection has lately carried, or 0."""
+        return 1 / max(self.pace.usual_s(1), 1e-12)
+
+    def time_s(self, size_bytes: int) -> float:
+        """How long an item takes to cross. Before any has, it is infinite."""
+        pace = self.pace  # If it was timed on small replies, it overstates a large one.
+        return min(pace.usual_s(size_bytes), pace.usual_reply_s + self._timing.deadline_s)
+
+    def queue_s(self) -> float:
+        """How long a full queue may hold up a reply. It holds only a few replies, so this is
+        seconds only on a link that needs a good part of a second for each."""
+        pace = self.pace
+        queue_s = min(pace.usual_s(_ROUTER_QUEUE_BYTES), SLOWDOWN * pace.usual_reply_s)
+        return 0.0 if queue_s == math.inf else min(queue_s, self._timing.disconnect_s)
+
+    def deadline_s(self) -> float:
+        """For how long a store that owes a reply may be silent."""
+        return max(self._timing.link_deadline_s, self.queue_s())
+
+    # Stalls.
+
+    def oldest_held_up(self, now_s: float) -> float:
+        """The oldest version that is owed by a store with a full queue or a long reply. A request
+        now and then is not enough, or a relay could give up its claims one by one."""
+        since_s = now_s - self._timing.deadline_s
+        busy = (it for it in self.stores if not it.room or it.reply_began_s < since_s)
+        return min((it.version for s in busy for it in s.requested.series), default=math.inf)
+
+    def passing_time_s(self, series: Series, want: Want) -> float:
+        """Another relay has nothing to show until a piece has crossed the link and then reached
+        this one. It is given the time for both. So that a false claim can't hold the region up,
+        each counts for a stall at most, unless pieces have really been taking longer."""
+        pace, near = self.pace, self._siblings()
+        is_timed = pace.usual_reply_s < math.inf
+        coming = union([it.crossing[series] | it.requested[series] * is_timed for it in near])
+        if not (self.stores and coming & want.bits):
+            return 0.0
+        if not want.largest_bytes:  # Its manifest may be queued behind pieces of unknown size.
+            return 2 * pace.usual_reply_s if is_timed and want.bits & 1 else 0.0
+        most_s = max(self._timing.stall_s, pace.usual_reply_s if is_timed else 0.0)
+        both_s = 2 * min(pace.usual_s(want.largest_bytes), most_s)
+        return both_s if both_s > self._timing.deadline_s else 0.0  # A stall has room for less.
+
+    def withheld(self, series: Series, want: Want) -> int:
+        """What a sibling should have passed on by now, as it has stopped using the link. If that
+        waited for a stall, the link would stand idle for it. Each call counts as a tick."""
+        siblings = self._siblings()
+        withheld = want.bits & union([it.announced[series] for it in self._table.in_region()])
+        is_idle = not any(map(self._next_requests_of, siblings))
+        want.withheld_ticks = want.withheld_ticks + 1 if withheld and is_idle else 0
+        withheld_s = want.withheld_ticks * self._timing.tick_s - self.passing_time_s(series, want)
+        return withheld if withheld_s > self._timing.stall_s else 0
+
+    def measure(self, series: Series, want: Want) -> None:
+        """A relay that has never used the link can't tell whether the link is slow or another relay
+        is dawdling. So it crosses for the last items, which the other would reach last."""
+        count = self.pace.samples_wanted(self._timing.deadline_s)
+        if count and not (series.compacted or want.stalled & want.bits):
+            unrequested = self._table.unrequested(series) & self._at_stores(series)
+            for position in list(positions(unrequested))[-count:]:
+                want.stalled |= 1 << position
+
+    def is_all_taken(self, series: Series, want: Want) -> bool:
+        """Whether the siblings have taken all of it that the stores have, which is not nothing."""
+        bits = want.bits & self._at_stores(series)
+        return bool(bits) and not bits & ~self._taken(series)
+
+
+@lru_cache(maxsize=4)
+def _in_turns(ranges: int, per_turn: int) -> list[int]:
+    """Divides the first pieces of a delta's ranges into bitmaps of at most `per_turn` each. They
+    are interleaved, so that all have work from the start. The manifest goes with the first."""
+    count = -(-ranges // per_turn)
+    turns = [1] + [0] * (count - 1)
+    for number in range(ranges):
+        turns[number // 8 % count] |= 2 << number * PIECES_PER_RANGE
+    return turns

@@ -1,0 +1,168 @@
+"""What a node knows of its sources and of what it wants. `scheduler.py` and `crossing.py` decide by
+this table, and only they change it.
+
+A source is IDLE until it is sent a request, and then SENDING. If it misses its deadline it is
+OVERDUE. Any reply makes it SENDING again, or IDLE if that was the last that it owed.
+"""
+
+import math
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+from enum import Enum
+from itertools import accumulate
+from typing import NamedTuple
+
+from weightrelay.codec.piece import Item
+from weightrelay.protocol.announcements import ItemSet, Series
+
+# A source is making progress as long as it is at most this many times slower than is usual.
+SLOWDOWN = 6
+# The usual pace is that of this many recent replies.
+_PACE_REPLIES = 16
+_PIPELINED_SAMPLES = 4
+TELLING_BYTES = 16 << 10
+
+
+class Kind(NamedTuple):
+    """How one kind of source is used."""
+
+    depth: int  # the most requests that it may owe at once
+    is_across_link: bool = False
+
+
+PEER = Kind(depth=2)  # Few, so that an item can still go to a peer that announces it later.
+SERVER = Kind(depth=6)  # a relay or a store in the node's own region
+ACROSS_LINK = Kind(depth=32, is_across_link=True)  # enough to fill a long, fast link
+
+
+class State(Enum):
+    IDLE = "owes nothing"
+    SENDING = "owes replies, and is within its deadline"
+    OVERDUE = "has missed its deadline"
+
+
+class Pace:
+    """The seconds that a byte has lately taken to come from one source.
+
+    It is the median over bytes. A mean would let one slow source set the pace that it is held to.
+    """
+
+    def __init__(self) -> None:
+        self._replies = deque[tuple[float, int]](maxlen=_PACE_REPLIES)
+        self._s_per_byte = math.inf
+        self._reply_bytes = math.inf
+
+    def add(self, size_bytes: int, took_s: float) -> None:
+        if size_bytes:
+            self._replies.append((took_s / size_bytes, size_bytes))
+            paces, sizes = zip(*sorted(self._replies), strict=True)
+            middle = bisect_left(list(accumulate(sizes)), sum(sizes) / 2)
+            self._s_per_byte, self._reply_bytes = paces[middle], sizes[middle]
+
+    def forget_if_slower(self, size_bytes: int, took_s: float) -> None:
+        """Or a few large replies from before a drop in the rate would set the pace for long. A
+        small one may just have been held up."""
+        if size_bytes >= TELLING_BYTES and took_s > self.allowance_s(size_bytes) / 2:
+            self._replies.clear()
+
+    def samples_wanted(self, long_s: float) -> int:
+        """A lone reply that was not long may have been all round trip. Only replies that follow
+        each other closely then show the pace."""
+        if not self._replies:
+            return 1
+        is_short = self._reply_bytes * self._s_per_byte < long_s
+        return _PIPELINED_SAMPLES if len(self._replies) == 1 and is_short else 0
+
+    @property
+    def usual_reply_s(self) -> float:
+        return self._reply_bytes * self._s_per_byte
+
+    def usual_s(self, size_bytes: int) -> float:
+        """How long this many bytes take. Before any have been timed, it is infinite."""
+        return max(size_bytes, 1) * self._s_per_byte
+
+    def allowance_s(self, size_bytes: int) -> float:
+        return SLOWDOWN * self.usual_s(size_bytes)
+
+
+@dataclass(eq=False)
+class Source:
+    name: str
+    kind: Kind
+    state: State = State.IDLE
+    announced: ItemSet = field(default_factory=ItemSet)
+    requested: ItemSet = field(default_factory=ItemSet)
+    requested_at_s: dict[Item, float] = field(default_factory=dict)  # oldest first
+    refusals: int = 0  # of items that it had announced, since its last delivery
+    deadline_s: float = 0.0
+    replied_at_s: float = -math.inf
+    reply_began_s: float = 0.0
+    reply_bytes: int = 0  # that have arrived since then
+    last_bytes_per_s: float = math.inf  # of its last reply, unless that was old, small or brief
+    # These are of a relay, as another relay sees it.
+    crossing: ItemSet = field(default_factory=ItemSet)  # what it has requested over the link
+    silent_ticks: int = 0  # for which it has missed its heartbeats
+
+    @property
+    def owed(self) -> int:
+        return len(self.requested_at_s)
+
+    @property
+    def room(self) -> int:
+        return 0 if self.state is State.OVERDUE else max(0, self.depth - self.owed)
+
+    @property
+    def depth(self) -> int:
+        """The most that it may owe just now."""
+        return self.kind.depth
+
+    def asked_for(self, series: Series) -> int:
+        return self.requested[series]
+
+
+@dataclass
+class Want:
+    bits: int = 0
+    is_awaited: bool = False  # Otherwise it is only being fetched ahead of need, and can't stall.
+    stalls_at_s: float = math.inf
+    stalled: int = 0  # the items that were wanted when it stalled
+    awaited_since_s: float = math.inf
+    was_pending: bool = False
+    is_hurried: bool = False  # A worker is late with it, so a relay may send what a peer owes.
+    # The rest are for `Crossing`.
+    largest_bytes: int = 0  # of its awaited items, as far as their sizes are known
+    withheld_ticks: int = 0  # for which an idle sibling has not passed on what it holds
+    # What a store had and no other relay had taken, at each recent tick, newest first.
+    untaken: deque[int] = field(default_factory=deque)
+    ripe: int = 0  # what has been so for longer than news of a request can take
+
+    @property
+    def is_pending(self) -> bool:
+        """Its pieces aren't all known yet, so the bits come from ALL, which is negative."""
+        return self.bits < 0
+
+
+class Table:
+    def __init__(self) -> None:
+        self.sources: dict[str, Source] = {}
+        self.wants: dict[Series, Want] = {}
+
+    def in_region(self) -> list[Source]:
+        return [source for source in self.sources.values() if not source.kind.is_across_link]
+
+    def unrequested(self, series: Series, of: Iterable[Source] | None = None) -> int:
+        """What an overdue source owes counts as unrequested, so that another is asked too."""
+        bits = self.wants[series].bits if series in self.wants else 0
+        for source in (self.sources.values() if of is None else of) if bits else ():
+            if source.state is not State.OVERDUE:
+                bits &= ~source.asked_for(series)
+        return bits
+
+
+def union(bitmaps: list[int]) -> int:
+    union = 0
+    for bits in bitmaps:
+        union |= bits
+    return union
