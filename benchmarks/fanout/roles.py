@@ -19,7 +19,7 @@ from weightrelay.protocol.sources import ACROSS_LINK, PEER, SERVER, State
 from weightrelay.protocol.timing import TIMING
 from weightrelay.protocol.tracker import PICKED_PEERS, Tracker, owned_by
 
-# As in worker/swarm.py.
+# As in worker/swarm/.
 CACHE_BYTES, CACHE_SHARE_OF_MODEL, PREFETCH_SHARE, VERSIONS_KEPT = 48 << 20, 0.025, 0.75, 8
 
 
@@ -131,7 +131,7 @@ class Relay(Node):
 
 
 class Worker(Node):
-    """It stands in for worker/peers.py, swarm.py and building/."""
+    """It stands in for worker/peers.py, swarm/ and building/."""
 
     fetch_cost, serve_cost = jobs.WORKER_FETCH, jobs.WORKER_SERVE
 

@@ -42,5 +42,5 @@ class Turncoat:
 
 
 if __name__ == "__main__":
-    with patch("weightrelay.worker.swarm.in_blocks", Turncoat().blocks):
+    with patch("weightrelay.worker.swarm.supply.in_blocks", Turncoat().blocks):
         cli.main()

@@ -25,7 +25,7 @@ from weightrelay.runtime.retries import forever
 from weightrelay.runtime.tasks import gather_or_cancel
 from weightrelay.transfer.uploader import Subscriber, in_blocks
 from weightrelay.worker.peers import Peers
-from weightrelay.worker.swarm import Swarm
+from weightrelay.worker.swarm.supply import Swarm
 
 LIES = ("withholds", "corrupts", "trickles", "refuses", "boasts", "sends_a_failed_attempt")
 READY, LIED = "ready to lie", "lied to a peer"
@@ -49,7 +49,7 @@ class Liar(Swarm):
     def __init__(self, *arguments: Any) -> None:
         super().__init__(*arguments)
         self._claimed = ItemSet()
-        self._peers = LyingPeers(
+        self._peers = self.stalls._peers = LyingPeers(
             self._node.address,
             lambda: self._relays.addresses,
             self._scheduler,
@@ -68,9 +68,7 @@ class Liar(Swarm):
             if not series.compacted:
                 claims[series] = self._held[series] | self._scheduler.announced_by_any(series)
         if self.lie == "boasts":  # Even of what nobody has yet, and of what will never exist.
-            attempts = [it.attempt for it in claims] + [
-                it.attempt for it in self._live_pending_versions()
-            ]
+            attempts = [it.attempt for it in claims] + [it.attempt for it in self.pending.live()]
             every_series = (Series(it, compacted) for it in attempts for compacted in (False, True))
             claims = dict.fromkeys(every_series, _EVERY_ITEM)
         for series in {*claims, *self._claimed.series}:

@@ -269,7 +269,8 @@ def test_what_a_lost_source_owed_is_requested_again_at_once() -> None:
     assert node.requests() == [("other", 1)]
 
 
-# 4. A relay crosses only for what no other relay holds or has requested.
+# 4. The rules of `crossing.py`.
+# A relay crosses only for what no other relay holds or has requested.
 
 
 def test_a_relay_crosses_only_for_its_own_share_of_what_the_region_lacks() -> None:
@@ -385,7 +386,7 @@ def test_a_starved_store_is_disconnected_once_a_sibling_has_sent_what_it_owes() 
     assert node.to_disconnect == {"store"}
 
 
-# 5. A standing request is owed from the moment that any store announces the item.
+# Also under 4. A standing request is owed from the moment that any store announces the item.
 
 
 def with_standing_request(owned: int = ALL) -> Node:
@@ -453,7 +454,7 @@ def test_a_relay_that_is_fetching_older_deltas_places_no_standing_request() -> N
     assert node.scheduler.link.place_standing_requests(V3, 1, ["store"]) == []
 
 
-# 6. A series of which nothing arrives has stalled, and the node falls back.
+# 5. A series of which nothing arrives has stalled, and the node falls back.
 
 
 @pytest.mark.parametrize("is_awaited", [True, False])

@@ -158,5 +158,5 @@ def _keyframe_pieces_sent_to_workers() -> float:
 
 
 def test_a_region_takes_a_keyframe_once_though_the_versions_after_it_add_tensors() -> None:
-    with patch("weightrelay.worker.swarm._CACHE_BYTES", _TENSORS * _ELEMENTS // 2):
+    with patch("weightrelay.worker.swarm.cache._CACHE_BYTES", _TENSORS * _ELEMENTS // 2):
         assert 0.9 < _apart(_keyframe_pieces_sent_to_workers) < 1.25

@@ -12,7 +12,7 @@ from tests.simulation.world import World
 from weightrelay.codec.piece import Attempt
 from weightrelay.protocol.manifest import Manifest
 from weightrelay.publisher.previous import Options
-from weightrelay.worker.swarm import Swarm
+from weightrelay.worker.swarm.supply import Swarm
 
 _SHAPE = Shape(1, workers=2, lease_s=15, second_lease_s=15, keyframe_every=50, step_s=0)
 

@@ -388,7 +388,7 @@ def _replace_the_trainer_under_a_long_rollout(fleet: RealFleet) -> int:
         patch.object(fleet, "_roll_out", lambda *_: asyncio.sleep(0)),
         patch.object(Leader, "publish", upload_a_delta),
         # The worker doesn't know of the new fence, as it doesn't until its next read.
-        patch("weightrelay.worker.swarm.may_commit", lambda *_: True),
+        patch("weightrelay.worker.swarm.pending.may_commit", lambda *_: True),
     ):
         world.run(2 * _SHAPE.lease_s)
         assert world.run_until(lambda: buffers.version == ledger.head, 30)
@@ -399,7 +399,7 @@ def _replace_the_trainer_under_a_long_rollout(fleet: RealFleet) -> int:
         fleet.start(TRAINERS[1])
         world.run(4)
         assert buffers.manifest
-        attempts = {names[0].attempt for names in swarm._pending_pieces(buffers.manifest.attempt)}
+        attempts = {names[0].attempt for names in swarm.pending._arrived(buffers.manifest.attempt)}
         world.after(0, fleet.processes[name], pin.release)
         world.require(world.run_until(lambda: buffers.version > pin.version + 1, 30), "6: no swap")
     return len(attempts)

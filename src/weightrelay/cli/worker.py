@@ -5,7 +5,7 @@ from weightrelay.cli.options import Config, DataRoot, OwnAddress, OwnName, Regio
 from weightrelay.config import load_cluster
 from weightrelay.errors import BadConfig
 from weightrelay.net.service import run_node
-from weightrelay.worker.node import run_worker
+from weightrelay.worker.process import run_worker
 from weightrelay.worker.unlisted import find_worker
 
 if TYPE_CHECKING:

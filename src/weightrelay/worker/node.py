@@ -1,146 +1,38 @@
 """Puts a worker together: its parts, loops, routes and planned stop.
 
-`head_watcher.py` learns of a version, `swarm.py` fetches its pieces, `building/` makes it in one of
-the `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine.
+`head_watcher.py` learns of a version, `swarm/` fetches its pieces, `building/` makes it in one of
+the `buffers.py`, and `serving/` lets rollouts read it. `engine_node.py` adds an inference engine,
+and `process.py` runs either.
 """
 
-import asyncio
-import contextlib
-import os
-import shutil
 import zlib
-from collections.abc import Awaitable, Callable, Iterator
-from dataclasses import dataclass
-from pathlib import Path
-from typing import TYPE_CHECKING, Any, NoReturn
+from typing import Any, NoReturn
 
 from aiohttp import web
 from msgspec.structs import replace
 
 from weightrelay.config import Cluster, RegionNode, addresses_of
-from weightrelay.errors import BadConfig, Missing, Stale
+from weightrelay.errors import Missing, Stale
 from weightrelay.log.high_water_mark import HighWaterMark
 from weightrelay.net.access import API_KEY, Routes
 from weightrelay.net.client import Client
 from weightrelay.net.hedging import Sources
-from weightrelay.net.keyring import Keyring, Role
-from weightrelay.net.server import serving
-from weightrelay.net.service import lock_folder, own_folder
+from weightrelay.net.keyring import Role
 from weightrelay.protocol.reports import Condition
 from weightrelay.runtime import metrics
 from weightrelay.runtime.clock import now_s
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.retries import forever
-from weightrelay.runtime.stopping import OpenRequests, run_and_drain
+from weightrelay.runtime.stopping import OpenRequests
 from weightrelay.runtime.tasks import first_of, gather_or_cancel
-from weightrelay.runtime.threads import in_thread
 from weightrelay.worker.buffers import Buffers
 from weightrelay.worker.building.builder import Builder
 from weightrelay.worker.head_watcher import HeadWatcher
-from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, delete_mapped, pins_file, spares_in
 from weightrelay.worker.serving.admission import Admission
-from weightrelay.worker.serving.readers import serving_readers
 from weightrelay.worker.serving.rollouts import Rollouts
-from weightrelay.worker.swarm import Swarm
-
-if TYPE_CHECKING:
-    from weightrelay.worker.engine import MakeEngine
-
+from weightrelay.worker.swarm.supply import Swarm
 
 _LAST_REPLIES_S = 3.0  # for clients to take the rollouts that a stop has cut short
-
-
-async def run_worker(
-    cluster: Cluster, node: RegionNode, make_engine: "MakeEngine | None" = None
-) -> None:
-    shm_dir = cluster.shm_dir(node.name)
-    with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir) as restore_folder:
-        async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
-            if make_engine is None:
-                worker = Worker(cluster, node, client)
-            else:  # Most of a worker's start is imports, so only one with an engine pays for these.
-                from weightrelay.worker.engine_node import EngineWorker
-
-                worker = EngineWorker(cluster, node, client, make_engine)
-            async with serving(cluster, node, client.keys, worker):
-                # Freeing a crashed worker's buffers takes long, so the server starts first.
-                await in_thread(None, _empty, shm_dir)
-                async with serving_readers(shm_dir, worker.admission) as restore_socket:
-                    try:
-                        await run_and_drain(_OnHost(worker, restore_folder, restore_socket))
-                    finally:
-                        await worker.close()
-
-
-@dataclass
-class _OnHost:
-    """A worker, and the loop that makes again what a cleaner deletes of its shared memory."""
-
-    worker: "Worker"
-    restore_folder: Callable[[], None]
-    restore_socket: Callable[[], Awaitable[None]]
-
-    async def run(self) -> None:
-        await gather_or_cancel(self.worker.run(), forever("restore deleted files", self._restore))
-
-    async def drain(self) -> None:
-        await self.worker.drain()
-
-    async def _restore(self) -> None:
-        await asyncio.sleep(LOOK_FOR_DELETED_S)
-        self.restore_folder()
-        self.worker.notice_deletion()
-        await self.restore_socket()
-
-
-@contextlib.contextmanager
-def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
-    """Gives a function that makes the folder again if it has been deleted. The cleaner may still be
-    at work then, so an OSError of that function is only a reason to try again."""
-    with contextlib.ExitStack() as locks:
-
-        def own(locked: contextlib.AbstractContextManager[None]) -> os.stat_result:
-            with contextlib.ExitStack() as lock:
-                lock.enter_context(locked)
-                # Anyone can write to /dev/shm, and whoever made this folder could swap the buffers.
-                if folder.is_symlink() or (status := folder.lstat()).st_uid != os.geteuid():
-                    raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
-                folder.chmod(0o750)
-                locks.enter_context(lock.pop_all())
-                return status
-
-        owned = own(own_folder(folder))
-
-        def is_owned() -> bool:
-            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
-                return os.path.samestat(owned, folder.lstat())
-            return False
-
-        def restore() -> None:
-            nonlocal owned
-            if not is_owned():
-                owned = own(lock_folder(folder))
-
-        try:
-            yield restore
-        finally:
-            with contextlib.suppress(OSError):
-                if is_owned():
-                    try:
-                        _empty(folder)
-                    finally:
-                        shutil.rmtree(folder, ignore_errors=True)  # with any spares
-
-
-def _empty(folder: Path) -> None:
-    """But for the buffers that a paused reader may go on reading."""
-    delete_mapped(filter(Path.is_file, [*folder.glob("*.safetensors"), *spares_in(folder)]))
-    spares = spares_in(folder)
-    for leftover in set(folder.iterdir()) - {*spares, *map(pins_file, spares)}:
-        if leftover.is_dir() and not leftover.is_symlink():
-            shutil.rmtree(leftover)
-        else:
-            leftover.unlink(missing_ok=True)
 
 
 class Worker:

@@ -39,7 +39,7 @@ from weightrelay.storage.compaction import pieces_under
 from weightrelay.worker.buffers import Buffer, Buffers
 from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.head_watcher import HeadWatcher
-from weightrelay.worker.swarm import Swarm
+from weightrelay.worker.swarm.supply import Swarm
 
 Build = Callable[[Buffer, Route, Manifest, range], Awaitable[None]]
 
@@ -149,7 +149,7 @@ class Bootstrap:
                 continue
             elif self._prefers_keyframe or self._trials < _MOST_TRIALS:
                 self._is_trial_due = not self._prefers_keyframe
-                self._swarm.ask_relays_for(self._state.keyframes[-1])
+                self._swarm.stalls.ask_relays_for(self._state.keyframes[-1])
 
     @property
     def _state(self) -> LogState:

@@ -35,7 +35,7 @@ from weightrelay.worker.building.bootstrap import Bootstrap
 from weightrelay.worker.building.relayout import claim_with_chunks
 from weightrelay.worker.building.scrubber import Scrubber
 from weightrelay.worker.head_watcher import HeadWatcher
-from weightrelay.worker.swarm import Swarm
+from weightrelay.worker.swarm.supply import Swarm
 
 _THREADS = min(16, core_count())  # More gain nothing: memory is the limit by then.
 _WIDTH = _THREADS + 7  # pieces or spans at once: the rest are being fetched
@@ -91,7 +91,7 @@ class Builder:
     def is_pre_applying(self) -> bool:
         active = self._buffers.manifest
         is_current = active is not None and active.version >= self._watcher.version
-        return bool(active and is_current and self._swarm.is_receiving_delta_from(active.attempt))
+        return bool(active and is_current and self._swarm.pending.has_delta_from(active.attempt))
 
     def delay(self) -> str | None:
         """What keeps the buffers from the head."""
@@ -128,10 +128,10 @@ class Builder:
         trouble."""
         active, base = self._buffers.active, self._buffers.manifest
         while active and base and not self._buffers.damaged:
-            await self._swarm.until_pending_pieces(base.attempt)
+            await self._swarm.pending.until_pieces(base.attempt)
             if (standby := await self._buffers.claim_idle_standby()) is None:
                 break
-            pieces = self._swarm.take_pending_pieces(base.attempt, _WIDTH)
+            pieces = self._swarm.pending.take_pieces(base.attempt, _WIDTH)
             pre_apply = partial(self._pre_apply_piece, active=active, standby=standby)
             with contextlib.suppress(Corrupt):
                 await map_bounded(pieces, pre_apply, width=len(pieces))
@@ -231,7 +231,7 @@ class Builder:
     def _due_before(self, state: LogState) -> Entry | None:
         """The next version, if it could be served, and would be late if it waited for the dense
         deltas after it. A swap may cost a drain, so this is only while the link has a queue."""
-        if not self._buffers.manifest or now_s() - self._swarm.late_at_s > _QUEUE_LASTS_S:
+        if not self._buffers.manifest or now_s() - self._swarm.stalls.late_at_s > _QUEUE_LASTS_S:
             return None
         for earlier in self._watcher.recent_states.values():
             is_next = earlier.epoch == state.epoch and earlier.version > self._buffers.version

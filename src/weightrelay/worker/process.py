@@ -1,0 +1,120 @@
+"""A worker's process. It owns the folders and the sockets, and runs a node of either kind."""
+
+import asyncio
+import contextlib
+import os
+import shutil
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TYPE_CHECKING
+
+from weightrelay.config import Cluster, RegionNode
+from weightrelay.errors import BadConfig
+from weightrelay.net.client import Client
+from weightrelay.net.keyring import Keyring, Role
+from weightrelay.net.server import serving
+from weightrelay.net.service import lock_folder, own_folder
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.stopping import run_and_drain
+from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.threads import in_thread
+from weightrelay.worker.mapping import LOOK_FOR_DELETED_S, delete_mapped, pins_file, spares_in
+from weightrelay.worker.node import Worker
+from weightrelay.worker.serving.readers import serving_readers
+
+if TYPE_CHECKING:
+    from weightrelay.worker.engine import MakeEngine
+
+
+async def run_worker(
+    cluster: Cluster, node: RegionNode, make_engine: "MakeEngine | None" = None
+) -> None:
+    shm_dir = cluster.shm_dir(node.name)
+    with own_folder(cluster.data_dir(node)), _own_shared_memory(shm_dir) as restore_folder:
+        async with Client(cluster, Keyring(cluster, Role.WORKER), node) as client:
+            if make_engine is None:
+                worker = Worker(cluster, node, client)
+            else:  # Most of a worker's start is imports, so only one with an engine pays for these.
+                from weightrelay.worker.engine_node import EngineWorker
+
+                worker = EngineWorker(cluster, node, client, make_engine)
+            async with serving(cluster, node, client.keys, worker):
+                # Freeing a crashed worker's buffers takes long, so the server starts first.
+                await in_thread(None, _empty, shm_dir)
+                async with serving_readers(shm_dir, worker.admission) as restore_socket:
+                    try:
+                        await run_and_drain(_OnHost(worker, restore_folder, restore_socket))
+                    finally:
+                        await worker.close()
+
+
+@dataclass
+class _OnHost:
+    """A worker, and the loop that makes again what a cleaner deletes of its shared memory."""
+
+    worker: Worker
+    restore_folder: Callable[[], None]
+    restore_socket: Callable[[], Awaitable[None]]
+
+    async def run(self) -> None:
+        await gather_or_cancel(self.worker.run(), forever("restore deleted files", self._restore))
+
+    async def drain(self) -> None:
+        await self.worker.drain()
+
+    async def _restore(self) -> None:
+        await asyncio.sleep(LOOK_FOR_DELETED_S)
+        self.restore_folder()
+        self.worker.notice_deletion()
+        await self.restore_socket()
+
+
+@contextlib.contextmanager
+def _own_shared_memory(folder: Path) -> Iterator[Callable[[], None]]:
+    """Gives a function that makes the folder again if it has been deleted. The cleaner may still be
+    at work then, so an OSError of that function is only a reason to try again."""
+    with contextlib.ExitStack() as locks:
+
+        def own(locked: contextlib.AbstractContextManager[None]) -> os.stat_result:
+            with contextlib.ExitStack() as lock:
+                lock.enter_context(locked)
+                # Anyone can write to /dev/shm, and whoever made this folder could swap the buffers.
+                if folder.is_symlink() or (status := folder.lstat()).st_uid != os.geteuid():
+                    raise BadConfig(f"someone else has made {folder}: remove it, or set shm_dir")
+                folder.chmod(0o750)
+                locks.enter_context(lock.pop_all())
+                return status
+
+        owned = own(own_folder(folder))
+
+        def is_owned() -> bool:
+            with contextlib.suppress(FileNotFoundError, NotADirectoryError):
+                return os.path.samestat(owned, folder.lstat())
+            return False
+
+        def restore() -> None:
+            nonlocal owned
+            if not is_owned():
+                owned = own(lock_folder(folder))
+
+        try:
+            yield restore
+        finally:
+            with contextlib.suppress(OSError):
+                if is_owned():
+                    try:
+                        _empty(folder)
+                    finally:
+                        shutil.rmtree(folder, ignore_errors=True)  # with any spares
+
+
+def _empty(folder: Path) -> None:
+    """But for the buffers that a paused reader may go on reading."""
+    delete_mapped(filter(Path.is_file, [*folder.glob("*.safetensors"), *spares_in(folder)]))
+    spares = spares_in(folder)
+    for leftover in set(folder.iterdir()) - {*spares, *map(pins_file, spares)}:
+        if leftover.is_dir() and not leftover.is_symlink():
+            shutil.rmtree(leftover)
+        else:
+            leftover.unlink(missing_ok=True)

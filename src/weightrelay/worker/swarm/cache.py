@@ -1,0 +1,83 @@
+"""The pieces and manifests that a worker has fetched, kept in memory for its builder and its peers.
+
+An item is *untaken* until the builder has asked for it. Taken items are evicted first, and fetching
+ahead pauses while untaken ones fill most of the room.
+"""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from weightrelay.codec.piece import (
+    Item,
+    Piece,
+)
+from weightrelay.protocol.announcements import (
+    ItemSet,
+)
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.waiting import Notifier
+from weightrelay.worker.buffers import Buffers
+
+# The cache has room for two or three usual deltas. A part of it may be filled ahead of the builder.
+_CACHE_BYTES, _CACHE_SHARE_OF_MODEL, _PREFETCH_SHARE = 48 << 20, 0.025, 0.75
+
+
+@dataclass(slots=True)
+class Cached:
+    data: bytearray  # as it is sent
+    opened: Piece | Manifest
+
+
+class Cache:
+    def __init__(
+        self,
+        held: ItemSet,
+        buffers: Buffers,
+        is_in_buffer: Callable[[Item], bool],
+        set_prefetching: Callable[[bool], None],
+    ) -> None:
+        """An item is in `held` while it is here, and stays there if it `is_in_buffer` too."""
+        self._held, self._buffers = held, buffers
+        self._is_in_buffer, self._set_prefetching = is_in_buffer, set_prefetching
+        # Both are oldest first.
+        self.taken: dict[Item, Cached] = {}
+        self.untaken: dict[Item, Cached] = {}
+        self._taken_bytes = self._untaken_bytes = 0
+        self.arrivals = Notifier()
+
+    def get(self, item: Item) -> Cached | None:
+        return self.taken.get(item) or self.untaken.get(item)
+
+    def put(self, item: Item, cached: Cached) -> None:
+        if self.get(item) is None:
+            self.untaken[item] = cached
+            self._untaken_bytes += len(cached.data)
+            self._held.add(item)
+            self.arrivals.announce()
+        while self._taken_bytes + self._untaken_bytes > self._limit_bytes():
+            self.evict([next(iter(self.taken or self.untaken))])
+        self._pace_prefetching()
+
+    def take(self, item: Item) -> Piece | Manifest:
+        if cached := self.untaken.pop(item, None):
+            self.taken[item] = cached
+            self._untaken_bytes -= len(cached.data)
+            self._taken_bytes += len(cached.data)
+            self._pace_prefetching()
+        return self.taken[item].opened
+
+    def evict(self, items: list[Item]) -> None:
+        for item in items:
+            if cached := self.taken.pop(item, None):
+                self._taken_bytes -= len(cached.data)
+            elif cached := self.untaken.pop(item, None):
+                self._untaken_bytes -= len(cached.data)
+            if not self._is_in_buffer(item):
+                self._held.discard(item)
+        self._pace_prefetching()
+
+    def _pace_prefetching(self) -> None:
+        self._set_prefetching(self._untaken_bytes < _PREFETCH_SHARE * self._limit_bytes())
+
+    def _limit_bytes(self) -> float:
+        return _CACHE_BYTES + _CACHE_SHARE_OF_MODEL * self._buffers.size_bytes

@@ -1,0 +1,96 @@
+"""The versions that are still being uploaded, as the relays tell of them.
+
+A worker fetches their pieces as soon as they are announced, even if it can't build them yet, so one
+whose standby buffer is pinned keeps nobody waiting. Nobody signs such news, so only a few versions
+are believed of each relay.
+"""
+
+from collections.abc import Callable
+
+from weightrelay.codec.piece import (
+    Attempt,
+    Piece,
+    PieceName,
+)
+from weightrelay.protocol.announcements import (
+    ALL,
+    ItemSet,
+    PendingVersion,
+    Series,
+    may_commit,
+)
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.swarm.cache import Cache
+
+
+class PendingVersions:
+    def __init__(
+        self,
+        watcher: HeadWatcher,
+        buffers: Buffers,
+        cache: Cache,
+        held: ItemSet,
+        prefetch: Callable[[Series, int], None],
+    ) -> None:
+        self._watcher, self._buffers, self._cache = watcher, buffers, cache
+        self._held, self._prefetch = held, prefetch
+        self._by_relay: dict[str, list[PendingVersion]] = {}
+
+    def add(self, relay: str, pending: PendingVersion) -> None:
+        if pending.base and pending.attempt.version > self._buffers.version:
+            if not self.has(series := Series(pending.attempt)):
+                self._prefetch(series, ALL & ~self._held[series])
+            self._by_relay.setdefault(relay, []).append(pending)
+            self.drop_ended()
+            self._cache.arrivals.announce()
+
+    def drop_ended(self) -> None:
+        state, before = self._watcher.state, self.live()
+
+        def is_live(pending: PendingVersion) -> bool:
+            attempt = pending.attempt
+            has_failed = (
+                state and attempt.version > state.version and not may_commit(attempt, state)
+            )
+            return attempt.version > self._buffers.version and not has_failed
+
+        for pending_versions in self._by_relay.values():
+            pending_versions[:] = list(filter(is_live, pending_versions))[-MAX_BEHIND:]
+        live = [pending.attempt for pending in self.live()]
+        for pending in before:
+            if pending.attempt not in live:
+                self._prefetch(Series(pending.attempt), 0)
+
+    def live(self) -> list[PendingVersion]:
+        return [pending for told in self._by_relay.values() for pending in told]
+
+    def has(self, series: Series) -> bool:
+        return any(Series(pending.attempt) == series for pending in self.live())
+
+    def has_delta_from(self, base: Attempt) -> bool:
+        return any(pending.base == base for pending in self.live())
+
+    async def until_pieces(self, base: Attempt) -> None:
+        await self._cache.arrivals.until(lambda: self._arrived(base))
+
+    def take_pieces(self, base: Attempt, most: int) -> list[list[Piece]]:
+        """Those that have arrived of a delta from `base`, which may not have been committed yet.
+        Each is a whole piece, or all the slices of one."""
+        return [
+            [piece for piece in map(self._cache.take, names) if isinstance(piece, Piece)]
+            for names in self._arrived(base)[:most]
+        ]
+
+    def _arrived(self, base: Attempt) -> list[list[PieceName]]:
+        attempts = [pending.attempt for pending in self.live() if pending.base == base]
+        pieces = (it.opened for it in self._cache.untaken.values() if isinstance(it.opened, Piece))
+        runs = (
+            [PieceName(piece.name.attempt, index) for index in piece.slices]
+            for piece in pieces
+            if piece.name.attempt in attempts
+            and not piece.name.compacted
+            and piece.name.index == piece.slices.start
+        )
+        return [names for names in runs if all(map(self._cache.get, names))]

@@ -1,0 +1,92 @@
+"""What a worker offers its peers out of its buffers, so that no relay has to send them the model.
+
+It announces a snapshot of the version that it holds, or of each span that it has gathered so far,
+and encodes those pieces when they are requested.
+"""
+
+from weightrelay.codec.chunk import encode_chunk
+from weightrelay.codec.piece import (
+    Attempt,
+    Item,
+    PieceName,
+    attempt_of,
+    encode_piece,
+    is_compacted,
+)
+from weightrelay.errors import Missing
+from weightrelay.protocol.announcements import (
+    ItemSet,
+    Series,
+    locate,
+)
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.runtime.threads import background_pool, core_count, in_thread
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.swarm.cache import Cache
+
+_THREADS = min(4, core_count())
+
+
+class Snapshots:
+    def __init__(self, buffers: Buffers, cache: Cache, held: ItemSet) -> None:
+        self._buffers, self._cache, self._held = buffers, cache, held
+        self._pool = background_pool(_THREADS)
+        self.manifests: dict[Attempt, Manifest] = {}  # of which a buffer holds some or all
+
+    def offer_span(self, manifest: Manifest, index: int) -> None:
+        """The standby buffer now holds this span of this version, and no longer of any other.
+
+        The snapshot piece that it was made from goes, or these would soon push every delta out of
+        the cache, and the other bootstrapping workers need those to follow the head.
+        """
+        self._cache.evict(
+            [it for it in self._cache.taken if is_compacted(it) and locate(it)[1] == index + 1]
+        )
+        for attempt in self.manifests:
+            if not self._cache.get(name := PieceName(attempt, index, compacted=True)):
+                self._held.discard(name)
+        self.manifests[manifest.attempt] = manifest
+        self._held.add(manifest.attempt)
+        self._held.add(PieceName(manifest.attempt, index, compacted=True))
+
+    def offer_only(self, manifest: Manifest, spent: list[Item]) -> None:
+        """The active buffer now holds all of this version. The `spent` items leave the cache."""
+        former, self.manifests = self.manifests, {manifest.attempt: manifest}
+        self._cache.evict(spent)
+        for attempt in former:
+            self._held[Series(attempt, compacted=True)] = 0
+            if not self._cache.get(attempt):
+                self._held.discard(attempt)
+        self._held.add(manifest.attempt)
+        self._held[Series(manifest.attempt, compacted=True)] = (1 << len(manifest.spans)) - 1 << 1
+
+    def holds(self, item: Item) -> bool:
+        manifest = self.manifests.get(attempt_of(item))
+        if manifest is None or isinstance(item, Attempt):
+            return manifest is not None
+        spans = manifest.spans[item.index : item.index + 1] if is_compacted(item) else []
+        return any(self._buffers.holding(manifest, span) for span in spans)
+
+    async def read(self, item: Item) -> bytes:
+        if not self.holds(item):
+            self._held.discard(item)
+            raise Missing(f"{item} is no longer held")
+        if isinstance(item, Attempt):
+            return self.manifests[item].encoded
+        return await self._encode(self.manifests[item.attempt], item)
+
+    async def _encode(self, manifest: Manifest, name: PieceName) -> bytes:
+        span = manifest.spans[name.index]
+        buffer = self._buffers.holding(manifest, span)
+        assert buffer is not None
+
+        def encode() -> bytes:
+            chunks = manifest.layout.chunks[span.start : span.stop]
+            coded = [encode_chunk(buffer.view(c), None, c.tensor.dtype) for c in chunks]
+            return encode_piece(name, span.start, coded)
+
+        data = await in_thread(self._pool, encode)
+        # Nothing is pinned, since a peer must never hold up a build. One may have begun meanwhile.
+        if not buffer.has(manifest, span):
+            raise Missing(f"{name} has just been overwritten")
+        return data

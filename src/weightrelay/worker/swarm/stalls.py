@@ -1,0 +1,190 @@
+"""When a worker turns to its relays, because its peers can't or won't supply it.
+
+A relay can't serve all of its workers, so it helps only those that say so. Each report has its own
+cause, and `relay/seeder.py` answers them.
+
+- A stall: nothing of a series has come for `stall_s`.
+- An urgent stall: nobody announces an item, and waiting would make the worker refuse rollouts.
+- Lateness: a delta keeps coming, but too slowly for the 30 s.
+- Dripping: a keyframe keeps coming, but the worker is idle most of the time.
+"""
+
+import asyncio
+import math
+from collections import deque
+from collections.abc import Callable
+
+from weightrelay.codec.piece import (
+    Attempt,
+    Item,
+    Piece,
+)
+from weightrelay.net.hedging import Sources
+from weightrelay.protocol.announcements import (
+    Series,
+    Stalled,
+    Waiting,
+    locate,
+    pack,
+)
+from weightrelay.protocol.catchup import choose_keyframe
+from weightrelay.protocol.detour import Detour, Way
+from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.protocol.lateness import Lateness
+from weightrelay.protocol.log import Keyframe
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import PEER, State
+from weightrelay.protocol.timing import TIMING
+from weightrelay.runtime.clock import now_s
+from weightrelay.runtime.recent import Recent
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.peers import Peers
+from weightrelay.worker.swarm.pending import PendingVersions
+
+
+class Stalls:
+    def __init__(
+        self,
+        *,
+        relays: Sources,
+        watcher: HeadWatcher,
+        buffers: Buffers,
+        scheduler: Scheduler,
+        fetcher: Fetcher[Piece | Manifest],
+        peers: Peers,
+        pending: PendingVersions,
+        manifest_of: Callable[[Attempt], Manifest | None],
+    ) -> None:
+        """`manifest_of` gives only one that is at hand."""
+        self._relays, self._watcher, self._buffers = relays, watcher, buffers
+        self._scheduler, self._fetcher, self._peers = scheduler, fetcher, peers
+        self._pending, self._manifest_of = pending, manifest_of
+        self._hurried = Recent[tuple[Series, bool], None](16)  # what has been reported as urgent
+        self._waited_s: dict[Series, float] = {}  # for what no peer has announced
+        self.late_at_s = -math.inf  # when it last said that it had waited long
+        self._was_receiving = deque[bool](maxlen=5)  # at each of the last few seconds
+        self._lateness = Lateness()
+        self.detour = Detour()
+
+    def ask_relays_for(self, keyframe: Keyframe) -> None:
+        """As a second source, beside peers that are too slow."""
+        series, first_piece = Series(keyframe.entry.attempt, keyframe.compacted), pack(1 << 1)
+        stalled = Stalled(series, first_piece, is_bootstrapping=True, only_if_held=True)
+        self._peers.report_stall(stalled)
+
+    def report_if_urgent(self, item: Item) -> None:
+        """Reports a stall at once for an item that is out of reach, if waiting for one would make
+        this worker refuse rollouts.
+
+        That is for items that may not spread by themselves. A compacted keyframe has no seeds, and
+        the seeds of a version that was never announced as pending may be too busy to fetch it.
+        A worker that is too far behind to serve has nothing to lose, and so waits like any other.
+        """
+        if self.detour.way is Way.SNAPSHOTS:
+            return
+        (series, position), version = locate(item), self._buffers.version
+        is_urgent = series.compacted or 1 < self._watcher.version - version <= MAX_BEHIND
+        occasion = series, isinstance(item, Attempt)  # once for its manifest, once for its pieces
+        if (
+            version
+            and is_urgent
+            and not self._pending.has(series)
+            and occasion not in self._hurried
+        ):
+            self._hurried[occasion] = None
+            self._peers.report_stall(Stalled(series, pack(1 << position)))
+
+    def report(self, series: Series, needed: int) -> None:
+        """If a peer is serving, the region may hold the later versions. And a whole chain on the
+        link would hold up that peer's next version."""
+        needs_later = not (series.compacted or self._has_fresh_peer())
+        is_bootstrapping = not self._buffers.version
+        only_if_held = self.detour.stalled(series, has_snapshots=self._can_skip(series))
+        stalled = Stalled(series, pack(needed), needs_later, is_bootstrapping, only_if_held)
+        self._peers.report_stall(stalled)
+
+    def _can_skip(self, series: Series) -> bool:
+        """Whether this worker is too far behind to serve, and is on its way by deltas, though a
+        snapshot that it could start from would take it past this one."""
+        state, held = self._watcher.state, self._buffers.manifest
+        if not (state and held) or choose_keyframe(state, held.entry):
+            return False
+        oldest = max(series.version, state.version - 1)
+        return state.version - held.version > MAX_BEHIND and any(
+            self._scheduler.available(offered)
+            for offered in self._scheduler.announced_series()
+            if offered.compacted and oldest <= offered.version <= state.version
+        )
+
+    def _has_fresh_peer(self) -> bool:
+        peers = [source for source in self._fetcher.sources if source not in self._relays.addresses]
+        return any(
+            self._scheduler.announced_by(peer, series)
+            for series in self._scheduler.announced_series()
+            if series.compacted and series.version >= self._watcher.version - MAX_BEHIND
+            for peer in peers
+        )
+
+    async def say_what_it_waits_for(self) -> None:
+        """Only for this does a relay bring over the link what another says that it has."""
+        await asyncio.sleep(TIMING.deadline_s)
+        self._waited_s = {
+            series: self._waited_s.get(series, 0) + TIMING.deadline_s
+            for series, bits in self._fetcher.awaited_of().items()
+            if bits & ~self._scheduler.available(series, [PEER])
+        }
+        for series, waited_s in self._waited_s.items():
+            if is_late := waited_s > TIMING.stall_s:
+                self.late_at_s = now_s()
+                self._fetcher.changes.announce()
+            self._tell_relays(Waiting(series, is_late))
+        states = map(self._scheduler.state_of, self._fetcher.sources)
+        self._was_receiving.append(State.SENDING in states)
+        if any(map(self._is_keyframe, self._fetcher.awaited_of())):
+            self._lateness.start_again()  # `Bootstrap` watches its own pace.
+            self._report_dripping()
+        else:
+            self._report_late_deltas()
+
+    def _is_keyframe(self, series: Series) -> bool:
+        keyframes = self._watcher.state.keyframes if self._watcher.state else ()
+        whole = (keyframe.entry.attempt for keyframe in keyframes if not keyframe.compacted)
+        return series.compacted or series.attempt in whole
+
+    def _report_late_deltas(self) -> None:
+        """On the fetcher's clock, since no relay can help a worker that is short of CPU."""
+        own, head = self._buffers.version, self._watcher.version
+        allowed = self._lateness.allowed_share(own, head, self._fetcher.clock_s())
+        for series, bits in self._scheduler.wanted().items():
+            if allowed < 1 and series.version <= head and not series.compacted:
+                needed, share = self._lacking(series, bits)
+                if needed and share > allowed:
+                    self._scheduler.hurry(series)
+                    self._tell_relays(Stalled(series, pack(needed), is_dripping=True, is_late=True))
+
+    def _lacking(self, series: Series, wanted: int) -> tuple[int, float]:
+        """Those of the wanted items that exist, and their share of the delta's bytes."""
+        if (manifest := self._manifest_of(series.attempt)) is None:
+            return wanted & 1, 1.0
+        pieces = [piece for piece in manifest.pieces.values() if wanted >> piece.index + 1 & 1]
+        share = sum(piece.size_bytes for piece in pieces) / max(manifest.size_bytes, 1)
+        return sum(2 << piece.index for piece in pieces), share
+
+    def _report_dripping(self) -> None:
+        """Any delivery puts off a stall, so a peer could prevent one with a piece now and then.
+        In a mesh that is merely slow, a worker is busy receiving most of the time."""
+        for series, bits in self._fetcher.awaited_of().items():
+            waited_s = self._waited_s.get(series)
+            if waited_s and waited_s % TIMING.stall_s == 0 and sum(self._was_receiving) <= 2:
+                needed = pack(bits & ~self._scheduler.available(series))
+                is_new = not self._buffers.version
+                self._tell_relays(
+                    Stalled(series, needed, is_bootstrapping=is_new, is_dripping=True)
+                )
+
+    def _tell_relays(self, message: Stalled | Waiting) -> None:
+        for relay in self._relays.addresses:
+            self._fetcher.send(relay, message)

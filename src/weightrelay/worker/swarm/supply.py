@@ -1,0 +1,279 @@
+"""Supplies a worker's builder with pieces and manifests, and its peers with the same.
+
+It checks all that arrives before the cache takes it, and joins the other parts of the package.
+"""
+
+import contextlib
+from collections.abc import AsyncGenerator, Iterator, Sequence
+from weakref import WeakValueDictionary
+
+from aiohttp import web
+
+from weightrelay.codec.piece import (
+    Attempt,
+    Item,
+    Piece,
+    PieceName,
+    attempt_of,
+)
+from weightrelay.config import RegionNode, Settings, addresses_of
+from weightrelay.errors import Corrupt, Missing
+from weightrelay.net.hedging import Sources
+from weightrelay.protocol.announcements import (
+    Advice,
+    ItemSet,
+    Lacking,
+    PeerList,
+    Series,
+)
+from weightrelay.protocol.catchup import Step
+from weightrelay.protocol.manifest import Manifest
+from weightrelay.protocol.scheduler import Scheduler
+from weightrelay.protocol.sources import SERVER, State
+from weightrelay.protocol.timing import worker_timing
+from weightrelay.runtime.recent import Recent
+from weightrelay.runtime.retries import forever
+from weightrelay.runtime.tasks import gather_or_cancel
+from weightrelay.runtime.threads import in_thread
+from weightrelay.storage.checks import check_piece, open_manifest, open_signed_piece, prove_piece
+from weightrelay.storage.remote import Remote
+from weightrelay.transfer.fetcher import Fetcher
+from weightrelay.transfer.uploader import in_blocks
+from weightrelay.worker.buffers import Buffers
+from weightrelay.worker.head_watcher import HeadWatcher
+from weightrelay.worker.peers import Peers
+from weightrelay.worker.swarm.cache import Cache, Cached
+from weightrelay.worker.swarm.pending import PendingVersions
+from weightrelay.worker.swarm.snapshots import Snapshots
+from weightrelay.worker.swarm.stalls import Stalls
+
+_INLINE_BYTES = 256 << 10  # Checking less than this is quicker than waking a thread.
+_VERSIONS_KEPT = 8  # while they fit, so that a peer that was paused catches up without a relay
+
+
+class Swarm:
+    def __init__(
+        self,
+        node: RegionNode,
+        settings: Settings,
+        relays: Sources,
+        watcher: HeadWatcher,
+        buffers: Buffers,
+    ) -> None:
+        self._node, self._keys = node, relays.client.keys
+        self._relays, self._watcher, self._buffers = relays, watcher, buffers
+        self._remote = Remote(relays)
+        self._scheduler = Scheduler(timing=worker_timing(settings.min_publish_interval_s))
+        self._fetcher = Fetcher(
+            relays.client, self._scheduler, self._accept, sources_show_all=False
+        )
+        self._held = ItemSet()  # what it announces: the cache, and the snapshots
+        self._peers = Peers(
+            node.address,
+            lambda: relays.addresses,
+            self._scheduler,
+            self._fetcher,
+            self._held,
+            self._read,
+        )
+        self._cache: Cache = Cache(
+            self._held,
+            buffers,
+            lambda item: self._snapshots.holds(item),
+            self._fetcher.set_prefetching,
+        )
+        self._snapshots: Snapshots = Snapshots(buffers, self._cache, self._held)
+        self.pending = PendingVersions(
+            watcher, buffers, self._cache, self._held, self._fetcher.prefetch
+        )
+        self.stalls = Stalls(
+            relays=relays,
+            watcher=watcher,
+            buffers=buffers,
+            scheduler=self._scheduler,
+            fetcher=self._fetcher,
+            peers=self._peers,
+            pending=self.pending,
+            manifest_of=self._manifest_at_hand,
+        )
+        self._fetcher.on_message, self._fetcher.on_stalled = self._on_message, self.stalls.report
+        # The manifests to check pieces by: of snapshots, and of whatever a build has in hand.
+        self._awaited_snapshots = Recent[Attempt, Manifest](16)
+        self._building = WeakValueDictionary[Attempt, Manifest]()
+        self.changes, self.detour = self._fetcher.changes, self.stalls.detour
+        self.used_peers = False  # whether one has sent a snapshot piece since the last swap
+
+    async def run(self) -> None:
+        region, hello = self._node.region, [self._peers.hello]
+        try:
+            await gather_or_cancel(
+                self._fetcher.follow(
+                    lambda now: addresses_of(now.relays_of(region)), SERVER, hello
+                ),
+                forever("check deadlines", self._fetcher.tick),
+                forever("announce pieces", self._peers.send_announcements),
+                forever("find peers", self._peers.keep_enough),
+                forever("say what it waits for", self.stalls.say_what_it_waits_for),
+                forever("follow the log", self._follow_the_log),
+            )
+        finally:
+            await self._peers.close()
+
+    def routes(self) -> list[web.RouteDef]:
+        return [web.get("/subscribe/worker", self._peers.handle)]
+
+    @property
+    def busy_sources(self) -> list[str]:
+        state_of = self._scheduler.state_of
+        return sorted(it for it in self._fetcher.sources if state_of(it) is not State.IDLE)
+
+    # What it supplies to the builder.
+
+    async def manifest(self, attempt: Attempt) -> Manifest:
+        manifest = self._snapshots.manifests.get(attempt) or await self._take(attempt)
+        assert isinstance(manifest, Manifest)
+        return manifest
+
+    async def piece(self, step: Step, index: int) -> Piece:
+        if step.compacted:
+            self._awaited_snapshots[step.manifest.attempt] = step.manifest
+        self._building[step.manifest.attempt] = step.manifest
+        piece = await self._take(step.piece(index))
+        assert isinstance(piece, Piece)
+        try:
+            check_piece(step, index, piece)
+        except Corrupt:
+            self._cache.evict([piece.name])
+            raise
+        return piece
+
+    async def chunk(self, manifest: Manifest, index: int, out: memoryview) -> None:
+        await self._remote.chunk(manifest, index, out)
+
+    @contextlib.contextmanager
+    def prefetching(self, steps: Sequence[Step]) -> Iterator[None]:
+        """A piece spreads only through the workers that want it, so they should want it early."""
+        self._building.update((step.manifest.attempt, step.manifest) for step in steps)
+        wanted = ItemSet(name for step in steps for name in step.pieces())
+        for series in wanted.series:
+            self._fetcher.prefetch(series, wanted[series] & ~self._held[series])
+        try:
+            yield
+        finally:
+            for series in wanted.series:
+                self._fetcher.prefetch(series, 0)
+
+    def is_within_reach(self, item: Item) -> bool:
+        return self._cache.get(item) is not None or self._scheduler.is_available(item)
+
+    def offered_pieces(self, attempt: Attempt, *, compacted: bool) -> int:
+        """A bitmap of those that a source has announced, by their indexes."""
+        return self._scheduler.available(Series(attempt, compacted)) >> 1
+
+    # What the builder tells it.
+
+    def offer_span(self, manifest: Manifest, index: int) -> None:
+        self._snapshots.offer_span(manifest, index)
+
+    def on_swap(self, manifest: Manifest, former_version: int) -> None:
+        """A keyframe's pieces go now, as the buffer can supply the same bits."""
+        state = self._watcher.state
+        keyframes = [k.entry.attempt for k in state.keyframes if not k.compacted] if state else []
+
+        def is_spent(item: Item) -> bool:
+            is_of_keyframe = isinstance(item, PieceName) and (
+                item.compacted or item.attempt in keyframes
+            )
+            return is_of_keyframe or attempt_of(item).version <= former_version - _VERSIONS_KEPT
+
+        for item in [
+            it for it in self._cache.untaken if attempt_of(it).version <= manifest.version
+        ]:
+            self._cache.take(item)
+        self.used_peers = False
+        self.detour.swapped()
+        self._snapshots.offer_only(manifest, list(filter(is_spent, self._cache.taken)))
+        self.pending.drop_ended()
+
+    def clear_cache(self) -> None:
+        self._cache.evict([*self._cache.taken, *self._cache.untaken])
+
+    # Fetching.
+
+    async def _take(self, item: Item) -> Piece | Manifest:
+        if self._cache.get(item):
+            return self._cache.take(item)
+        if self._watcher.state and attempt_of(item).version < self._watcher.state.floor:
+            raise Missing(f"{item} is no longer kept")  # It went while this build was under way.
+        self._ask_relays_if_urgent(item)
+        opened = await self._fetcher.fetch(item)
+        if self._cache.get(item):
+            self._cache.take(item)
+        return opened
+
+    def _ask_relays_if_urgent(self, item: Item) -> None:
+        if not self.is_within_reach(item):
+            self.stalls.report_if_urgent(item)
+
+    async def _accept(self, source: str, item: Item, data: bytearray) -> Piece | Manifest:
+        """A snapshot piece has no signature. Only what it decodes to can vouch for it."""
+        opened: Piece | Manifest
+        if isinstance(item, PieceName) and item.compacted:
+            if (manifest := self._awaited_snapshots.get(item.attempt)) is None:
+                raise Missing(f"{item} is no longer wanted")
+            step = Step(manifest, compacted=True)
+            opened = await in_thread(None, prove_piece, step, item.index, data)
+            self.used_peers |= source not in self._relays.addresses
+        elif len(data) > _INLINE_BYTES:
+            opened = await in_thread(None, self._open_signed, item, data)
+        else:
+            opened = self._open_signed(item, data)
+        self._watcher.timeline.mark_received(attempt_of(item).version, source)
+        self._peers.note_delivery(source)
+        self.detour.delivered(item)
+        self._cache.put(item, Cached(data, opened))
+        return opened
+
+    def _open_signed(self, item: Item, data: bytearray) -> Piece | Manifest:
+        """A manifest vouches for its pieces, even if the key that signed those has been retired."""
+        if isinstance(item, Attempt):
+            return open_manifest(self._keys, item, data)
+        if (manifest := self._building.get(item.attempt)) and item.index in manifest.pieces:
+            return prove_piece(Step(manifest), item.index, data)
+        return open_signed_piece(self._keys, item, data)
+
+    def _manifest_at_hand(self, attempt: Attempt) -> Manifest | None:
+        cached = self._cache.get(attempt)
+        manifest = cached.opened if cached else self._building.get(attempt)
+        return manifest if isinstance(manifest, Manifest) else None
+
+    def _on_message(self, source: str, message: Advice) -> None:
+        if source not in self._relays.addresses:
+            return
+        if isinstance(message, PeerList):
+            self._peers.take_list(source, message.addresses)
+        elif isinstance(message, Lacking):
+            relays = [it for it in self._fetcher.sources if it in self._relays.addresses]
+            self.detour.lacking(source, message.series, relays)
+        else:
+            self.pending.add(source, message)
+
+    async def _follow_the_log(self) -> None:
+        """Nobody will announce what is older than the oldest keyframe, or a restore has dropped.
+        And a new head can make urgent what is already awaited."""
+        before = self._watcher.state
+        await self._watcher.changes.until(lambda: self._watcher.state is not before)
+        state = self._watcher.state
+        assert state is not None
+        is_restored = before is not None and state.epoch != before.epoch
+        self._fetcher.abandon(lambda attempt: is_restored or attempt.version < state.floor)
+        self.pending.drop_ended()
+        for item in self._fetcher.awaited:
+            self._ask_relays_if_urgent(item)
+
+    # Serving peers.
+
+    async def _read(self, item: Item) -> AsyncGenerator[tuple[memoryview, bool], None]:
+        cached = self._cache.get(item)
+        async for block in in_blocks(cached.data if cached else await self._snapshots.read(item)):
+            yield block
