@@ -144,7 +144,7 @@ MUTATIONS = [Mutation(*fields) for fields in [
     ("a refused item is never announced again", "roles", "transfer/uploader.py",
      "subscriber.announced.pop(message.series, None)", "pass"),
     ("a worker that is behind waits to stall", "service", "worker/swarm/stalls.py",
-     "if version and is_urgent and", "if False and"),
+     "and is_urgent\n", "and False\n"),
 ]]
 # fmt: on
 
