@@ -88,6 +88,7 @@ GRANTED = {
     | grant([MANIFEST, CHUNK, "POST /head"], "relay", "worker")
     | grant([SUBSCRIBE["relay"]], "relay")
     | grant(REPORTS, "trainer", "store", "relay", "operator")
+    | grant(["POST /forget"], "operator")
     | grant([SUBSCRIBE["worker"], "POST /goodbye"], "worker"),
     "us-worker-1": grant(HEALTH, *ROLES, "nobody", "api key", "wrong api key")
     | grant(WATCH, *ROLES, "api key")

@@ -128,6 +128,7 @@ class Relay:
                 web.get("/subscribe/worker", self._seeder.handle),
                 web.post("/goodbye", self._goodbye),
             ],
+            (Role.OPERATOR,): [web.post("/forget", self._registry.post_forget)],
             STATUS_READERS: [
                 web.get("/report", self._registry.get_report),
                 web.get(HISTORY_PATH, self._registry.get_history),
