@@ -22,4 +22,4 @@ each of its operations through Python, which was not measured.
 **Trying to break it.** A tester had SGLang round a multimodal model all the same, since it picks its dtype from `text_config` and the worker read the
 top level. The worker now follows SGLang's rule, and asks for `--dtype` if the server's overrides name one. A tester also had a sound Llama 2 refused for its
 FP32 `rotary_emb.inv_freq`, which no engine reads. That is now let through, and so is a wide tensor whose values the engine's dtype has, which costs a
-pass over such tensors at each load. Tests: `tests/worker/test_sglang_precision.py` and `test_wide_tensors_that_lose_nothing_are_served`.
+pass over such tensors at each load. Tests: `tests/worker/test_sglang_fitness.py` and `test_wide_tensors_that_lose_nothing_are_served`.

@@ -22,7 +22,7 @@ proof of the version, those queued behind 2,048 templates on SGLang's event loop
 - One proof serves all the replies that had begun when it was asked for.
 - A proof has no time limit. Only the watch decides that a server hangs, and it cuts the replies.
 
-`tests/worker/test_sglang_bursts.py` checks these. The burst, of two tokens a choice, now takes 9 s on a busy machine, against 2 s straight to SGLang.
+`tests/worker/test_sglang_bursts` checks these. The burst, of two tokens a choice, now takes 9 s on a busy machine, against 2 s straight to SGLang.
 While SGLang has a queue, these choices hold at most 64 places in it, so other requests get ahead of them.
 
 After that, about 14,500 choices matched their tag's model, through 14 swaps, a pause and two restarts of SGLang.

@@ -1,12 +1,24 @@
 """Starts SGLang as it comes. Its subprocesses import this module too."""
 
 import sys
+from collections.abc import Callable
+from typing import Any
 
 import torch
 
 # SGLang imports torchvision, whose build for CUDA expects these two beside a torch for CPUs.
 for name in ("nms", "qnms"):
     torch.library.define(f"torchvision::{name}", "(Tensor a, Tensor b, float c) -> Tensor")
+
+
+def _unpinned(make: Callable[..., Any]) -> Callable[..., Any]:
+    return lambda *given, **options: make(*given, **options | {"pin_memory": False})
+
+
+# Its LoRA asks for pinned memory even on a CPU, where torch has none. That changes no value.
+if "--enable-lora" in sys.argv:
+    torch.tensor, torch.zeros = _unpinned(torch.tensor), _unpinned(torch.zeros)
+    torch.Tensor.pin_memory = lambda it: it
 
 if __name__ == "__main__":
     from sglang.launch_server import run_server

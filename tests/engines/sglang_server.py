@@ -17,6 +17,7 @@ API_KEY = "a-key"
 _ARGUMENTS = (
     *("--device", "cpu", "--attention-backend", "torch_native", "--sampling-backend", "pytorch"),
     *("--max-total-tokens", "16384", "--disable-overlap-schedule", "--api-key", API_KEY),
+    *("--sampling-defaults", "openai"),
 )
 
 
@@ -30,6 +31,8 @@ class Server:
             "OMP_NUM_THREADS": "1",
             "SGLANG_SANITIZE_NAN_LOGITS": "1",
             "SGLANG_EXPOSE_OWN_ENV_VARS": "1",
+            "SGLANG_FORCE_STREAM_INTERVAL": "1000000000",
+            "SGLANG_RETURN_ORIGINAL_LOGPROB": "1",
             "PYTHONPATH": os.pathsep.join([f"{sys.prefix}/sglang", str(Path(__file__).parents[2])]),
         }
         self._process: subprocess.Popen[bytes] | None = None
@@ -61,7 +64,10 @@ class Server:
 
     def running(self) -> int:
         """How many sequences it is generating."""
-        return sum(it["num_running_reqs"] for it in self._ask("/v1/loads", None)["loads"])
+        return sum(it["num_running_reqs"] for it in self.get("/v1/loads")["loads"])
+
+    def get(self, route: str) -> Any:
+        return self._ask(route, None)
 
     def post(self, route: str, body: object) -> Any:
         return self._ask(route, json.dumps(body).encode())

@@ -1,4 +1,4 @@
-"""Finding SGLang's process, among stand-ins that have its command lines."""
+"""SGLang's folder, and finding its process among stand-ins that have its command lines."""
 
 import subprocess
 import sys
@@ -11,7 +11,8 @@ import pytest
 
 from tests.waiting import wait_until
 from weightrelay.errors import BadConfig
-from weightrelay.integrations.sglang.folder import check_unchanged
+from weightrelay.integrations.sglang.folder import Folder, check_unchanged
+from weightrelay.weights.layout import Layout
 
 Start = Callable[[str], int]
 LISTEN = """
@@ -55,7 +56,9 @@ def test_a_server_that_tells_other_arguments_than_it_was_given_is_found(
 ) -> None:
     def check(port: int) -> None:
         told = f"--dtype bfloat16 --model-path {tmp_path} --tp 2"
-        check_unchanged(tmp_path, "", {"launch_command": told, "port": port})
+        check_unchanged(
+            tmp_path, {"config.json": b"{}"}, "", {"launch_command": told, "port": port}
+        )
 
     old = start(command.format(tmp_path))
     replace_config(tmp_path)
@@ -72,4 +75,12 @@ def test_another_program_is_not_taken_for_the_server(
     replace_config(tmp_path)
     server = {"launch_command": f"--model-path {tmp_path}", "port": start(command)}
     with pytest.raises(BadConfig, match="restart SGLang"):
-        check_unchanged(tmp_path, "", server)
+        check_unchanged(tmp_path, {"config.json": b"{}"}, "", server)
+
+
+def test_the_tokens_that_end_a_reply_are_read_from_each_file() -> None:
+    files = {
+        "generation_config.json": b'{"eos_token_id": [1, 2]}',
+        "tokenizer_config.json": b'{"eos_token": {"content": "</s>"}}',
+    }
+    assert Folder(Path(), files, {"eos_token_id": 0}, Layout([])).end_tokens() >= {0, 1, 2, "</s>"}

@@ -27,12 +27,6 @@ def check_sizes(body: Json) -> None:
         )
 
 
-def streamed(body: Json) -> Json:
-    options = body.get("stream_options")
-    options = options if isinstance(options, dict) else {}
-    return body | {"stream": True, "stream_options": options | {"include_usage": True}}
-
-
 @contextlib.asynccontextmanager
 async def aborting(request: Request, abort: Callable[[], Awaitable[object]]) -> AsyncIterator[None]:
     """From the request's cut until the block ends, tells the server again and again to abort it.

@@ -1,4 +1,12 @@
-"""SGLang as an engine: a server that runs on the worker's host, driven by its documented routes."""
+"""SGLang as an engine: a server that runs on the worker's host, driven by its documented routes.
+
+To load:    `settings` judges the server, `folder` the files that it has read, and `fitness` a
+            version, by what `probe` has found out. `adapter` loads a LoRA adapter.
+To answer:  `requests` refuses what would do harm. `logprobs` and `endings` check a reply, and
+            `decoding` gives the text of ids.
+
+`engine` puts these in order, and `server` carries their calls.
+"""
 
 from weightrelay.integrations.sglang.engine import SglangEngine
 

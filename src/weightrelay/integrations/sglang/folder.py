@@ -1,4 +1,4 @@
-"""Whether a running SGLang was started on what its folder holds now.
+"""The folder that SGLang was started on, and whether that still holds what it has read.
 
 It reads the configuration and the tokenizer once, and can't be asked for them. So each load leaves
 a hash of the folder in the server, for the next to compare. A server that has had no load must be
@@ -6,36 +6,98 @@ younger than the files.
 """
 
 import contextlib
+import json
+import math
 import os
 import re
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
+from typing import Self
 
 import msgspec
 
 from weightrelay.errors import BadConfig
-from weightrelay.publisher.files import read_files
+from weightrelay.files.tensorfile import TensorFiles
+from weightrelay.publisher.files import QUANTIZATION_FILES, read_files
+from weightrelay.weights.adapter import base_of
 from weightrelay.weights.hashing import hash_chunk
-from weightrelay.worker.engine import Json
+from weightrelay.weights.layout import Layout
+from weightrelay.worker.engine import Json, Load
 
 _SLACK_S = 0.1  # The clocks of files and of processes tick 100 times a second.
 _MOST_WORDS_BEFORE = 8  # its arguments, such as `python -u -m sglang.launch_server`
 _LAUNCHER = re.compile(r"(sglang[._/]launch\w*(\.py)?|sglang serve)$")
 # It tells its arguments without these, or with what they stand for.
 _REWRITTEN = re.compile(r"--(config|model-type|watermark-config)[=\0][^\0]*")
+# SGLang ends a reply at these tokens too, if the tokenizer has them.
+_MORE_ENDS = ("<|eom_id|>", "<|content_model_end_sampling|>", "<|ifm|im_end|>")
+_NAMING_ENDS = ("generation_config.json", "tokenizer_config.json", "special_tokens_map.json")
 
 
-def check_unchanged(folder: Path, last_hash: str, server: Json) -> str:
-    """Returns the folder's hash. `server` is its `/server_info`."""
-    files = read_files(folder)
+@dataclass(frozen=True, slots=True)
+class Folder:
+    path: Path
+    files: dict[str, bytes]
+    config: Json
+    layout: Layout  # without any adapter
+
+    @classmethod
+    def read(cls, path: Path) -> Self:
+        """It blocks."""
+        try:
+            config = json.loads((path / "config.json").read_bytes())
+        except OSError as error:
+            why = f"can't read {error.filename}: {error.strerror}"
+            raise BadConfig(f"{why}; check model_dir") from None
+        with TensorFiles(path) as weights:
+            return cls(path, read_files(path), config, base_of(weights.layout))
+
+    @property
+    def quantized_by(self) -> str | None:
+        """The file which tells SGLang that the weights are quantized, whatever its arguments."""
+        if self.config.get("quantization_config") or self.config.get("compression_config"):
+            return "config.json"
+        return next((name for name in QUANTIZATION_FILES if name in self.files), None)
+
+    @property
+    def vocabulary_size(self) -> float:
+        size: float = (self.config.get("text_config") or self.config).get("vocab_size") or math.inf
+        return size
+
+    def end_tokens(self) -> frozenset[int | str]:
+        """No route tells them. The model's files name them by id, and the tokenizer's by text."""
+        config, ends = self.config, set[int | str](_MORE_ENDS)
+        model = config if config.get("eos_token_id") is not None else config.get("text_config")
+        for given in (model or {}, *(json.loads(self.files.get(it, "{}")) for it in _NAMING_ENDS)):
+            end = given.get("eos_token_id", given.get("eos_token"))
+            end = end.get("content") if isinstance(end, dict) else end
+            ends.update(it for it in (end if isinstance(end, list) else [end]) if it is not None)
+        return frozenset(ends)
+
+    def check_has_files_of(self, load: Load) -> None:
+        carried = load.read_files()
+        # One that carries all that a server needs means, by leaving out a file, to have none.
+        is_whole = {"config.json", "tokenizer_config.json"} <= carried.keys()
+        for name in sorted({*carried, *(self.files if is_whole else ())}):
+            own = self.path / name
+            if not (own.is_file() and own.read_bytes() == carried.get(name)):
+                raise BadConfig(
+                    f"version {load.version} has another {name} than {self.path}: stop SGLang,"
+                    " replace that folder by `weightrelay export --folder`, and start it again"
+                )
+
+
+def check_unchanged(path: Path, files: dict[str, bytes], last_hash: str, server: Json) -> str:
+    """Returns the hash of the folder's files. `server` is its `/server_info`."""
     own_hash = hash_chunk(msgspec.msgpack.encode(sorted(files.items()))).hex()
     if last_hash:
         has_changed = own_hash != last_hash
     else:
-        has_changed = _changed_at_s(folder, list(files)) > _started_at_s(server) + _SLACK_S
+        has_changed = _changed_at_s(path, list(files)) > _started_at_s(server) + _SLACK_S
     if has_changed:
-        raise BadConfig(f"{folder} has changed since SGLang read it: restart SGLang")
+        raise BadConfig(f"{path} has changed since SGLang read it: restart SGLang")
     return own_hash
 
 

@@ -1,0 +1,141 @@
+"""A version's LoRA adapter, as SGLang must be given it.
+
+SGLang has one rank and one scale for a whole adapter, and skips factors that it has no layer for.
+It joins a block's q, k and v, and its gate and up, and may drop or die of a part of such a group.
+So only the layers and models that are known to work are taken, and groups are filled with zeros.
+"""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+import msgspec
+
+from weightrelay.errors import BadConfig, BadWeights
+from weightrelay.integrations.sglang.scratch import scratch_in, write_tensors
+from weightrelay.integrations.sglang.server import Server
+from weightrelay.integrations.sglang.settings import Settings
+from weightrelay.runtime.threads import in_thread
+from weightrelay.weights.adapter import (
+    ADAPTER_FILE,
+    CONFIG_FILE,
+    PREFIX,
+    Adapter,
+    base_hash_of_data,
+    base_of,
+)
+from weightrelay.weights.layout import Layout, Tensor
+from weightrelay.worker.engine import Json, Load
+
+# Each has been seen to give the logprobs of PEFT's model.
+_MODELS = (
+    *("LlamaForCausalLM", "MistralForCausalLM", "Phi3ForCausalLM"),
+    *("Qwen2ForCausalLM", "Qwen3ForCausalLM", "Qwen3MoeForCausalLM"),
+)
+_GROUPS = {
+    "qkv_proj": ("q_proj", "k_proj", "v_proj"),
+    "o_proj": ("o_proj",),
+    "gate_up_proj": ("gate_proj", "up_proj"),
+    "down_proj": ("down_proj",),
+}
+_GROUP_OF = {it: group for group, members in _GROUPS.items() for it in (group, *members)}
+_LAYER = re.compile(rf"(model\.layers\.\d+\.(?:self_attn|mlp))\.({'|'.join(_GROUP_OF)})")
+_NAME_PREFIX = "weightrelay-"
+_MERGE = "publish with merge_lora=True, or use another engine"
+
+
+@dataclass(frozen=True, slots=True)
+class Lora:
+    name: str  # on the server. No other load's has it, so a request that names it gets no other.
+    config: Json
+    layout: Layout
+    data: dict[str, memoryview]  # of those that aren't zeros
+
+    @classmethod
+    def of(cls, load: Load, model: Json, settings: Settings) -> Self | None:
+        """None for a plain model. Raises unless this server would apply all of the adapter."""
+        if (adapter := Adapter.of(load.layout, load.data)) is None:
+            return None
+        adapter.check_is_plain("SGLang")
+        if (kind := (model.get("architectures") or [None])[0]) not in _MODELS:
+            raise BadWeights(f"SGLang is not known to apply an adapter to a {kind}: {_MERGE}")
+        paths = {path for layer in adapter.layers for path in _group_of(layer, load.layout)}
+        ranks_and_scales = {adapter.rank_and_scale(it) for it in adapter.layers}
+        if len(ranks_and_scales) > 1:
+            raise BadWeights(f"SGLang would give all layers one rank and one alpha: {_MERGE}")
+        [(rank, scale)] = ranks_and_scales
+        targets = sorted({it.rpartition(".")[2] for it in paths})
+        _check_server(settings, rank, targets)
+        config = {"peft_type": "LORA", "r": rank, "lora_alpha": scale * rank}
+        layout = _filled(adapter, load.layout, paths, rank)
+        return cls(
+            _NAME_PREFIX + load.token, config | {"target_modules": targets}, layout, adapter.data
+        )
+
+    async def load_into(self, server: Server, scratch_dir: Path) -> None:
+        with scratch_in(scratch_dir) as folder:
+            (folder / CONFIG_FILE).write_bytes(msgspec.json.encode(self.config))
+            await in_thread(None, write_tensors, folder / ADAPTER_FILE, self.layout, self.data)
+            asked = {"lora_name": self.name, "lora_path": str(folder.absolute())}
+            await server.post("/load_lora_adapter", asked)
+
+
+async def load_base(server: Server, load: Load, label: str, scratch_dir: Path) -> str:
+    """Returns the base's hash. It takes a copy without the adapter, whose names kill some models'
+    loaders."""
+
+    def write(path: Path) -> None:
+        base, starts = base_of(load.layout), load.layout.starts_bytes
+        data = {it.name: load.data[starts[it.name] :][: it.size_bytes] for it in base.tensors}
+        write_tensors(path, base, data)
+
+    with scratch_in(scratch_dir) as folder:
+        await in_thread(None, write, folder / "model.safetensors")
+        await server.update(folder, label)
+    return await in_thread(None, base_hash_of_data, load.layout, load.data)
+
+
+async def unload_adapters(server: Server) -> None:
+    """Those of earlier loads, also by a worker that has since been restarted."""
+    for model in (await server.get("/v1/models"))["data"]:
+        if model.get("parent") and model["id"].startswith(_NAME_PREFIX):
+            await server.post("/unload_lora_adapter", {"lora_name": model["id"]})
+
+
+def _group_of(layer: str, layout: Layout) -> list[str]:
+    if not (found := _LAYER.fullmatch(layer)) or f"{layer}.weight" not in layout.starts_bytes:
+        raise BadWeights(
+            f"SGLang is known to adapt only attention and dense MLPs, and not {layer}: {_MERGE}"
+        )
+    block, name = found.groups()
+    return [layer] if name in _GROUPS else [f"{block}.{it}" for it in _GROUPS[_GROUP_OF[name]]]
+
+
+def _filled(adapter: Adapter, version: Layout, paths: set[str], rank: int) -> Layout:
+    shapes, dtype = {it.name: it.shape for it in version.tensors}, adapter.layout.tensors[0].dtype
+    wanted: dict[str, tuple[int, ...]] = {}
+    for path in paths:
+        outputs, inputs = shapes[f"{path}.weight"]
+        pair = {
+            f"{PREFIX}{path}.lora_A.weight": (rank, inputs),
+            f"{PREFIX}{path}.lora_B.weight": (outputs, rank),
+        }
+        # SGLang would die of another shape, at the first request.
+        if path in adapter.layers and any(shapes.get(it) != pair[it] for it in pair):
+            raise BadWeights(f"the adapter's factors don't fit {path}: publish the PEFT model")
+        wanted |= pair
+    zeros = (Tensor(name, dtype, it) for name, it in wanted.items() if name not in shapes)
+    return Layout([*adapter.layout.tensors, *zeros])
+
+
+def _check_server(settings: Settings, rank: int, targets: list[str]) -> None:
+    offered = {_GROUP_OF.get(it, it) for it in settings.get("lora_target_modules") or ()}
+    has_targets = "all" in offered or offered >= {_GROUP_OF[it] for it in targets}
+    if not (
+        settings.get("enable_lora") and has_targets and (settings.get("max_lora_rank") or 0) >= rank
+    ):
+        raise BadConfig(
+            "the version has a LoRA adapter: start SGLang with --enable-lora"
+            f" --max-lora-rank {rank} --lora-target-modules {' '.join(targets)}"
+        )

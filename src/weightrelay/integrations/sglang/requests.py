@@ -1,0 +1,129 @@
+"""Requests that SGLang must not be sent: it would die of them, or answer them wrongly."""
+
+import re
+from typing import Annotated, Any
+
+import msgspec
+
+from weightrelay.errors import Rejected
+from weightrelay.integrations.sglang.settings import MEDIA_CACHE, SANITIZE, Settings
+from weightrelay.integrations.streams import check_sizes
+from weightrelay.worker.engine import Json
+
+# Each would let tokens depend on other weights, or on what another version left behind.
+_FORBIDDEN = ("lora_path", "session_id", "session_params", "bootstrap_host", "bootstrap_room")
+# A pattern may backtrack for ever, and it aborts every request that a `rid` is a prefix of.
+_HARMFUL = ("stop_regex", "rid")
+_GRAMMARS = ("regex", "ebnf", "json_schema")
+_PATTERN = re.compile(rb'"pattern":"|"patternProperties":\{')  # in a JSON schema
+# SGLang indexes the vocabulary by these unchecked, and dies of one that is too large.
+_INDEXES = ("prompt", "input_ids", "stop_token_ids", "logprobs", "top_logprobs")
+
+_Count = Annotated[int, msgspec.Meta(ge=-1, le=1 << 30)]
+
+
+class _Numbers(msgspec.Struct):
+    """SGLang would take these as strings too, and puts them unchecked into tensors of 32 bits."""
+
+    prompt: str | list[Any] | None = None
+    echo: bool | None = None
+    input_ids: list[int] | None = None
+    stop_token_ids: list[int] | None = None
+    logprobs: bool | int | None = None
+    top_logprobs: int | None = None
+    top_k: _Count | None = None
+    max_tokens: _Count | None = None
+    max_completion_tokens: _Count | None = None
+    min_tokens: _Count | None = None
+    routed_experts_start_len: _Count | None = None
+    n: Annotated[int, msgspec.Meta(ge=1, le=4096)] | None = None
+    # One beyond FP32 would make the probabilities NaN.
+    temperature: Annotated[float, msgspec.Meta(le=1e4)] | None = None
+    logit_bias: dict[str, Annotated[float, msgspec.Meta(ge=-1e4, le=1e4)]] | None = None
+    repetition_penalty: Annotated[float, msgspec.Meta(ge=1e-3)] | None = None
+
+
+def check_request(body: Json, settings: Settings, vocabulary_size: float, sees: bool) -> None:
+    """`sees` is whether SGLang has loaded all of the model's encoders, if it has any."""
+    if used := [option for option in _FORBIDDEN if body.get(option) is not None]:
+        raise Rejected(f"with {used[0]} a reply could not be tagged: leave it out")
+    if used := [option for option in _HARMFUL if body.get(option) is not None]:
+        raise Rejected(f"with {used[0]} a request could stop everyone's: leave it out")
+    if body.get("prompt_embeds") is not None:
+        raise Rejected("SGLang would ignore prompt_embeds: give text or token ids")
+    has_media = _has_media(body)
+    if has_media and not sees:
+        raise Rejected("SGLang has not loaded all of this model's encoders: send only text")
+    # It keeps the embeddings of images, and neither a flush nor a load drops them.
+    if has_media and settings.variable(MEDIA_CACHE) != "0":
+        raise Rejected(
+            "SGLang could answer from an older version's embedding of an image: send only"
+            f" text, or start it with {MEDIA_CACHE}=0"
+        )
+    check_sizes(body)
+    _check_numbers(body, vocabulary_size)
+    if not settings.is_on(SANITIZE) and _may_bar_every_token(body, vocabulary_size):
+        raise Rejected(
+            "a grammar, a constrained tool, or min_tokens may leave no token to pick, and"
+            f" SGLang would die: start it with {SANITIZE}=1"
+        )
+
+
+def callable_tools(body: Json) -> list[Any]:
+    """A message may bring tools too."""
+    if body.get("tool_choice") == "none":
+        return []
+    messages = body.get("messages")
+    parts = [body, *messages] if isinstance(messages, list) else [body]
+    lists = [it.get("tools") for it in parts if isinstance(it, dict)]
+    return [tool for tools in lists if isinstance(tools, list) for tool in tools]
+
+
+def _may_bar_every_token(body: Json, vocabulary_size: float) -> bool:
+    """Only running a client's grammar would tell whether it has a dead end. SGLang's own grammars
+    have one at their last token, if `min_tokens` bars that."""
+    tools, form = callable_tools(body), body.get("response_format") or {}
+    kind = form.get("type") if isinstance(form, dict) else None
+    if any(map(body.get, _GRAMMARS)) or kind not in (None, "text", "json_object"):
+        return True
+    if tools and (body.get("tool_choice") not in (None, "auto") or any(map(_has_grammar, tools))):
+        return True
+    bars_most = len(body.get("stop_token_ids") or ()) > vocabulary_size / 2
+    return bool(body.get("min_tokens") and (tools or kind == "json_object" or bars_most))
+
+
+def _has_grammar(tool: object) -> bool:
+    """Some servers make a grammar even of a tool that is not strict, its patterns included."""
+    function = tool.get("function") if isinstance(tool, dict) else None
+    is_strict = isinstance(function, dict) and bool(function.get("strict"))
+    return is_strict or bool(_PATTERN.search(msgspec.json.encode(tool)))
+
+
+def _has_media(body: Json) -> bool:
+    try:
+        contents = [message.get("content") for message in body.get("messages", ())]
+        parts = [part for each in contents if not isinstance(each, str) for part in each or ()]
+        return any(part["type"] not in ("text", "thinking") for part in parts)
+    except (AttributeError, KeyError, TypeError):
+        raise Rejected("give messages as a list, each with a text or a list of parts") from None
+
+
+def _check_numbers(body: Json, vocabulary_size: float) -> None:
+    try:
+        numbers = msgspec.convert(body, _Numbers)
+        if isinstance(prompt := numbers.prompt, list) and not all(
+            isinstance(it, str) for it in prompt
+        ):
+            is_nested = isinstance(prompt[0], list)
+            msgspec.convert(prompt, list[list[int]] if is_nested else list[int])
+    except msgspec.ValidationError as error:
+        raise Rejected(f"check the request's numbers: {error}") from None
+    for option in _INDEXES:
+        if not _is_below(body.get(option), vocabulary_size):
+            raise Rejected(f"this model has {vocabulary_size} tokens: check {option}")
+
+
+def _is_below(ids: object, limit: float) -> bool:
+    if isinstance(ids, list):
+        return all(_is_below(each, limit) for each in ids)
+    return not isinstance(ids, int | float) or 0 <= ids < limit

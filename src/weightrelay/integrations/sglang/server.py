@@ -1,0 +1,79 @@
+"""The worker's connection to SGLang."""
+
+import asyncio
+from http import HTTPStatus
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+import msgspec
+
+from weightrelay.errors import BadConfig
+from weightrelay.integrations.streams import broken_as_unavailable, posting
+from weightrelay.worker.engine import Json
+
+_NAME = "SGLang"
+_ANSWER_S = 10.0
+_KEEP_ALIVE_S = 3.0  # SGLang closes an idle connection after 5 s.
+
+
+class Server:
+    def __init__(self, url: str, key_file: str) -> None:
+        try:
+            self._headers = {"Authorization": f"Bearer {Path(key_file).read_text().strip()}"}
+        except OSError as error:
+            raise BadConfig(
+                f"can't read {key_file}: {error.strerror}; check api_key_file"
+            ) from None
+        self._session = aiohttp.ClientSession(
+            url,
+            connector=aiohttp.TCPConnector(limit=0, keepalive_timeout=_KEEP_ALIVE_S),
+            timeout=aiohttp.ClientTimeout(),
+        )
+
+    async def get(self, route: str) -> Json:
+        with broken_as_unavailable(_NAME):
+            asking = self._session.get(route, headers=self._headers)
+            async with asyncio.timeout(_ANSWER_S), asking as reply:
+                if reply.status == HTTPStatus.UNAUTHORIZED:
+                    raise BadConfig("SGLang has another --api-key than api_key_file holds")
+                reply.raise_for_status()
+                found: Json = await reply.json()
+                return found
+
+    async def post(self, route: str, body: Json) -> Any:
+        """Has no time limit: a server that hangs fails `holds`, and the worker then cuts this."""
+        async with posting(_NAME, self._session, route, body, self._headers) as reply:
+            data = await reply.read()
+            return msgspec.json.decode(data) if reply.content_type == "application/json" else None
+
+    async def is_open(self) -> bool:
+        """Whether it answers a caller that has no key."""
+        with broken_as_unavailable(_NAME):
+            async with asyncio.timeout(_ANSWER_S), self._session.get("/model_info") as reply:
+                return reply.ok
+
+    async def label(self) -> str:
+        """Its `weight_version`, which a restart loses."""
+        return str((await self.get("/model_info")).get("weight_version"))
+
+    async def update(self, folder: Path, label: str, flush: bool = True) -> None:
+        """Copies the folder's tensors over its own, and takes the label in the same call."""
+        update = {
+            "model_path": str(folder.absolute()),
+            "load_format": "safetensors",  # even if it was started on dummy weights
+            "weight_version": label,
+            "flush_cache": flush,
+        }
+        await self.post("/update_weights_from_disk", update)
+
+    async def abort_all(self) -> None:
+        await self.post("/abort_request", {"abort_all": True})
+
+    async def texts_of(self, ids: list[list[int]], skips_special: object) -> list[str]:
+        asked = {"tokens": ids, "skip_special_tokens": skips_special}
+        texts: list[str] = (await self.post("/v1/detokenize", asked))["text"]
+        return texts
+
+    async def close(self) -> None:
+        await self._session.close()
