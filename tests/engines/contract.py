@@ -15,7 +15,7 @@ import mmap
 import secrets
 import shutil
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -213,7 +213,9 @@ class Contract:
         assert choices(chunks)[0]["message"]["role"] == "assistant"
         assert ids(chunks) == driver.subject.expected(version, prompt_ids(chunks), TOKENS)
         so_far = prompt_ids(chunks) + ids(chunks)
-        more = ids(driver.ask(load, prompt=so_far))
+        # As `segments` asks, since they may end inside a character.
+        request = replace(driver.request(load, prompt=so_far), wants_text=False)
+        more = ids(driver.run(driver.collect(request)))
         assert more == driver.subject.expected(version, so_far, TOKENS)
 
     def test_several_choices_each_finish(self, driver: Driver) -> None:
