@@ -180,6 +180,30 @@ def test_weights_that_do_not_fit_are_named(
         start().load(edited(model, tmp_path / "unfit", edit))
 
 
+def test_a_releases_spare_tensors_are_passed_over(start: Start, tmp_path: Path) -> None:
+    plain = save(tiny_model(1, num_nextn_predict_layers=1), tmp_path / "plain")
+    draft = {"model.layers.2.eh_proj.weight": torch.rand(3, 3)}
+    load = (driver := start()).load(edited(plain, tmp_path / "release", lambda t: t.update(draft)))
+    chunks = driver.ask(load, prompt=PROMPT, logprobs=0)
+    assert (ids(chunks), logprobs(chunks)) == fresh_answer(plain, 8)
+
+
+def _renumber_an_expert(tensors: dict[str, Any]) -> None:
+    for name in [it for it in tensors if ".experts.0." in it]:
+        tensors[name.replace(".experts.0.", ".experts.2.")] = tensors.pop(name)
+
+
+@pytest.mark.parametrize(
+    "edit", [_renumber_an_expert, lambda t: t.update({"norm.weight": 2 * t["model.norm.weight"]})]
+)
+def test_tensors_that_transformers_would_misplace_or_drop_in_silence_are_refused(
+    start: Start, tmp_path: Path, edit: Any
+) -> None:
+    plain = save(tiny_model(1, "mixtral", num_local_experts=2), tmp_path / "plain")
+    with pytest.raises(BadWeights, match=r"0\.w1\.weight is missing|norm\.weight has no place"):
+        start().load(edited(plain, tmp_path / "odd", edit))
+
+
 def test_files_come_from_the_version_or_else_from_model_dir(
     start: Start, model: Path, tmp_path: Path
 ) -> None:

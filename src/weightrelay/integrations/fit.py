@@ -44,6 +44,7 @@ class Fit(msgspec.Struct, frozen=True):
     misshapen: dict[str, list[int]] = {}  # with the shape that the model has
     stray: list[str] = []  # The model has no place for these, and they aren't spare.
     spare: list[str] = []  # Releases have these, and the policy doesn't depend on them.
+    placeless: list[str] = []  # Those of the spare ones that the model doesn't hold.
     copies: dict[str, str] = {}  # The configuration ties each to another, which it must equal.
     # Several of a checkpoint's tensors in one, as a state dict has a layer's experts.
     fused: list[str] = []
@@ -189,6 +190,7 @@ def _compare(model: Any, config: Json, shapes: Shapes) -> Fit:
         },
         stray=sorted(set(extra).difference(spare)),
         spare=sorted({*spare, *_spare(places, {})}),
+        placeless=spare,
         copies={given[it]: given[ties[it]] for it in ties if it in given and ties[it] in given},
         fused=[name for name, place in places.items() if place not in saved],
         towers=_towers(model, places | {it: it for it in missing}),

@@ -10,6 +10,7 @@ from math import prod
 import numpy as np
 
 from weightrelay.errors import BadConfig
+from weightrelay.weights.adapter import is_adapter
 from weightrelay.weights.arrays import as_array, numpy_dtype
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Layout, Tensor
@@ -22,10 +23,11 @@ _VALUES_AT_ONCE = 1 << 20
 
 
 def dtype_for(layout: Layout, given: str | None) -> str:
-    """That of most weights, unless the operator has given one. Raises if that would round them."""
+    """That of most of the base, unless the operator gave one. Raises if that would round it."""
     sizes = Counter[str]()
     for tensor in _floats(layout):
-        sizes[str(tensor.dtype.array_name)] += prod(tensor.shape)
+        if not is_adapter(tensor.name):
+            sizes[str(tensor.dtype.array_name)] += prod(tensor.shape)
     own = max(sizes, key=sizes.__getitem__, default=None)
     if given in (None, "auto"):
         return own or "auto"

@@ -12,6 +12,7 @@ import math
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 from typing import Any, Self
 
@@ -20,13 +21,15 @@ import msgspec
 from weightrelay.errors import BadWeights
 from weightrelay.weights.hashing import HASH_BYTES, hash_chunk, hash_weights
 from weightrelay.weights.header import PAGE_BYTES, encode_header
-from weightrelay.weights.layout import Chunk, Layout
+from weightrelay.weights.layout import Chunk, Layout, Tensor
 
 PREFIX = "base_model.model."
 CONFIG_TENSOR = f"{PREFIX}lora_config"
 # In a folder, beside the base's files.
 CONFIG_FILE = "adapter_config.json"
 ADAPTER_FILE = "adapter_model.safetensors"
+# A setting of our own. It says that the trainer adds LoRA to parameters, such as experts, in FP32.
+PARAMETERS_DTYPE = "target_parameters_dtype"
 
 _FACTOR = re.compile(rf"{re.escape(PREFIX)}(.+)\.lora_(?:[AB]\.weight|embedding_[AB])")
 # With any other, PEFT changes the base as it loads the adapter.
@@ -89,11 +92,12 @@ def _hash_base(layout: Layout, hash_of: Callable[[Chunk], bytes]) -> str:
     return hash_weights(base_of(layout), b"".join(map(hash_of, chunks)))
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(frozen=True)
 class Adapter:
     config: dict[str, Any]  # as in CONFIG_FILE
     layout: Layout  # of its tensors
     data: dict[str, memoryview]  # of each, in the version's buffer
+    base: Layout
 
     @classmethod
     def of(cls, layout: Layout, data: memoryview) -> Self | None:
@@ -110,7 +114,7 @@ class Adapter:
             )
         if not views or len(own) == len(layout.weights.tensors):
             raise BadWeights("it is only a part of a LoRA model: publish the base and the adapter")
-        return cls(parse_config(bytes(config)), adapter_of(layout), views)
+        return cls(parse_config(bytes(config)), adapter_of(layout), views, base_of(layout))
 
     @property
     def layers(self) -> list[str]:
@@ -121,6 +125,18 @@ class Adapter:
     @property
     def most_rank(self) -> int:
         return int(max([self.config["r"], *(self.config.get("rank_pattern") or {}).values()]))
+
+    def factors(self, layer: str) -> tuple[Tensor, Tensor]:
+        """A and B. Raises BadWeights unless they are a pair of matrices."""
+        for names in ("lora_A.weight", "lora_B.weight"), ("lora_embedding_A", "lora_embedding_B"):
+            a, b = (self._tensors.get(f"{PREFIX}{layer}.{name}") for name in names)
+            if a and b and len(a.shape) == len(b.shape) == 2 and a.shape[0] == b.shape[1]:
+                return a, b
+        raise BadWeights(f"the LoRA on {layer} is no pair of matrices: use the transformers engine")
+
+    @cached_property
+    def _tensors(self) -> dict[str, Tensor]:
+        return {tensor.name: tensor for tensor in (*self.base.tensors, *self.layout.tensors)}
 
     def rank_and_scale(self, path: str) -> tuple[int, float]:
         """Of a layer, or of a parameter that is adapted directly. It adds `scale * B @ A`."""
@@ -145,6 +161,13 @@ class Adapter:
                 f"{engine} serves only plain LoRA, and this adapter has {extras[0]}: use the"
                 " transformers engine, or publish a merged model"
             )
+        for layer in self.layers:  # An engine would fill up factors that are too small with zeros.
+            (a, b), weight = self.factors(layer), self._tensors.get(f"{layer}.weight")
+            is_unpacked = weight and weight.dtype.exponent_bits and weight.dtype.bits >= 8
+            if weight and is_unpacked and sorted(weight.shape) != sorted((a.shape[1], b.shape[0])):
+                raise BadWeights(
+                    f"the LoRA on {layer} doesn't fit it: publish it with its own base"
+                )
 
     def write(self, folder: Path) -> None:
         """As PEFT would save it. The folder must exist."""

@@ -6,7 +6,7 @@ is missing just as it would for a checkpoint. The next version then only needs i
 
 import os
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import torch
@@ -14,17 +14,29 @@ import transformers
 from transformers.cache_utils import DynamicLayer, DynamicSlidingWindowLayer
 
 from weightrelay.errors import BadConfig, BadWeights, Rejected
+from weightrelay.integrations.fit import fit_of, refusal
 from weightrelay.integrations.precision import beyond, dtype_for
 from weightrelay.integrations.tokenizer import check_has_tokenizer
+from weightrelay.integrations.transformers.adapter import dtype_under, fill, inject
 from weightrelay.integrations.transformers.batch import Batch, can_pad
 from weightrelay.integrations.transformers.choices import Vocabulary
 from weightrelay.integrations.transformers.options import Asked, Chat, EngineOptions
 from weightrelay.runtime.logging import logger
 from weightrelay.runtime.threads import core_count
+from weightrelay.weights.adapter import Adapter, base_hash, base_hash_of_data, is_adapter
+from weightrelay.weights.difference import some_of
 from weightrelay.worker.engine import Load
 
 _DEFAULT_CONTEXT_TOKENS = 2048
 _BYTES_PER_TOKEN = 16  # the most that a prompt may have: usual text has about 4
+
+
+class _Place(NamedTuple):
+    """One of the model's tensors, which is a view of the version's of that name."""
+
+    name: str
+    tensor: torch.Tensor
+    view: tuple[Any, ...]  # its dtype, shape, strides and offset there
 
 
 class Policy:
@@ -32,15 +44,23 @@ class Policy:
         if options.threads or "OMP_NUM_THREADS" not in os.environ:
             torch.set_num_threads(options.threads or core_count())
         transformers.logging.disable_progress_bar()
-        self._made_from = load.layout, load.read_files()
+        self._made_from, adapter = _made_from(load), Adapter.of(load.layout, load.data)
         folder, tensors = _find_folder(load, options), _view_tensors(load)
         self._tokenizer = transformers.AutoTokenizer.from_pretrained(
             folder, trust_remote_code=False
         )
-        self.model = _build_exactly(folder, tensors, load, options.dtype)
+        base = _without_spares(folder, {n: it for n, it in tensors.items() if not is_adapter(n)})
+        self.model = _build_exactly(folder, base, load, dtype_under(adapter, options.dtype))
+        self._dtype = self.model.dtype
+        self._places, self._has_copies = _find_places(self.model, base)
+        self._adapter_places = inject(adapter, self.model) if adapter else {}
+        fill(self._adapter_places, tensors, self._dtype)
         self._pads = can_pad(self.model)
-        self._places = _find_places(self.model, tensors)
-        if self._places is None:
+        # Of the base that those are copies of, if the next version is likely to have it too.
+        self._copied: str | None = None
+        if self._has_copies and adapter:
+            self._copied = base_hash_of_data(load.layout, load.data)
+        elif self._has_copies:
             logger.warning("transformers converts these weights, so each load may make a copy")
         text = self.model.config.get_text_config()
         self._size: int = text.vocab_size
@@ -54,7 +74,7 @@ class Policy:
 
     def fits(self, load: Load) -> bool:
         """Whether that version differs from this one in its bits alone."""
-        return self._made_from == (load.layout, load.read_files())
+        return self._made_from == _made_from(load)
 
     def copy_weights(self) -> None:
         """Afterwards nothing points into the buffer, until the next `move_to`."""
@@ -63,11 +83,13 @@ class Policy:
 
     def move_to(self, load: Load) -> bool:
         """False if the model has to be built again."""
-        if self._places is None or not self.fits(load):
+        if not self.fits(load) or (self._has_copies and not self._has_base_of(load)):
             return False
         tensors = _view_tensors(load)
-        for name, place in self._places:
-            place.data = tensors[name]
+        for place in self._places:
+            dtype, *where = place.view
+            place.tensor.data = tensors[place.name].view(dtype).as_strided(*where)
+        fill(self._adapter_places, tensors, self._dtype)
         return True
 
     def new_batch(self) -> Batch:
@@ -85,6 +107,9 @@ class Policy:
         if max(ids + ([] if index else [*asked.logit_bias, *asked.stop_token_ids])) >= self._size:
             raise Rejected(f"this model's token ids are below {self._size}: check yours")
         return ids
+
+    def _has_base_of(self, load: Load) -> bool:
+        return bool(self._copied) and self._copied == base_hash(load.layout, load.chunk_hashes)
 
     def _check_size(self, text: bytes) -> None:
         """Before the work, which holds up the model's thread for seconds with each megabyte."""
@@ -107,6 +132,11 @@ class Policy:
             **asked.chat_template_kwargs,
         )
         return list(self._tokenizer.encode(text, add_special_tokens=False))
+
+
+def _made_from(load: Load) -> object:
+    adapter = Adapter.of(load.layout, load.data)
+    return load.layout, load.read_files(), adapter and adapter.config
 
 
 def _find_folder(load: Load, options: EngineOptions) -> Path:
@@ -137,12 +167,23 @@ def _view_tensors(load: Load) -> dict[str, torch.Tensor]:
     return tensors
 
 
+def _without_spares(folder: Path, tensors: dict[str, torch.Tensor]) -> dict[str, torch.Tensor]:
+    """transformers names most tensors that it has no place for, but stacks experts whatever their
+    numbers are. And it knows the spare tensors of only some releases."""
+    config = msgspec.json.decode((folder / "config.json").read_bytes())
+    fit = fit_of(config, {name: it.shape for name, it in tensors.items()})
+    if fit.stray:
+        raise refusal(fit.faults())
+    spare = set(fit.spare if fit.unknown else fit.placeless)
+    return {name: it for name, it in tensors.items() if name not in spare}
+
+
 def _build_exactly(
     folder: Path, tensors: dict[str, torch.Tensor], load: Load, given: str | None
 ) -> Any:
     """In the dtype of most weights, or else in FP32 if transformers would round the others."""
     for dtype in [dtype_for(load.layout, given), *(() if given else ["float32"])]:
-        wider = {tensor.name for tensor in beyond(dtype, load)}
+        wider = {tensor.name for tensor in beyond(dtype, load)} & tensors.keys()
         copies = _cast({n: it for n, it in tensors.items() if n not in wider}, dtype)
         model = _build(folder, tensors | copies, dtype)
         load.undo_writes()  # As it is built, a model may "initialize" a part of its weights.
@@ -185,7 +226,7 @@ def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
         ("has the wrong shape in", [name for name, *_ in report["mismatched_keys"]]),
     ):
         if names:
-            some = ", ".join(sorted(names)[:3]) + (", ..." if len(names) > 3 else "")
+            some = some_of(sorted(names))
             raise BadWeights(
                 f"the version {problem} {some}: publish what its config.json describes"
             )
@@ -195,19 +236,19 @@ def _build(folder: Path, tensors: dict[str, torch.Tensor], dtype: str) -> Any:
     return model.eval().requires_grad_(False)
 
 
-def _find_places(
-    model: Any, tensors: dict[str, torch.Tensor]
-) -> list[tuple[str, torch.Tensor]] | None:
-    """Which of the version's tensors each of the model's is, unless any was converted or unused."""
-
-    def identity(tensor: torch.Tensor) -> object:
-        return tensor.data_ptr(), tensor.dtype, tensor.shape, tensor.stride()
-
-    names = {identity(tensor): name for name, tensor in tensors.items()}
-    held = model.state_dict(keep_vars=True).values()
-    if {identity(place) for place in held} != names.keys():
-        return None
-    return [(names[identity(place)], place) for place in held]
+def _find_places(model: Any, tensors: dict[str, torch.Tensor]) -> tuple[list[_Place], bool]:
+    """The model's tensors that lie in the buffer, and whether it took any of the version's
+    otherwise: converted, or tied to another for being equal to it."""
+    names = {it.untyped_storage().data_ptr(): name for name, it in tensors.items() if it.numel()}
+    places, has_copies = [], False
+    for held in model.state_dict(keep_vars=True).values():
+        name = names.get(held.untyped_storage().data_ptr())
+        if name is None:
+            has_copies = True
+        else:
+            view = held.dtype, held.shape, held.stride(), held.storage_offset()
+            places.append(_Place(name, held, view))
+    return places, has_copies or {place.name for place in places} != set(names.values())
 
 
 def _eos_ids(folder: Path, config: Any, tokenizer: Any) -> frozenset[int]:
