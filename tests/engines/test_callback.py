@@ -29,6 +29,7 @@ from weightrelay.errors import BadWeights
 from weightrelay.integrations.callback import PublishCallback
 from weightrelay.local.launcher import LocalCluster
 from weightrelay.protocol.freshness import MAX_BEHIND
+from weightrelay.weights.adapter import CONFIG_TENSOR, is_adapter
 
 
 class AtSteps(transformers.TrainerCallback):  # type: ignore[misc]
@@ -83,9 +84,13 @@ def test_grpo_publishes_every_step(launch: Launch, tmp_path: Path, lora: bool) -
         processing_class=training.tiny_tokenizer(),
         callbacks=[callback],
     ).train()
-    expected = saved(model.merge_and_unload() if lora else model, tmp_path)
-    assert served(local, callback) == (4, "3", expected)
-    assert expected != before
+    version, step, tensors = served(local, callback)
+    assert tensors != before
+    if lora:
+        assert tensors.pop(CONFIG_TENSOR)
+        expected = bits_of(peft.get_peft_model_state_dict(model.bfloat16()))
+        expected |= saved(model.unload(), tmp_path)
+    assert (version, step, tensors) == (4, "3", expected if lora else saved(model, tmp_path))
 
 
 def test_training_goes_on_while_a_version_is_stored(launch: Launch, tmp_path: Path) -> None:
@@ -228,8 +233,8 @@ def test_torchrun_ranks_give_the_hashes_of_one_process(launch: Launch, tmp_path:
     subprocess.run(command, check=True)
     trained = transformers.AutoModelForCausalLM.from_pretrained(tmp_path / "trained")
     with weightrelay.Publisher(config) as publisher:
-        models = trained, *training.to_shard()
-        hashes = [publisher.publish(it, dtype="bfloat16", new_layout=True).hash for it in models]
+        hashes = [publisher.publish(trained, dtype="bfloat16", new_layout=True).hash]
+        hashes += training.hashes_of(publisher, [*training.to_shard(), with_lora(tiny_model())])
     assert [(tmp_path / f"hashes.{rank}").read_text().split() for rank in (0, 1)] == [hashes] * 2
 
 
@@ -246,7 +251,7 @@ def test_lora_is_merged_without_touching_the_model(tmp_path: Path) -> None:
     model = with_lora(tiny_model(attention_bias=True), modules_to_save=["norm"], lora_alpha=24)
     model.model.model.norm.modules_to_save.default.weight.data += 1
     before = bits_of(model.state_dict())
-    merged = published(model, "bfloat16")
+    merged = published(model, "bfloat16", merge_lora=True)
     assert bits_of(model.state_dict()) == before
     assert merged == saved(model.merge_and_unload(), tmp_path)
 
@@ -259,7 +264,8 @@ def test_lora_that_is_disabled_but_still_merged_is_refused() -> None:
 
 def test_replicated_layers_each_have_all_their_tensors() -> None:
     model = with_lora(tiny_model(), target_modules=["q_proj"], layer_replication=[(0, 2), (1, 2)])
-    assert published(model).keys() == published(tiny_model(num_hidden_layers=3)).keys()
+    base = {name for name in published(model) if not is_adapter(name)}
+    assert base == published(tiny_model(num_hidden_layers=3)).keys()
 
 
 def test_layers_that_share_a_weight_each_get_their_own_lora() -> None:
@@ -267,7 +273,7 @@ def test_layers_that_share_a_weight_each_get_their_own_lora() -> None:
     plain = tiny_model()
     first, second = (it.self_attn.q_proj for it in plain.model.layers[:2])
     second.weight = first.weight
-    merged = published(model := with_lora(plain, target_modules=["q_proj"]))
+    merged = published(model := with_lora(plain, target_modules=["q_proj"]), merge_lora=True)
     for index, layer in enumerate(it.self_attn.q_proj for it in model.model.model.layers[:2]):
         name = f"model.layers.{index}.self_attn.q_proj.weight"
         assert (
@@ -275,22 +281,27 @@ def test_layers_that_share_a_weight_each_get_their_own_lora() -> None:
         )
 
 
-@pytest.mark.parametrize("options", [{"use_dora": True}, {"target_modules": ["embed_tokens"]}])
-def test_other_adapters_are_refused(options: dict[str, Any]) -> None:
-    with pytest.raises(BadWeights, match="merge_and_unload"):
-        published(with_lora(tiny_model(), **options))
+def test_other_adapters_are_refused() -> None:
+    config = peft.IA3Config(target_modules=["k_proj"], feedforward_modules=[])
+    for adapt in (peft.get_peft_model, lambda it, how: peft.inject_adapter_in_model(how, it)):
+        with pytest.raises(BadWeights, match="merge_and_unload"):
+            published(adapt(tiny_model(), config))
 
 
 def test_lora_has_the_plain_names_whichever_way_peft_has_wrapped_it() -> None:
     def model() -> Any:
         return tiny_model("gpt_neox", tie_word_embeddings=False)  # Its checkpoint renames the head.
 
-    lora, plain = peft.LoraConfig(target_modules=["dense"]), published(model())
+    lora = peft.LoraConfig(target_modules=["dense"])
+    plain = published(peft.get_peft_model(model(), lora))
+    assert published(model()).items() < plain.items()
+    assert published(peft.inject_adapter_in_model(lora, model())) == plain
     assert published(peft.get_peft_model(model(), lora, mixed=True)) == plain
     assert published(peft.LoraModel(model(), lora, "default")) == plain
     with warnings.catch_warnings(action="ignore"):  # PEFT warns of it, and goes on.
         twice = peft.get_peft_model(peft.get_peft_model(model(), lora), lora)
-    assert published(twice) == plain
+    assert published(twice).keys() == plain.keys()
+    assert published(twice, merge_lora=True) == published(model())
 
 
 def test_an_adapter_that_replaces_the_attention_is_refused() -> None:
@@ -314,7 +325,7 @@ def test_lora_is_not_merged_into_fp8_weights() -> None:
     layer = next(it for it in model.modules() if hasattr(it, "base_layer"))
     layer.base_layer.to(torch.float8_e4m3fn)
     with pytest.raises(BadWeights, match="quantised weight"):
-        published(model)
+        published(model, merge_lora=True)
 
 
 def test_tensor_parallel_shards_that_are_plain_tensors_are_refused() -> None:
@@ -365,12 +376,20 @@ def test_the_configuration_ties_a_head_only_if_it_is_left_out(
     launch: Launch, tmp_path: Path
 ) -> None:
     local = launch(settings=QUICK)
-    for options in {}, {"modules_to_save": ["lm_head"]}, {"target_modules": ["lm_head"]}:
-        callback = PublishCallback(local.config_path, new_layout=True)
+    cases: list[tuple[dict[str, Any], bool, bool]] = [
+        ({}, True, False),
+        ({"modules_to_save": ["lm_head"]}, False, True),
+        ({"trainable_token_indices": [3]}, False, True),
+        ({"target_modules": ["lm_head"]}, False, False),
+        ({"target_modules": ["lm_head"]}, True, True),
+        ({"target_modules": ["embed_tokens"]}, True, True),
+    ]
+    for options, merges, has_head in cases:
+        callback = PublishCallback(local.config_path, new_layout=True, merge_lora=merges)
         make_trainer(with_lora(tiny_model(), **options), tmp_path, [callback], max_steps=1).train()
-        assert ("lm_head.weight" in served(local, callback)[2]) == bool(options)
+        assert ("lm_head.weight" in served(local, callback)[2]) == has_head
         with weightrelay.attach(local.config_path, "us-worker-1").pin() as weights:
-            assert json.loads(weights.files["config.json"])["tie_word_embeddings"] != bool(options)
+            assert json.loads(weights.files["config.json"])["tie_word_embeddings"] != has_head
 
 
 def test_another_model_needs_new_layout(launch: Launch, tmp_path: Path) -> None:

@@ -1,6 +1,8 @@
 """Tiny models and data for real trainers. Under torchrun, it trains with the callback."""
 
+import itertools
 import sys
+import warnings
 from contextlib import AbstractContextManager
 from pathlib import Path
 from typing import Any, NoReturn
@@ -11,7 +13,7 @@ import peft
 import tokenizers
 import torch
 import transformers
-from torch.distributed.fsdp import fully_shard
+from torch.distributed.fsdp import FullyShardedDataParallel, fully_shard
 
 import weightrelay
 from weightrelay.integrations.callback import PublishCallback
@@ -85,7 +87,9 @@ def to_shard() -> list[Any]:
     computed = with_lora(computed, target_modules=r".*language_model.*o_proj", task_type=None)
     held = torch.nn.Module()
     held.policy, held.value_head = tiny_experts(), torch.nn.Linear(64, 1)
-    return [tiny_experts(), with_lora(tiny_model()), renamed, computed, seeing_experts(), held]
+    adapted = map(with_lora, (tiny_model(), tiny_experts(), tiny_model("gpt2")))
+    with warnings.catch_warnings(action="ignore"):  # of GPT-2's layout
+        return [tiny_experts(), renamed, computed, seeing_experts(), held, *adapted]
 
 
 def tiny_tokenizer() -> Any:
@@ -126,6 +130,15 @@ def _only_rank_0_knowing() -> AbstractContextManager[object]:
     return patch.object(Follower, "publish", uncertain)
 
 
+def hashes_of(publisher: weightrelay.Publisher, models: list[Any]) -> list[str]:
+    """With LoRA apart, and merged."""
+    options: dict[str, Any] = {"dtype": "bfloat16", "new_layout": True}
+    return [
+        publisher.publish(model, step=step, merge_lora=merges, **options).hash
+        for step, (model, merges) in enumerate(itertools.product(models, (False, True)))
+    ]
+
+
 def _main(config: str, folder: Path) -> None:
     callback = PublishCallback(config, skip_if_busy=True, dtype="bfloat16")
     trainer = make_trainer(tiny_model(), folder, [callback], ddp_backend="gloo", max_steps=20)
@@ -137,10 +150,10 @@ def _main(config: str, folder: Path) -> None:
 
     mesh = torch.distributed.device_mesh.init_device_mesh("cpu", (trainer.args.world_size,))
     with weightrelay.Publisher(config, ranks=weightrelay.Ranks.from_env()) as publisher:
-        for step, model in enumerate(to_shard()):
-            fully_shard(model, mesh=mesh)
-            version = publisher.publish(model, step=step, dtype="bfloat16", new_layout=True)
-            hashes.append(version.hash)
+        models = [fully_shard(model, mesh=mesh) for model in to_shard()]
+        cpu, flat = torch.device("cpu"), with_lora(tiny_model())
+        models.append(FullyShardedDataParallel(flat, device_id=cpu, use_orig_params=True))
+        hashes += hashes_of(publisher, models)
     (folder / f"hashes.{trainer.args.process_index}").write_text(" ".join(hashes))
     torch.distributed.destroy_process_group()
 

@@ -9,13 +9,13 @@ from weightrelay.publisher.tensors import Tensors
 Bits = dict[str, tuple[str, tuple[int, ...], bytes]]
 
 
-def tensors_of(weights: Any, dtype: object) -> Tensors:
-    return _plan_tensors(weights, dtype)()
+def tensors_of(weights: Any, dtype: object, merge_lora: bool = False) -> Tensors:
+    return _plan_tensors(weights, dtype, merge_lora)()
 
 
-def published(weights: Any, dtype: object = None) -> Bits:
+def published(weights: Any, dtype: object = None, merge_lora: bool = False) -> Bits:
     """Each tensor's dtype, shape and bytes."""
-    tensors = tensors_of(weights, dtype)
+    tensors = tensors_of(weights, dtype, merge_lora)
     layout = make_plan([tensors.holdings]).layout
     data = {tensor.name: bytearray(tensor.size_bytes) for tensor in layout.tensors}
     for chunk in layout.chunks:

@@ -45,6 +45,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         # publisher/previous.py explains these two, from journal/mistakes.md.
         new_layout: bool = False,
         keep_files: bool = False,
+        merge_lora: bool = False,  # publisher/blocking.py explains it, from journal/lora.md.
         threads: int | None = None,
         after_rollback: int | None = None,
     ) -> None:
@@ -54,7 +55,7 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         self._policy = policy
         self._config, self._threads, self._after_rollback = config, threads, after_rollback
         self._every, self._skip_if_busy, self._max_failures = every, skip_if_busy, max_failures
-        self._dtype, self._given_files = dtype, files
+        self._dtype, self._given_files, self._merge_lora = dtype, files, merge_lora
         self._new_layout, self._keep_files = new_layout, keep_files
         self._publisher: Publisher | None = None
         self._options: dict[str, Any] = {}  # of every publish
@@ -88,8 +89,8 @@ class PublishCallback(TrainerCallback):  # type: ignore[misc]
         dtype = _default_dtype(policy.module, args) if self._dtype == "auto" else self._dtype
         needs_files = files is None and not self._keep_files
         if needs_files and policy.model is not None and state.is_world_process_zero:
-            files = _files_of(policy.model, of.get("processing_class"), dtype)
-        self._options = {"files": files, "dtype": dtype}
+            files = _files_of(policy.model, of.get("processing_class"), dtype, self._merge_lora)
+        self._options = {"files": files, "dtype": dtype, "merge_lora": self._merge_lora}
         self._options |= {"new_layout": self._new_layout, "keep_files": self._keep_files}
         ranks = Ranks.from_env() if args.world_size > 1 else ALONE
         has_group = args.world_size > 1 and torch.distributed.is_initialized()
@@ -198,19 +199,21 @@ def _default_dtype(policy: Any, args: Any) -> Any:
     precision = getattr(args, "mixed_precision", None)
     for name, dtype in ("bf16", torch.bfloat16), ("fp16", torch.float16):
         if precision == name or getattr(args, name, False):
-            return dtype
+            return {"*lora_*": dtype, "*": dtype}  # An adapter is cast for computing too.
     return None
 
 
-def _has_own_head(model: Any) -> bool:
+def _has_own_head(model: Any, merge_lora: bool) -> bool:
     """PEFT trains a tied head apart from its embedding, and leaves the configuration as it was."""
     if (head := model.get_output_embeddings()) is None or not hasattr(head, "weight"):
         return False
-    is_merged_into = hasattr(head, "lora_A") and not (head.merged or head.disable_adapters)
-    return is_merged_into or head.weight is not model.get_input_embeddings().weight
+    embedding = model.get_input_embeddings()
+    adapted = (it for it in (head, embedding) if hasattr(it, "lora_A"))
+    is_merged_into = merge_lora and any(not (it.merged or it.disable_adapters) for it in adapted)
+    return is_merged_into or head.weight is not embedding.weight
 
 
-def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:
+def _files_of(model: Any, tokenizer: Any, dtype: Any, merge_lora: bool) -> dict[str, bytes]:
     """As `save_pretrained` would write them, but for serving the published weights."""
     config = copy.deepcopy(model.config)
     config.architectures = [type(model).__name__.removeprefix("FSDP")]
@@ -219,7 +222,7 @@ def _files_of(model: Any, tokenizer: Any, dtype: Any) -> dict[str, bytes]:
         part.dtype = str(dtype).removeprefix("torch.")
         if hasattr(part, "use_cache"):
             part.use_cache = True  # The Trainer turns it off.
-        if getattr(part, "tie_word_embeddings", False) and _has_own_head(model):
+        if getattr(part, "tie_word_embeddings", False) and _has_own_head(model, merge_lora):
             part.tie_word_embeddings = False
     vars(config).pop("transformers_weights", None)  # It names a file of the old checkpoint.
     with tempfile.TemporaryDirectory() as folder:

@@ -12,7 +12,7 @@ from concurrent.futures import Future
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Any, Generic, NoReturn, Protocol, Self, TypeVar
+from typing import Any, Generic, NamedTuple, NoReturn, Protocol, Self, TypeVar
 
 import uvloop
 
@@ -47,6 +47,13 @@ class Module(Protocol):
 
 Model = Module | Mapping[str, Any] | TensorFiles
 _OnEnd = Callable[[asyncio.Task[Version]], None]
+
+
+class _Form(NamedTuple):
+    """What the weights are published as."""
+
+    dtype: object
+    merge_lora: bool
 
 
 class _Job(Generic[T]):
@@ -138,6 +145,8 @@ class Publisher:
             raise
 
     # `Options` explains why `keyframe`, `new_layout`, `keep_files` and `begins_run` are off.
+    # `merge_lora` serves engines and readers that take no adapter, and spares the others its work.
+    # It is off since a BF16 sum rounds most of a small update away. See journal/lora.md.
     def publish(
         self,
         weights: Model,
@@ -149,6 +158,7 @@ class Publisher:
         dtype: object = None,
         new_layout: bool = False,
         keep_files: bool = False,
+        merge_lora: bool = False,
         begins_run: bool = False,
     ) -> Version:
         """Returns once the version is safe on two machines and committed.
@@ -168,6 +178,9 @@ class Publisher:
         like `{"*.router.*": None, "*": torch.bfloat16}`. A module's buffers, the layers that it
         keeps in FP32, and a quantised model's scales keep their own, unless a pattern names them.
 
+        A PEFT model goes out as its base and its adapter, or with `merge_lora` as their sum. The
+        adapter too keeps its dtype, unless a pattern such as `"*lora_*"` names it.
+
         `begins_run` is for the weights that a trainer starts or resumes from. Workers serve up to
         3 versions behind, and those may be of steps that this trainer has abandoned. The weights
         are then published up to 3 more times, so that after the call no worker serves such a one.
@@ -175,8 +188,9 @@ class Publisher:
         """
         options = Options(_recorded(labels, step), keyframe, None, new_layout, keep_files)
         options = replace(options, begins_run=begins_run)
+        form = _Form(dtype, merge_lora)
         for _ in range(1 + MAX_BEHIND):
-            version = self._submit(weights, dtype, files, options, lambda _: None).result()
+            version = self._submit(weights, form, files, options, lambda _: None).result()
             if not version.follows_abandoned:
                 return version
             options = replace(options, keyframe=False)
@@ -193,6 +207,7 @@ class Publisher:
         dtype: object = None,
         new_layout: bool = False,
         keep_files: bool = False,
+        merge_lora: bool = False,
     ) -> Future[Version]:
         """`publish`, but it returns as soon as the tensors may be changed again.
 
@@ -204,7 +219,8 @@ class Publisher:
         outcome, is_done = Future[Version](), threading.Event()
         outcome.set_running_or_notify_cancel()
         outcome.add_done_callback(lambda _: is_done.set())
-        self._submit(weights, dtype, files, options, partial(_pass_on, outcome, is_done))
+        form = _Form(dtype, merge_lora)
+        self._submit(weights, form, files, options, partial(_pass_on, outcome, is_done))
         return outcome
 
     def close(self) -> None:
@@ -232,7 +248,7 @@ class Publisher:
     def _submit(
         self,
         weights: Model,
-        dtype: object,
+        form: _Form,
         files: SmallFiles | None,
         options: Options,
         on_end: _OnEnd,
@@ -243,12 +259,12 @@ class Publisher:
             if self._is_closing:
                 raise _closed()
             self._check_left_collectives()
-            return self._hand_over(weights, dtype, files, options, on_end)
+            return self._hand_over(weights, form, files, options, on_end)
 
     def _hand_over(
         self,
         weights: Model,
-        dtype: object,
+        form: _Form,
         files: SmallFiles | None,
         options: Options,
         on_end: _OnEnd,
@@ -262,7 +278,7 @@ class Publisher:
                 if files is not None and options.keep_files:
                     raise BadWeights("give either files or keep_files, and not both")
                 options = replace(options, files=_files_for(weights, files))
-            exchange = _plan_tensors(weights, dtype)
+            exchange = _plan_tensors(weights, *form)
             if self._group.followers:
                 due = exchanging
                 # No rank may enter a collective that another stays away from.
@@ -393,7 +409,7 @@ def _threads(ranks: Ranks) -> int:
     return max(min(32, core_count(), (os.cpu_count() or 1) // ranks.local_count), 1)
 
 
-def _plan_tensors(weights: Any, dtype: object) -> Callable[[], Tensors]:
+def _plan_tensors(weights: Any, dtype: object, merge_lora: bool = False) -> Callable[[], Tensors]:
     """It checks what this rank can check alone. Only what it returns may enter collectives."""
     if isinstance(weights, TensorFiles):
         if dtype is not None:
@@ -403,7 +419,7 @@ def _plan_tensors(weights: Any, dtype: object) -> Callable[[], Tensors]:
     if "torch" in sys.modules:  # Otherwise these are not its tensors.
         from weightrelay.publisher.torch.state import plan_state
 
-        if own_state := plan_state(weights, casts_to_fp16(dtype)):
+        if own_state := plan_state(weights, casts_to_fp16(dtype), merge_lora):
 
             def exchange() -> Tensors:
                 state = own_state()

@@ -15,6 +15,7 @@ import numpy as np
 import numpy.typing as npt
 
 from weightrelay.errors import BadWeights
+from weightrelay.weights.adapter import CONFIG_TENSOR
 from weightrelay.weights.arrays import numpy_dtype
 from weightrelay.weights.dtypes import DTYPES, DType
 from weightrelay.weights.layout import Tensor
@@ -81,7 +82,7 @@ def find_scales(tensors: Sequence[Tensor]) -> set[str]:
 def _is_quantised(tensor: Tensor) -> bool:
     """Wide integers may be packed weights, unless they are plainly counters or indexes."""
     name, dtype = tensor.name, tensor.dtype
-    if dtype.array_name in _CASTABLE or dtype.name in ("BOOL", "C64"):
+    if dtype.array_name in _CASTABLE or dtype.name in ("BOOL", "C64") or name == CONFIG_TENSOR:
         return False
     if dtype.bits <= 8 or "weight" in name.rpartition(".")[2]:
         return True
@@ -90,11 +91,11 @@ def _is_quantised(tensor: Tensor) -> bool:
 
 
 def _singles_out(pattern: str, name: str) -> bool:
-    """By being about scales, or by ending in the tensor's own name, as "*.norm.weight" does."""
+    """By being about scales or LoRA, or by ending in its own name, as "*.norm.weight" does."""
     parts = name.split(".")
     own_name = ".".join(parts[-2 if parts[-1] in _PLAIN else -1 :])
     is_about_it = pattern.endswith(own_name) or _SCALE_IF_QUANTISED.search(pattern)
-    return bool(is_about_it) and fnmatchcase(name, pattern)
+    return bool(is_about_it or "lora_" in pattern) and fnmatchcase(name, pattern)
 
 
 def convert(source: npt.NDArray[Any], out: npt.NDArray[Any]) -> None:

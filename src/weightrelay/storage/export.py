@@ -5,6 +5,8 @@ from contextlib import ExitStack
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from weightrelay.config import Cluster
 from weightrelay.errors import BadConfig, Missing, Unavailable
 from weightrelay.net.client import Client
@@ -21,9 +23,17 @@ from weightrelay.runtime.writing import output_file, write_at
 from weightrelay.storage.chain import Supply, find_kept
 from weightrelay.storage.rebuild import Rebuilder, Slot, fresh_slots
 from weightrelay.storage.stores import Stores
+from weightrelay.weights.adapter import (
+    ADAPTER_FILE,
+    CONFIG_FILE,
+    CONFIG_TENSOR,
+    adapter_of,
+    base_of,
+    has_adapter,
+)
 from weightrelay.weights.folder import place_for
 from weightrelay.weights.header import encode_header
-from weightrelay.weights.layout import WEIGHTS_FILE, Layout
+from weightrelay.weights.layout import FILE_PREFIX, WEIGHTS_FILE, Layout
 
 _THREADS = min(8, core_count())
 
@@ -87,20 +97,34 @@ def _open_outputs(
     layout: Layout, path: Path, as_folder: bool, outputs: ExitStack
 ) -> dict[str, _Place]:
     """For each tensor or file that is wanted. The weights appear last, to mark a whole folder."""
-    if as_folder:
-        try:
-            path.mkdir(parents=True, exist_ok=True)
-            paths = {name: place_for(path, name) for name in layout.files}
-        except OSError as error:
-            raise BadConfig(f"can't make {path}: {error.strerror}; write elsewhere") from None
-    fd = outputs.enter_context(output_file(path / WEIGHTS_FILE if as_folder else path))
+    if not as_folder:
+        return _open_tensors(layout, path, outputs)
+    try:
+        path.mkdir(parents=True, exist_ok=True)
+        files = {file.name: place_for(path, name) for name, file in layout.files.items()}
+    except OSError as error:
+        raise BadConfig(f"can't make {path}: {error.strerror}; write elsewhere") from None
+    if has_adapter(layout):
+        places = _open_tensors(base := base_of(layout), path / WEIGHTS_FILE, outputs)
+        places |= _open_tensors(adapter_of(layout), path / ADAPTER_FILE, outputs)
+        files.pop(FILE_PREFIX + CONFIG_FILE, None)  # The adapter's own is the one that counts.
+        files[CONFIG_TENSOR] = path / CONFIG_FILE
+        # Without an index, engines take every safetensors file for a part of the base.
+        index = {"metadata": {}, "weight_map": dict.fromkeys(base.starts_bytes, WEIGHTS_FILE)}
+        fd = outputs.enter_context(output_file(path / f"{WEIGHTS_FILE}.index.json"))
+        write_at(fd, msgspec.json.encode(index), 0)
+    else:
+        places = _open_tensors(layout, path / WEIGHTS_FILE, outputs)
+    for name, file in files.items():
+        places[name] = _Place(outputs.enter_context(output_file(file)), 0)
+    return places
+
+
+def _open_tensors(layout: Layout, path: Path, outputs: ExitStack) -> dict[str, _Place]:
+    fd = outputs.enter_context(output_file(path))
     write_at(fd, header := encode_header(layout), 0)
     starts = layout.weights.starts_bytes
-    places = {name: _Place(fd, len(header) + start) for name, start in starts.items()}
-    if as_folder:
-        for name, file in layout.files.items():
-            places[file.name] = _Place(outputs.enter_context(output_file(paths[name])), 0)
-    return places
+    return {name: _Place(fd, len(header) + start) for name, start in starts.items()}
 
 
 async def _read_head(stores: Stores) -> LogState:

@@ -18,8 +18,9 @@ from transformers.core_model_loading import PrefixChange, revert_weight_conversi
 from weightrelay.errors import BadWeights
 from weightrelay.publisher.tensors import Rows
 from weightrelay.publisher.torch.devices import reach_of
+from weightrelay.publisher.torch.merging import Merged
 from weightrelay.publisher.torch.quantization import is_quantised
-from weightrelay.publisher.torch.shards import is_sharded, own_part
+from weightrelay.publisher.torch.shards import is_sharded, own_part, whole
 from weightrelay.weights.difference import some_of
 
 # The dtype of a blank that is not to be cast. As the widest, it passes to whatever is made from it.
@@ -55,7 +56,7 @@ def as_saved(
             saved[name] = fused if view is blanks[origin] else _same_view(origin, fused, view)
             viewed[origin] += view.numel()
     if len(saved) < len(views):  # It computes the others, from whatever no view has used up.
-        rest = {n: _whole(n, it) for n, it in state.items() if viewed[n] < blanks[n].numel()}
+        rest = {n: _whole(it) for n, it in state.items() if viewed[n] < blanks[n].numel()}
         computed = _reverted(model, blanks | rest)
         saved = {name: saved.get(name, computed[name]) for name in views}
     return saved, {name for name, view in views.items() if view.dtype == _MARK}
@@ -157,27 +158,19 @@ def _irreversible(what: str) -> BadWeights:
     )
 
 
-def _whole(name: str, value: Any) -> Any:
-    value = _unmerged(name, value)
-    return value.full_tensor() if is_sharded(value) else value
-
-
-def _unmerged(name: str, value: Any) -> Any:
-    if not torch.is_tensor(value):
-        raise BadWeights(f"can't both merge LoRA into {name!r} and convert it: merge it first")
-    return value.detach()
+def _whole(value: Any) -> Any:
+    return value.whole() if isinstance(value, Merged) else whole(value)
 
 
 def _blank(value: Any, dtype: Any) -> Any:
-    """What LoRA has merged on a shard has only this rank's rows."""
-    is_rows = isinstance(value, Rows)
-    shape = (value.total, *value.array.shape[1:]) if is_rows else getattr(value, "shape", ())
-    return torch.empty(shape, dtype=dtype or torch.float32, device="meta")
+    return torch.empty(getattr(value, "shape", ()), dtype=dtype or torch.float32, device="meta")
 
 
 def _same_view(name: str, fused: Any, view: Any) -> Any:
     """None if it lies on other ranks."""
-    local, offset = _unmerged(name, fused), view.storage_offset()
+    if isinstance(fused, Merged):
+        return fused.view(view)
+    local, offset = fused.detach(), view.storage_offset()
     if is_sharded(local):
         row_size = math.prod(local.shape[1:])
         has_all_rows = view.shape[:1] == local.shape[:1] and view.stride(0) == row_size

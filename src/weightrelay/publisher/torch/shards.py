@@ -13,6 +13,11 @@ def is_sharded(value: object) -> bool:
     return _DTENSORS in sys.modules and isinstance(value, sys.modules[_DTENSORS].DTensor)
 
 
+def whole(tensor: Any) -> Any:
+    """It is a collective if the tensor is sharded."""
+    return tensor.detach().full_tensor() if is_sharded(tensor) else tensor.detach()
+
+
 def check_cut(name: str, tensor: Any) -> None:
     """Whether this rank's part is as large as its placements say, if that takes no collective."""
     if _is_by_rows(tensor):

@@ -19,6 +19,7 @@ from weightrelay.publisher.torch.devices import (
     readable,
     wait_for_devices,
 )
+from weightrelay.publisher.torch.merging import Merged
 from weightrelay.publisher.torch.policy import (
     PARALLEL,
     WRAPPED,
@@ -35,7 +36,6 @@ from weightrelay.publisher.torch.quantization import (
 )
 from weightrelay.publisher.torch.shards import check_cut, is_sharded, own_part
 
-_ADAPTED = re.compile(r"\.(lora_|modules_to_save\.)")
 _OF_A_BATCH_NORM = {"running_mean", "running_var", "num_batches_tracked"}
 
 
@@ -46,14 +46,14 @@ class State(NamedTuple):
 
 
 @outside_autograd()
-def plan_state(weights: Any, to_fp16: bool) -> Callable[[], State] | None:
+def plan_state(weights: Any, to_fp16: bool, merge_lora: bool) -> Callable[[], State] | None:
     """Checks all that this rank can check alone. None if these are not torch's tensors.
 
     What it returns may enter collectives. It may run on another thread, and until its last
     collective it refuses only what every rank refuses, so that it leaves no other rank waiting.
     """
     if isinstance(weights, torch.nn.Module):
-        gather = _plan_module(weights, to_fp16)
+        gather = _plan_module(weights, to_fp16, merge_lora)
         return as_on_this_thread(lambda: _own_state(*gather()))
     if isinstance(weights, Mapping) and _is_torch_state(weights):
         _check_none_is_missing(weights)
@@ -107,7 +107,9 @@ def _check_memory(state: Mapping[str, Any]) -> None:
             check_cut(name, value)
 
 
-def _plan_module(root: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any], set[str]]]:
+def _plan_module(
+    root: Any, to_fp16: bool, merge_lora: bool
+) -> Callable[[], tuple[dict[str, Any], set[str]]]:
     """What it returns gives the tensors, and the names of those that keep their dtype."""
     policy = find_policy(root)
     module = policy.module
@@ -127,12 +129,21 @@ def _plan_module(root: Any, to_fp16: bool) -> Callable[[], tuple[dict[str, Any],
         _check_memory(state)
         return state
 
+    def as_published(state: dict[str, Any]) -> tuple[dict[str, Any], set[str]]:
+        if "peft" not in sys.modules:
+            return _as_published(state, buffers, layers[""], layers, to_fp16)
+        from weightrelay.publisher.torch.lora import base_model_path, without_peft
+
+        base, uncast, adapter = without_peft(state, buffers, layers, merge_lora)
+        base, uncast = _as_published(base, uncast, layers[base_model_path(layers)], layers, to_fp16)
+        return base | adapter, uncast | adapter.keys()
+
     _refuse_a_part_of_fsdp1(root)
     if any("_fsdp_wrapped_module" in path for path in (policy.path, *modules)):
         # FSDP1's `state_dict` is itself a collective, so what goes into it is checked first.
         _check_memory(dict(module.named_parameters()) | _persistent_buffers(modules))
-        return lambda: _as_published(_tied_again(checked_state(), layers), buffers, layers, to_fp16)
-    return partial(_as_published, checked_state(), buffers, layers, to_fp16)
+        return lambda: as_published(_tied_again(checked_state(), layers))
+    return partial(as_published, checked_state())
 
 
 def _state_dict(root: Any, policy: Policy) -> dict[str, Any]:
@@ -169,14 +180,8 @@ def _persistent_buffers(modules: dict[str, Any]) -> dict[str, Any]:
 
 
 def _as_published(
-    state: dict[str, Any], uncast: set[str], layers: dict[str, Any], to_fp16: bool
+    state: dict[str, Any], uncast: set[str], model: Any, layers: dict[str, Any], to_fp16: bool
 ) -> tuple[dict[str, Any], set[str]]:
-    model = layers[""]
-    if "peft" in sys.modules:
-        from weightrelay.publisher.torch.lora import base_model_path, merged
-
-        state, uncast = merged(state, uncast, layers)
-        model = layers[base_model_path(layers)]
     uncast |= _kept_in_fp32(state, layers, to_fp16)
     state = _untied(state, getattr(layers[""], "all_tied_weights_keys", None))
     if not is_from_transformers(model):
@@ -204,8 +209,6 @@ def _tied_again(state: dict[str, Any], layers: dict[str, Any]) -> dict[str, Any]
     tied = {}
     for name, gathered in state.items():
         path, _, leaf = name.rpartition(".")
-        if _ADAPTED.search(name):  # Merging reads the layers, whose tensors are shards.
-            raise BadWeights(f"can't merge {name!r} under FSDP1: use FSDP2")
         held = getattr(layers.get(path), leaf, gathered)
         tied[name] = firsts.setdefault(id(held), gathered)
     return tied
@@ -290,6 +293,8 @@ def _identity(value: Any) -> Hashable | None:
 def _own(name: str, value: Any) -> object:
     if isinstance(value, Rows):
         return replace(value, array=_own(name, value.array))
+    if isinstance(value, Merged):
+        return value.own()
     return own_part(name, value) if is_sharded(value) else value
 
 

@@ -1,0 +1,78 @@
+"""The adapter's tensors, as `weights.adapter` describes them.
+
+Its configuration is made from the layers, and names each in full. So it says nothing of how the
+adapter was begun or trained, which PEFT would do again as it loads one.
+"""
+
+import re
+from collections import Counter
+from typing import Any
+
+import msgspec
+import torch
+
+from weightrelay.errors import BadWeights
+from weightrelay.publisher.torch.adapted import Adapted
+from weightrelay.weights.adapter import CONFIG_TENSOR, PARAMETERS_DTYPE, PREFIX, padded
+
+
+def tensors_of(adapted: dict[str, list[Adapted]]) -> dict[str, Any]:
+    """Takes each layer's wrappers, from the outermost in. Experts have one for each parameter."""
+    every = [it for nested in adapted.values() for it in nested]
+    if not every:
+        return {}
+    config = bytearray(padded(msgspec.json.encode(_config(every), order="sorted")))
+    tensors = {CONFIG_TENSOR: torch.frombuffer(config, dtype=torch.uint8)}
+    for path, nested in adapted.items():
+        for depth, each in enumerate(nested):
+            stem = PREFIX + path + ".base_layer" * depth
+            tensors |= {f"{stem}.{name}": it for name, it in _own_tensors(each).items()}
+    return tensors
+
+
+def _own_tensors(each: Adapted) -> dict[str, Any]:
+    first, *others = each.adapters
+    if others:
+        return dict(zip(each.factor_names, each.joined(_scale(each)), strict=True))
+    tensors = {name: each.tensor(first, name) for name in each.factor_names}
+    if each.has_bias:
+        tensors["lora_B.bias"] = each.tensor(first, "lora_B.bias")
+    if each.has_dora:
+        tensors["lora_magnitude_vector"] = each.tensor(first, "lora_magnitude_vector.weight")
+    return tensors
+
+
+def _scale(each: Adapted) -> float:
+    scales = (each.layer.scaling[it] for it in each.adapters)
+    return float(next(filter(None, scales), len(each.adapters) > 1))
+
+
+def _config(every: list[Adapted]) -> dict[str, Any]:
+    kinds = {(it.has_dora, it.has_bias) for it in every}
+    if kinds != {(False, False)} and (len(kinds) > 1 or any(it.adapters[1:] for it in every)):
+        raise BadWeights("DoRA or lora_bias can't be joined with another adapter: activate one")
+    [(has_dora, has_bias)] = kinds
+    targets = {it.weight_name if it.is_on_parameter else it.path: it for it in every}
+    ranks = {name: sum(map(it.layer.r.get, it.adapters)) for name, it in targets.items()}
+    # PEFT divides by the rank again, and engines compute with far fewer digits than these.
+    alphas = {name: float(f"{_scale(it) * ranks[name]:.14g}") for name, it in targets.items()}
+    rank, rank_pattern = _usual_and_others(ranks)
+    alpha, alpha_pattern = _usual_and_others(alphas)
+    is_wide = any(it.is_on_parameter and it.layer.get_param().itemsize > 2 for it in every)
+    return ({PARAMETERS_DTYPE: "float32"} if is_wide else {}) | {
+        "peft_type": "LORA",
+        "r": rank,
+        "rank_pattern": rank_pattern,
+        "lora_alpha": int(alpha) if alpha.is_integer() else alpha,
+        "alpha_pattern": alpha_pattern,
+        "target_modules": sorted(name for name, it in targets.items() if not it.is_on_parameter),
+        "target_parameters": sorted(name for name, it in targets.items() if it.is_on_parameter),
+        "fan_in_fan_out": all(getattr(it.layer, "is_target_conv_1d_layer", 0) for it in every),
+        "use_dora": has_dora,
+        "lora_bias": has_bias,
+    }
+
+
+def _usual_and_others(values: dict[str, Any]) -> tuple[Any, dict[str, Any]]:
+    [(usual, _)] = Counter(values.values()).most_common(1)
+    return usual, {re.escape(name): it for name, it in values.items() if it != usual}
