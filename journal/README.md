@@ -59,6 +59,7 @@ is true now, and [words](words.md) translates the older pages' words and paths.
 - [page](page.md): the monitor's page
 - [deploy](deploy.md): joining, stopping and checking a host
 - [operations](operations.md): what the drills measured, and what they broke
+- [kept-versions](kept-versions.md): a rollback's hold, the versions that it needs, and a slow compaction
 - [mistakes](mistakes.md): one mistaken publish must not reach every engine
 - [first-use](first-use.md): the README followed to the letter, and each stumble
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.cluster.kit import QUICK, Train, files_of
+from tests.cluster.kit import QUICK, Train, cli, files_of
 from tests.conftest import Launch
 from tests.waiting import wait_until
 from weightrelay.protocol.catchup import Route
@@ -25,6 +25,7 @@ def test_an_export_of_the_head_starts_again_if_a_keyframe_releases_its_chain(
     def release() -> None:
         trainer.synth.step()
         trainer.publisher.publish(trainer.synth.tensors, keyframe=True)
+        assert cli("prune", "--config", local.config_path).returncode == 0
         stores = local.cluster.stores
         wait_until(lambda: not any(files_of(local, store.name, 1, "p*") for store in stores))
 

@@ -136,6 +136,7 @@ def test_a_lost_log_is_restored_and_then_a_bad_policy_rolled_back(site: Site) ->
         traffic.await_version(again := int(said[1]))
         await_the_fence(site, traffic)
         assert again > max(traffic.published)
+        assert f"rollback {again}" in site.run("weightrelay unhold --config cluster.toml")
     steps = traffic.audit()
     assert steps[restored] == steps.get(source, steps[restored])
     assert steps[again] == steps[good] != steps[good + 1]
