@@ -8,10 +8,7 @@ Found by a tester of the operator's tools.
 
 **Fix, in part.** The monitor and `wait` go on asking such a worker for as long as it answers, up to 64 in a region. One missed answer after the 15 minutes ends that.
 
-**Still open.** A command or a monitor that starts later has only the relays' word. They can't reach the worker either, so to them it is one that has died,
-and remembering those for good would make `status` fail for good after any machine is lost.
-
-**Test.** `test_a_worker_that_is_cut_off_is_shown_for_as_long_as_it_answers`, whose case `status` is expected to fail.
+**Since then** relays remember such a worker for good, which replaced that fix: see [silent workers](../silent-workers.md).
 
 **Cost.** The monitor's questions to those workers go on.
 

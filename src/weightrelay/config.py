@@ -214,7 +214,7 @@ def load_cluster(path: str | Path, data_root: Path | None = None) -> Cluster:
 
 def read_config(path: Path) -> str:
     try:
-        return path.read_text(errors="replace")
+        return path.read_text("utf-8-sig", errors="replace")
     except OSError as error:
         raise BadConfig(f"can't read {path}: {error.strerror}; check the path") from None
 

@@ -142,3 +142,14 @@ def test_a_folder_is_published_and_exported_whole(launch: Launch, tmp_path: Path
 
     assert known in cli("publish", model, "--no-files", *config).stdout
     assert files_served(local, 2) == {}
+
+
+def test_new_files_are_no_change_of_the_weights(launch: Launch) -> None:
+    local, weights = launch(workers=0, settings=QUICK), np.ones(100, np.float32)
+    with weightrelay.Publisher(local.config_path) as publisher:
+        for size_bytes in (2_000_000, 3_000_000):
+            version = publisher.publish({"w": weights}, files={"tokenizer.json": bytes(size_bytes)})
+        assert version.changed == 0
+        wait_until(lambda: "0.00%" in cli("log", "--config", local.config_path).stdout)
+        weights[:25] = 2
+        assert publisher.publish({"w": weights}).changed == 0.25

@@ -4,11 +4,13 @@ from typing import Any
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from rich.console import Console
 
+from weightrelay.cli import status
 from weightrelay.config import Cluster, RegionNode, StoreNode
 from weightrelay.errors import Unavailable
 from weightrelay.monitor.collector import StatusCollector, make_readable
-from weightrelay.monitor.fleet import FleetStatus, StoreReport
+from weightrelay.monitor.fleet import FleetStatus, StoreReport, conclude
 from weightrelay.protocol.log import LogState
 from weightrelay.protocol.reports import (
     MAX_TEXT,
@@ -55,3 +57,23 @@ def test_versions_that_a_relay_invents_crowd_no_true_one_out_of_the_history(
     state = Mock(LogState, version=head) if head else Unavailable("etcd is out")
     collector._read_head = AsyncMock(side_effect=[state])
     assert [it.version for it in asyncio.run(collector.history(2, up_to))] == wanted
+
+
+@pytest.mark.parametrize(("machine", "count"), [(None, 2), ("its own", 3)])
+def test_stores_under_one_kernel_are_one_copy_and_a_hold_is_shown(
+    machine: str | None, count: int
+) -> None:
+    stores = [
+        StoreNode(name=it, address=f"{it}:1", machine=machine and f"{machine} {it}") for it in "abc"
+    ]
+    cluster, found = Cluster(cluster="test", etcd=[], stores=stores), FleetStatus()
+    collector: Any = StatusCollector(cluster, Mock(cluster=cluster))
+    said = [StoreReport(name=name, boot_id=it) for name, it in zip("abc", "xyx", strict=True)]
+    collector._ask.status = AsyncMock(side_effect=said)
+    collector._ask.reports = AsyncMock(return_value={})
+    collector._read_head = AsyncMock(return_value=LogState("test", hold=7))
+    asyncio.run(collector._collect_log(found, {}))
+    assert conclude(found, {}).copies == count
+    with (screen := Console(width=200)).capture() as shown:
+        screen.print(status.screen(found))
+    assert "--after-rollback 7" in shown.get()

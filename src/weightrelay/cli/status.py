@@ -23,6 +23,7 @@ from weightrelay.monitor.fleet import (
     RegionReport,
     WorkerReport,
 )
+from weightrelay.protocol.log import hold_advice
 
 _WATCH_S = 1.0
 _MOST_GROUPS = 6
@@ -93,6 +94,8 @@ def _summary(found: FleetStatus) -> Table:
         kept = f"versions {found.floor} to {found.head.version}"
         kind = "caches" if found.bucket else "copies"
         rows.add_row(kind, f"{found.copies} of each of {kept}, on different machines")
+    if found.hold:
+        rows.add_row("hold", f"a rollback has stopped publishing: {hold_advice(found.hold)}")
     if bucket := found.bucket:
         whole = (
             f"version {bucket.version}, with its chain" if bucket.version else "no whole version"

@@ -8,7 +8,7 @@ import contextlib
 import re
 from collections.abc import AsyncIterator, Mapping
 
-from weightrelay.config import Cluster, Node
+from weightrelay.config import Cluster, Node, StoreNode
 from weightrelay.errors import Unavailable, WeightRelayError
 from weightrelay.monitor import fleet
 from weightrelay.monitor.fleet import (
@@ -38,7 +38,7 @@ from weightrelay.protocol.reports import (
 )
 from weightrelay.runtime.tasks import gather_or_cancel, map_bounded
 from weightrelay.storage.history import STATUS_READERS
-from weightrelay.storage.stores import Stores
+from weightrelay.storage.stores import Stores, count_machines
 
 _FEW_WORKERS = 12  # So few are all asked, since their own word is newer than their relay's.
 _WORKER_GOOD_FOR_S = 3.0
@@ -119,12 +119,15 @@ class StatusCollector:
             asyncio.gather(*(self._ask.status(store, fleet.StoreReport) for store in stores)),
             self._ask.reports(stores, "/report", LogReport, TIMEOUT_S + MEMBER_TIMEOUT_S),
         )
+        boot_ids = {
+            store: it.boot_id for store, it in zip(stores, fleet_status.stores, strict=True)
+        }
         for store, status in zip(stores, fleet_status.stores, strict=True):
-            status.machine, status.region = store.failure_domain, None
+            status.machine, status.region = _machine_of(store, boot_ids), None
         reports = list(by_store.values())
         if isinstance(state, LogState):
             fleet_status.head = HeadReport(state.version, state.head.hash if state.head else None)
-            fleet_status.floor = state.oldest_kept
+            fleet_status.floor, fleet_status.hold = state.oldest_kept, state.hold
         else:
             fleet_status.log_error = str(state)
             if last := max(reports, key=lambda report: report.head, default=None):
@@ -243,8 +246,15 @@ def make_readable(fleet_status: FleetStatus, names: Mapping[str, str]) -> None:
     for worker in fleet_status.workers:
         worker.slowest = readable(worker.slowest)
     for store in fleet_status.stores:
+        store.boot_id = printable(store.boot_id)
         store.bucket_place = store.bucket_place and printable(store.bucket_place)
         store.bucket_trouble = store.bucket_trouble and printable(store.bucket_trouble)
+
+
+def _machine_of(store: StoreNode, boot_ids: Mapping[StoreNode, str]) -> str:
+    """That of the first store with which it is one copy, as a publisher counts them."""
+    pairs = ((it, {it: boot_ids[it], store: boot_ids[store]}) for it in boot_ids)
+    return next(it.failure_domain for it, pair in pairs if count_machines(pair) == 1)
 
 
 def _at(node: NodeReport) -> str:

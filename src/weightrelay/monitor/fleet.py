@@ -58,7 +58,8 @@ class DiskReport(NodeReport, kw_only=True):
 
 
 class StoreReport(DiskReport, kw_only=True):
-    machine: str = ""
+    machine: str = ""  # Stores that count as one copy have the same.
+    boot_id: str = ""
     oldest: int = 0  # It holds every version from this to `version`.
     lacks_room_for_older: bool = False
     is_rotting: bool = False  # It has found damage, and can't yet say that all the rest is whole.
@@ -128,6 +129,7 @@ class FleetStatus(msgspec.Struct, kw_only=True):
     head: HeadReport | None = None  # With `log_error`, only the last that any node has seen.
     head_age_s: float | None = None  # since its commit
     floor: int = 0  # the oldest version that is kept
+    hold: int = 0  # the version that a rollback made, for as long as that bars publishers
     log_error: str | None = None
     copies: int = 0  # The fewest machines that hold any one version that is kept.
     bucket: BucketReport | None = None  # With one, those copies are only caches.

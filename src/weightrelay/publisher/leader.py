@@ -189,7 +189,7 @@ class Leader:
         manifest = Manifest.make(attempt, base, plan.layout, hashes, pieces, labels, self._sign)
         await stores.put(attempt, manifest.encoded)
         changed_bytes = sum(upload.changed_bytes for upload in uploads)
-        return manifest, changed_bytes / max(plan.layout.size_bytes, 1)
+        return manifest, changed_bytes / max(plan.layout.weights.size_bytes, 1)
 
     # The followers.
 

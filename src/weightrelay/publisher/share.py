@@ -136,7 +136,7 @@ class Share:
                 coded, made, changed = await in_thread(self._pool, self._advance, source, chunks)
                 outbox.put(index, span, coded)
             uploaded.hashes[span.start] = b"".join(made)
-            uploaded.changed_bytes += round(changed * self._layout.span_bytes(span))
+            uploaded.changed_bytes += changed
             stage.done_bytes += self._layout.span_bytes(span)
 
         loans = [] if is_second_try else edges.loans()
@@ -145,13 +145,15 @@ class Share:
 
     def _advance(
         self, source: Readable, chunks: Sequence[Chunk]
-    ) -> tuple[list[bytes], list[bytes], float]:
-        """Returns the codings, the hashes, and about what share of the elements changed."""
-        sampled = max(chunks, key=lambda chunk: chunk.size_bytes)
+    ) -> tuple[list[bytes], list[bytes], int]:
+        """Returns the codings, the hashes, and about how many bytes of weights lie in elements that
+        changed. The small files are no weights."""
+        weights = [chunk for chunk in chunks if not chunk.tensor.is_file]
+        sampled = max(weights or chunks, key=lambda chunk: chunk.size_bytes)
         before = self._base.sample(sampled)
         coded, hashes = self._base.advance(source, chunks, delta=self._is_delta)
         changed = 1.0 if before is None else (before != self._base.sample(sampled)).mean()
-        return coded, hashes, float(changed)
+        return coded, hashes, round(float(changed) * sum(chunk.size_bytes for chunk in weights))
 
     def _take_on(self, assignment: Assignment) -> None:
         self._holds = None
