@@ -91,6 +91,26 @@ def states(local: LocalCluster) -> dict[str, str]:
     }
 
 
+def test_a_dead_worker_outlasts_its_relays_restart_until_it_is_forgotten(launch: Launch) -> None:
+    local = launch()
+    relays, config = [it.name for it in local.cluster.relays], ("--config", local.config_path)
+    with joined(local, "--name", "doomed") as (process, _):
+        for relay in relays:
+            saved = local.data_dir(relay) / "workers"
+            wait_until(lambda at=saved: at.exists() and b"doomed" in at.read_bytes())  # type: ignore[misc]
+        assert_one_clear_line(cli("forget", "doomed", *config), "is not unreachable")
+        process.kill()
+    shutil.rmtree(local.cluster.shm_dir("doomed"))
+    for act in (local.kill, local.start):
+        for relay in relays:
+            act(relay)
+    assert states(local)["doomed"] == "unreachable"
+    assert_one_clear_line(cli("forget", "us-worker-1", *config), "is listed")
+    assert_one_clear_line(cli("forget", "nobody", *config), "no relay knows")
+    assert cli("forget", "--unreachable", *config).stdout == "forgot doomed\n"
+    assert "doomed" not in states(local)
+
+
 def test_a_worker_joins_and_a_later_one_takes_over_its_address(
     launch: Launch, train: Train, tmp_path: Path
 ) -> None:
