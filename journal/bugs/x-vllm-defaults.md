@@ -22,5 +22,6 @@ Only its random start had given it away. So a buffer or scale of 16 elements or 
 buffer. The exception is a buffer that the reload would blank, beside a weight, which was never refused. The findings "no bias", "no table" and "both" test it.
 As before the first fix, a model with a large constant buffer that is alone in its layer is refused.
 
-**Still open (W22).** A first version that lacks a smaller trained buffer, or one beside a weight, is served with its default, as by a stock
-vLLM. Nothing in vLLM's model tells it from a constant that no checkpoint has, such as an image's normalisation.
+**What was left (W22).** A first version that lacked a smaller trained buffer, or one beside a weight, was served with its default, as by a stock
+vLLM. Nothing in vLLM's model tells it from a constant that no checkpoint has, such as an image's normalisation. transformers' model does, and
+[each rank now asks it](../engine-fit.md).
